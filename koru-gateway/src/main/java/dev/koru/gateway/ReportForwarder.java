@@ -60,7 +60,7 @@ final class ReportForwarder {
         return lease;
     }
 
-    void forwardFrame(ReportFrame frame, boolean viewIsCurrent, long nowMillis) {
+    void forwardFrame(ReportFrame frame, long nowMillis) {
         if (frame.getSummariesCount() > 0 || frame.hasStatus()) {
             undeliveredItemCount++;
             partition.getSummaryLane().addItem(new SummaryItem(frame, nowMillis));
@@ -70,7 +70,7 @@ final class ReportForwarder {
             HealthReport.checkRange(
                     "the cost of the unacknowledged blocks", unacknowledgedBytes, RobotLimits.BULK_WINDOW_BYTES);
             undeliveredItemCount++;
-            selectPartition(block.getSiteId(), viewIsCurrent).getBulkLane().addItem(new BlockItem(block, nowMillis));
+            getSitePartition(shard, block.getSiteId()).getBulkLane().addItem(new BlockItem(block, nowMillis));
         }
     }
 
@@ -94,21 +94,10 @@ final class ReportForwarder {
         closed = true;
     }
 
-    private PartitionLink selectPartition(int siteId, boolean viewIsCurrent) {
-        if (siteId < shard.getView().getClusterView().fleet().getSitesCount()) {
-            return getSitePartition(shard, siteId);
-        }
-        if (!viewIsCurrent) {
-            throw new IllegalArgumentException("the gateway does not know site " + siteId + " yet");
-        }
-        // A restore from backup removed the site. The robot's current partition keeps the reports.
-        return partition;
-    }
-
+    /** Does not read the inventory, from which a restore can remove the site of a spooled block. */
     private static PartitionLink getSitePartition(Shard shard, int siteId) {
-        return shard.getServices()
-                .partitions()
-                .get(shard.getView().getClusterView().fleet().getSites(siteId).getPartitionId());
+        List<PartitionLink> partitions = shard.getServices().partitions();
+        return partitions.get(siteId % partitions.size());
     }
 
     private void completeItem(long nowMillis) {

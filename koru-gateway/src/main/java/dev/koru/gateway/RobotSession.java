@@ -80,7 +80,7 @@ final class RobotSession {
 
     void acceptFrame(ReportFrame frame, long nowMillis) {
         receiveTimeMillis = nowMillis;
-        forwarder.forwardFrame(frame, awaitedStamp == null, nowMillis);
+        forwarder.forwardFrame(frame, nowMillis);
     }
 
     /** Closes the connection of a robot that was removed, revoked or moved to another site. */

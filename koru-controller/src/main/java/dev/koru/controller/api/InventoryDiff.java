@@ -9,14 +9,17 @@ import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.protocol.wire.FleetChange;
 import dev.koru.protocol.wire.FleetTable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -56,8 +59,8 @@ final class InventoryDiff {
     static List<InventoryFragment> computeFragments(
             FleetTable saved, int partitionCount, InventoryImport request, long importId, long maxHeapBytes) {
         InventoryDiff diff = new InventoryDiff(saved, importId);
-        Map<String, Integer> partitionIds = placeSites(saved, partitionCount, request.robots());
-        request.robots().forEach(row -> diff.addRow(row, partitionIds));
+        diff.addSites(partitionCount, request.robots());
+        request.robots().forEach(diff::addRow);
         if (request.replace()) {
             IntStream.range(0, saved.getRobotNamesCount())
                     .filter(robotId -> !diff.listedRobotIds.get(robotId))
@@ -82,8 +85,11 @@ final class InventoryDiff {
         return ids;
     }
 
-    /** Assigns the new sites, largest first, each to the partition that has the fewest robots. */
-    private static Map<String, Integer> placeSites(FleetTable saved, int partitionCount, List<InventoryRow> rows) {
+    /**
+     * A site's id determines its partition. Each new site, largest first, gets an unused id of the partition that has the
+     * fewest robots.
+     */
+    private void addSites(int partitionCount, List<InventoryRow> rows) {
         long[] loads = new long[partitionCount];
         for (int cohortId : saved.getRobotCohortIdsList()) {
             if (cohortId != Cohorts.RETIRED) {
@@ -93,23 +99,33 @@ final class InventoryDiff {
         Map<String, Long> robotCounts = rows.stream()
                 .collect(Collectors.groupingBy(InventoryRow::site, LinkedHashMap::new, Collectors.counting()));
         saved.getSitesList().forEach(site -> robotCounts.remove(site.getName()));
-        Map<String, Integer> partitionIds = new HashMap<>();
+        Map<Integer, Deque<Integer>> unusedIds = IntStream.range(
+                        saved.getSitesCount(), saved.getSitesCount() + robotCounts.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        siteId -> siteId % partitionCount, TreeMap::new, Collectors.toCollection(ArrayDeque::new)));
+        Map<Integer, String> namesById = new TreeMap<>();
         robotCounts.entrySet().stream()
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                 .forEachOrdered(site -> {
-                    int partitionId = IntStream.range(0, partitionCount)
-                            .boxed()
-                            .min(Comparator.comparingLong(id -> loads[id]))
-                            .orElseThrow();
-                    loads[partitionId] += site.getValue();
-                    partitionIds.put(site.getKey(), partitionId);
+                    int siteId = unusedIds.values().stream()
+                            .filter(ids -> !ids.isEmpty())
+                            .min(Comparator.comparingLong(ids -> loads[ids.element() % partitionCount]))
+                            .orElseThrow()
+                            .remove();
+                    loads[siteId % partitionCount] += site.getValue();
+                    namesById.put(siteId, site.getKey());
                 });
-        return partitionIds;
+        namesById.forEach((siteId, name) -> {
+            siteIds.put(name, siteId);
+            fragment.getAdditionsBuilder()
+                    .addSites(FleetTable.Site.newBuilder().setName(name).setPartitionId(siteId % partitionCount));
+        });
     }
 
-    private void addRow(InventoryRow row, Map<String, Integer> partitionIds) {
+    private void addRow(InventoryRow row) {
         int cohortId = cohortIds.computeIfAbsent(
-                List.of(row.site(), row.hardwareRevision(), row.task()), absent -> addCohort(row, partitionIds));
+                List.of(row.site(), row.hardwareRevision(), row.task()), absent -> addCohort(row));
         int robotId = robotIds.computeIfAbsent(row.robotId(), absent -> robotIds.size());
         if (listedRobotIds.get(robotId)) {
             throw ApiException.invalid("robot " + Validation.quote(row.robotId()) + " is listed twice");
@@ -123,18 +139,12 @@ final class InventoryDiff {
         }
     }
 
-    private int addCohort(InventoryRow row, Map<String, Integer> partitionIds) {
-        FleetTable.Builder additions = fragment.getAdditionsBuilder();
-        int siteId = siteIds.computeIfAbsent(row.site(), name -> {
-            additions.addSites(FleetTable.Site.newBuilder()
-                    .setName(name)
-                    .setPartitionId(Objects.requireNonNull(partitionIds.get(name))));
-            return siteIds.size();
-        });
-        additions.addCohorts(FleetTable.Cohort.newBuilder()
-                .setSiteId(siteId)
-                .setHardwareRevision(row.hardwareRevision())
-                .setTask(row.task()));
+    private int addCohort(InventoryRow row) {
+        fragment.getAdditionsBuilder()
+                .addCohorts(FleetTable.Cohort.newBuilder()
+                        .setSiteId(Objects.requireNonNull(siteIds.get(row.site())))
+                        .setHardwareRevision(row.hardwareRevision())
+                        .setTask(row.task()));
         return cohortIds.size();
     }
 

@@ -131,7 +131,6 @@ public final class NodeService {
                 .setNodeName(nodeName)
                 .setState(ReplicaStatus.State.valueOf("STATE_" + log.participation()))
                 .addAllAwaitedNodeNames(log.awaitedNodes())
-                .setAppliedIndex(log.appliedIndex())
                 .setGeneration(log.generation());
         session.sendResponse(
                 ControllerResponse.newBuilder().setReplicaStatus(status).build());

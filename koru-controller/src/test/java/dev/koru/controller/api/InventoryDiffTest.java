@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class InventoryDiffTest {
     @Test
     void balancesPartitionsByRobotCount() {
-        int[] siteSizes = {10, 10, 10, 30, 60};
+        int[] siteSizes = {20, 5, 5, 40, 50};
         List<InventoryRow> rows = new ArrayList<>();
         for (int site = 0; site < siteSizes.length; site++) {
             for (int robot = 0; robot < siteSizes[site]; robot++) {
@@ -25,8 +25,19 @@ class InventoryDiffTest {
         }
 
         assertThat(computeFragments(rows).get(0).getChange().getAdditions().getSitesList())
-                .extracting(FleetTable.Site::getPartitionId)
-                .containsExactly(1, 1, 1, 1, 0);
+                .extracting(site -> site.getName() + ":" + site.getPartitionId())
+                .containsExactly("site-4:0", "site-3:1", "site-1:0", "site-0:1", "site-2:0");
+    }
+
+    @Test
+    void givesASiteIdTheSamePartitionInEveryHistory() {
+        List<InventoryRow> rows = new ArrayList<>(Inventories.createRows(4, 1));
+        for (int importIndex = 0; importIndex < 2; importIndex++) {
+            assertThat(computeFragments(rows).get(0).getChange().getAdditions().getSitesList())
+                    .extracting(FleetTable.Site::getPartitionId)
+                    .containsExactly(0, 1, 0, 1);
+            rows.remove(0);
+        }
     }
 
     @Test

@@ -61,6 +61,10 @@ public final class RangeSet {
         return missing;
     }
 
+    public long getLastOrZero() {
+        return bounds.length == 0 ? 0 : bounds[bounds.length - 1];
+    }
+
     public int getRangeCount() {
         return bounds.length / 2;
     }

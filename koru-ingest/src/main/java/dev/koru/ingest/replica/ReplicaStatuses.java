@@ -90,7 +90,6 @@ final class ReplicaStatuses {
                 .setNodeName(context.getNodeName())
                 .setState(state)
                 .addAllAwaitedNodeNames(status.awaitedNodes())
-                .setAppliedIndex(status.appliedIndex())
                 .setGeneration(status.generation())
                 .addAllMemberNames(status.members().stream()
                         .map(LogStatus.Member::nodeName)

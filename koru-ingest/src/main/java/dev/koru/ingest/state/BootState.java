@@ -16,9 +16,6 @@ final class BootState {
     @Nullable
     RobotStatus status;
 
-    long lastUseMillis;
-    long lastUseBlockCount;
-
     // The stream of the last stored block. This is a cache, so snapshots omit it.
     private long streamSegmentNumber = -1;
     private String streamSiteName = "";
@@ -30,8 +27,6 @@ final class BootState {
         storedSequences = RangeSet.fromBounds(snapshot.getRangeBoundsList());
         summarySequence = snapshot.getSummarySequence();
         status = snapshot.hasStatus() ? snapshot.getStatus() : null;
-        lastUseMillis = snapshot.getLastUseMillis();
-        lastUseBlockCount = snapshot.getLastUseBlockCount();
     }
 
     /** Returns the index of the stream of {@code block} in the open segment, usually without a hash lookup. */
@@ -52,9 +47,7 @@ final class BootState {
         RobotSnapshot.Boot.Builder snapshot = RobotSnapshot.Boot.newBuilder()
                 .setId(id)
                 .addAllRangeBounds(storedSequences.toBounds())
-                .setSummarySequence(summarySequence)
-                .setLastUseMillis(lastUseMillis)
-                .setLastUseBlockCount(lastUseBlockCount);
+                .setSummarySequence(summarySequence);
         if (status != null) {
             snapshot.setStatus(status);
         }

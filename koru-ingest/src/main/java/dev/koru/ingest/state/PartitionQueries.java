@@ -3,8 +3,6 @@ package dev.koru.ingest.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.ingest.proto.PartitionConfiguration;
-import dev.koru.ingest.proto.SegmentPeriod;
-import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.PartitionUpdate;
@@ -61,16 +59,9 @@ public final class PartitionQueries {
 
     /** Returns a status in which only the retention fields are set. */
     public PartitionStatus.Builder describeRetention() {
-        SegmentRows openRows = state.openSegment.captureRows();
-        List<SegmentPeriod> periods = state.catalog.periods();
-        PartitionStatus.Builder status = PartitionStatus.newBuilder()
+        return PartitionStatus.newBuilder()
                 .setRetentionDays(state.configuration.getRetentionDays())
-                .setRetainedReportCount(openRows.getReportCount() + state.catalog.countReports());
-        if (!periods.isEmpty()) {
-            status.setOldestReportEpochMillis(periods.get(0).getMinArrivalEpochMillis());
-        } else if (openRows.getRowCount() > 0) {
-            status.setOldestReportEpochMillis(openRows.getMinArrivalEpochMillis());
-        }
-        return status;
+                .setRetainedReportCount(
+                        state.openSegment.captureRows().getReportCount() + state.catalog.countReports());
     }
 }

@@ -102,7 +102,7 @@ final class PartitionState {
         return hasGeneration(batch) ? robots.findRobot(robotId) : null;
     }
 
-    /** Returns the empty string unless the site belongs to this partition. */
+    /** Returns the empty string for a site that is not in the inventory, as after a restore from an earlier backup. */
     String getSiteName(int siteId) {
         PartitionInventory inventory = configuration.getInventory();
         return siteId >= 0 && siteId < inventory.getSiteNamesCount() ? inventory.getSiteNames(siteId) : "";

@@ -1,6 +1,7 @@
 package dev.koru.ingest.state;
 
 import com.google.protobuf.CodedInputStream;
+import dev.koru.gate.monitor.PartitionMonitor;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportCodec;
@@ -14,8 +15,8 @@ import java.util.TreeSet;
 
 /** Applies one report batch: stores and counts the reports whose sequence numbers are new, and flags the late ones. */
 final class ReportApplier {
-    /** A report is late if it is older than this when it reaches a gateway, or if it is from an earlier boot. */
-    static final long LATE_AGE_MILLIS = 180_000;
+    /** A report is late if it is too old for the gate when it enters the log, or if it is from an earlier boot. */
+    static final long LATE_AGE_MILLIS = PartitionMonitor.SILENCE_TIMEOUT_MILLIS;
 
     private static final long MAX_SEQUENCE = 1L << 62;
 
@@ -58,14 +59,14 @@ final class ReportApplier {
         if (robot == null || spanMillis < 0) {
             return false;
         }
-        BootState boot = robot.useBoot(block.getBootId(), state.clockMillis);
+        BootState boot = robot.useBoot(block.getBootId());
         long first = block.getFirstSequence();
         long last = first + block.getReportCount() - 1;
-        if (!robot.canStoreRange(boot, first, last)) {
+        if (boot == null || !robot.canStoreRange(boot, first, last)) {
             return false;
         }
-        boolean late = block.getBootId() != frame.getBootId() || block.getAgeMillis() > LATE_AGE_MILLIS;
-        boolean partlyLate = !late && block.getAgeMillis() + spanMillis > LATE_AGE_MILLIS;
+        boolean late = block.getBootId() != frame.getBootId() || block.getAgeMillis() > getMaxTimelyAge(frame);
+        boolean partlyLate = !late && block.getAgeMillis() + spanMillis > getMaxTimelyAge(frame);
         if (partlyLate || boot.storedSequences.overlapsRange(first, last)) {
             counters = storeParts(robot, boot, frame, boot.storedSequences.findMissingRanges(first, last), late);
         } else {
@@ -79,9 +80,9 @@ final class ReportApplier {
     private ReportCounters storeParts(
             RobotState robot, BootState boot, ReportBatch.Frame frame, List<RangeSet.Range> newRanges, boolean late) {
         ReportCounters counters = new ReportCounters();
-        for (ReportBlock part : BlockSplitter.splitBlock(frame.getBlock(), newRanges, LATE_AGE_MILLIS)) {
+        for (ReportBlock part : BlockSplitter.splitBlock(frame.getBlock(), newRanges, getMaxTimelyAge(frame))) {
             countReports(part, counters);
-            storeBlock(robot, boot, frame, part, late || part.getAgeMillis() > LATE_AGE_MILLIS, counters);
+            storeBlock(robot, boot, frame, part, late || part.getAgeMillis() > getMaxTimelyAge(frame), counters);
         }
         if (!frame.getBlock().getGap()) {
             counters.duplicateReportCount = frame.getBlock().getReportCount() - counters.reportCount;
@@ -106,13 +107,20 @@ final class ReportApplier {
                 streamIndex, block, sealEpochMillis - Integer.toUnsignedLong(frame.getWaitMillis()), late);
     }
 
-    private boolean hasValidHeader(ReportBlock block) {
+    /** Returns the highest age in milliseconds, on arrival at the gateway, of a report that is not late now. */
+    private long getMaxTimelyAge(ReportBatch.Frame frame) {
+        return LATE_AGE_MILLIS
+                - Integer.toUnsignedLong(envelope.getAgeMillis())
+                - Integer.toUnsignedLong(frame.getWaitMillis());
+    }
+
+    private static boolean hasValidHeader(ReportBlock block) {
         return block.getFirstSequence() > 0
                 && block.getFirstSequence() <= MAX_SEQUENCE
                 && block.getReportCount() > 0
                 && block.getAgeMillis() >= 0
                 && (block.getGap() || block.getReportCount() <= RobotLimits.MAX_REPORTS_PER_BLOCK)
-                && !state.getSiteName(block.getSiteId()).isEmpty();
+                && block.getSiteId() >= 0;
     }
 
     /** Returns the time from the end of the block's first report to the end of its last, or -1 if it is malformed. */

@@ -1,6 +1,7 @@
 package dev.koru.ingest.state;
 
 import dev.koru.ingest.encoding.RangeSet;
+import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionTotals;
@@ -127,10 +128,11 @@ public final class RobotQueries {
                 .setRobotId(robot.id)
                 .setRobotName(robot.name)
                 .setCounts(robot.getCounters().toCounts());
-        for (BootState boot : robot.getBoots()) {
-            for (RangeSet.Range range : boot.storedSequences.getRanges()) {
+        for (RobotSnapshot.Boot boot : robot.listBoots()) {
+            for (RangeSet.Range range :
+                    RangeSet.fromBounds(boot.getRangeBoundsList()).getRanges()) {
                 totals.addRangesBuilder()
-                        .setBootId(boot.id)
+                        .setBootId(boot.getId())
                         .setFirstSequence(range.first())
                         .setLastSequence(range.last());
             }

@@ -3,25 +3,24 @@ package dev.koru.ingest.state;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.SummaryBatch;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One robot's deduplication state, totals and connection. */
 final class RobotState {
     static final int NO_COHORT = -1;
-    static final int MAX_BOOT_COUNT = 4096;
-    static final int MAX_RANGE_COUNT = 16_384;
-    /**
-     * A boot is forgotten once it has been unused for this long and for {@link #BOOT_EXPIRY_BLOCK_COUNT} of the robot's
-     * blocks. The second condition keeps the boots of an offline robot, which may still resend unacknowledged blocks.
-     */
-    static final long BOOT_EXPIRY_MILLIS = Duration.ofDays(3).toMillis();
+    /** A boot is never forgotten, so the frames of further boots are refused. */
+    static final int MAX_BOOT_COUNT = 65_536;
 
-    static final long BOOT_EXPIRY_BLOCK_COUNT = 250_000;
+    /** Excludes the ranges of archived boots. */
+    static final int MAX_RANGE_COUNT = 16_384;
+
+    /** The archive has no statuses, and frames of consecutive boots can overtake each other. */
+    private static final int UNARCHIVED_BOOT_COUNT = 2;
 
     /** Shared by all robots that have not reported yet, and never modified. */
     private static final ReportCounters NO_REPORTS = new ReportCounters();
@@ -32,6 +31,7 @@ final class RobotState {
     int cohortId = NO_COHORT;
 
     private final List<BootState> boots = new ArrayList<>(0);
+    private BootArchive archive = BootArchive.EMPTY;
     private ReportCounters counters = NO_REPORTS;
     private @Nullable BootState currentBoot;
     private int rangeCount;
@@ -51,6 +51,7 @@ final class RobotState {
             robot.counters.setCounts(snapshot.getCounts());
         }
         robot.blockCount = snapshot.getBlockCount();
+        robot.archive = new BootArchive(snapshot.getArchivedBoots());
         robot.lastSeenMillis = snapshot.getLastSeenMillis();
         robot.gatewayBootId = snapshot.getGatewayBootId();
         robot.connectionOpen = snapshot.getConnectionOpen();
@@ -65,13 +66,10 @@ final class RobotState {
         return robot;
     }
 
-    /** Returns the state of {@code bootId}, creating it if necessary, and postpones its expiry. */
-    BootState useBoot(long bootId, long clockMillis) {
-        BootState boot =
-                currentBoot != null && currentBoot.id == bootId ? currentBoot : findOrAddBoot(bootId, clockMillis);
-        boot.lastUseMillis = clockMillis;
-        boot.lastUseBlockCount = blockCount;
-        return boot;
+    /** Returns the state of {@code bootId}, creating it if necessary, or null at {@link #MAX_BOOT_COUNT}. */
+    @Nullable
+    BootState useBoot(long bootId) {
+        return currentBoot != null && currentBoot.id == bootId ? currentBoot : findOrAddBoot(bootId);
     }
 
     /** Reads one field of each object that a frame updates. The result has no meaning. */
@@ -129,13 +127,17 @@ final class RobotState {
         return currentBoot == null ? OptionalLong.empty() : OptionalLong.of(lastSeenMillis);
     }
 
-    List<BootState> getBoots() {
-        return boots;
+    List<RobotSnapshot.Boot> listBoots() {
+        return Stream.concat(
+                        IntStream.range(0, archive.getBootCount()).mapToObj(archive::getBoot),
+                        boots.stream().map(BootState::toSnapshot))
+                .toList();
     }
 
     RobotSnapshot toSnapshot() {
         RobotSnapshot.Builder snapshot = RobotSnapshot.newBuilder()
                 .setName(name)
+                .setArchivedBoots(archive.records())
                 .setCounts(counters.toCounts())
                 .setBlockCount(blockCount)
                 .setLastSeenMillis(lastSeenMillis)
@@ -148,31 +150,36 @@ final class RobotState {
         return snapshot.build();
     }
 
-    private BootState findOrAddBoot(long bootId, long clockMillis) {
+    private @Nullable BootState findOrAddBoot(long bootId) {
         for (int index = boots.size() - 1; index >= 0; index--) {
             if (boots.get(index).id == bootId) {
                 return boots.get(index);
             }
         }
-        forgetBoots(clockMillis);
-        BootState boot =
-                new BootState(RobotSnapshot.Boot.newBuilder().setId(bootId).build());
+        int archiveIndex = archive.findBoot(bootId);
+        BootState boot;
+        if (archiveIndex >= 0) {
+            boot = new BootState(archive.getBoot(archiveIndex));
+            archive = archive.withoutBoot(archiveIndex);
+        } else if (boots.size() + archive.getBootCount() < MAX_BOOT_COUNT) {
+            boot = new BootState(RobotSnapshot.Boot.newBuilder().setId(bootId).build());
+        } else {
+            return null;
+        }
         boots.add(boot);
+        rangeCount += boot.storedSequences.getRangeCount();
+        archiveBoots();
         return boot;
     }
 
-    private void forgetBoots(long clockMillis) {
-        boots.removeIf(boot -> !boot.equals(currentBoot)
-                && clockMillis - boot.lastUseMillis > BOOT_EXPIRY_MILLIS
-                && blockCount - boot.lastUseBlockCount > BOOT_EXPIRY_BLOCK_COUNT);
-        if (boots.size() >= MAX_BOOT_COUNT) {
-            boots.stream()
-                    .filter(boot -> !boot.equals(currentBoot))
-                    .min(Comparator.comparingLong(boot -> boot.lastUseMillis))
-                    .ifPresent(boots::remove);
+    private void archiveBoots() {
+        for (int index = boots.size() - UNARCHIVED_BOOT_COUNT - 1; index >= 0; index--) {
+            BootState boot = boots.get(index);
+            if (!boot.equals(currentBoot) && BootArchive.canArchive(boot)) {
+                archive = archive.withBoot(boot);
+                rangeCount -= boot.storedSequences.getRangeCount();
+                boots.remove(index);
+            }
         }
-        rangeCount = boots.stream()
-                .mapToInt(boot -> boot.storedSequences.getRangeCount())
-                .sum();
     }
 }

@@ -51,11 +51,12 @@ final class SummaryApplier {
 
     private void applyFrame(SummaryBatch.Frame frame, long gatewayBootId, long arrivalMillis) {
         RobotState robot = state.findRobot(envelope, frame.getRobotId());
-        if (robot == null) {
+        BootState boot = robot == null ? null : robot.useBoot(frame.getBootId());
+        if (robot == null || boot == null) {
             refusedRobotIds.add(frame.getRobotId());
             return;
         }
-        BootState boot = robot.useBoot(frame.getBootId(), state.clockMillis);
+
         robot.recordFrame(frame, boot, gatewayBootId, arrivalMillis);
         for (int index = 0; index < frame.getSummariesCount(); index++) {
             Summary summary = frame.getSummaries(index);

@@ -15,6 +15,7 @@ import dev.koru.protocol.wire.TotalsQuery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -57,16 +58,16 @@ class ReportApplierTest {
     }
 
     @Test
-    void judgesLatenessPerReportAtArrivalOnTheGateway() throws IOException {
-        ReportBatch.Frame.Builder frame = createReportFrame(0, 1, 4).setWaitMillis(60_000);
-        frame.getBlockBuilder().setAgeMillis(ReportApplier.LATE_AGE_MILLIS - 1000);
+    void flagsEachReportThatIsTooOldForTheGateOnEnteringTheLog() throws IOException {
+        ReportBatch.Frame.Builder frame = createReportFrame(0, 1, 4).setWaitMillis(2000);
+        frame.getBlockBuilder().setAgeMillis(4000);
         partition.applyEntry(PartitionEntry.newBuilder()
-                .setReportBatch(TestFleet.createReportBatch(frame).setAgeMillis(60_000)));
+                .setReportBatch(TestFleet.createReportBatch(frame).setAgeMillis(3000)));
 
         assertThat(partition.readReports()).extracting(StoredReport::getLate).containsExactly(true, true, false, false);
         assertThat(partition.readReports())
                 .extracting(StoredReport::getArrivalEpochMillis)
-                .containsOnly(880_000L);
+                .containsOnly(995_000L);
         assertThat(partition.getCounts().getLateReportCount()).isEqualTo(2);
     }
 
@@ -91,7 +92,6 @@ class ReportApplierTest {
                 block -> block.setGap(true),
                 block -> block.setAgeMillis(-1),
                 block -> block.setSiteId(-1),
-                block -> block.setSiteId(10),
                 block -> block.setReports(block.getReports().substring(0, 4)));
     }
 
@@ -122,28 +122,43 @@ class ReportApplierTest {
     }
 
     @Test
-    void remembersBootsOfOfflineRobotAndForgetsThoseOfActiveOne() {
-        partition.applyReports(createFrameOfBoot(1));
-        partition.clockMillis = Duration.ofDays(400).toMillis();
-        assertThat(partition
-                        .applyReports(createFrameOfBoot(2), createFrameOfBoot(1))
-                        .duplicateCount())
-                .isEqualTo(1);
+    void storesReportsOfSiteThatARestoreRemoved() throws IOException {
+        ReportBatch.Frame.Builder frame = createReportFrame(0, 1, 1);
+        frame.getBlockBuilder().setSiteId(10);
 
-        partition.clockMillis += RobotState.BOOT_EXPIRY_MILLIS + 1;
-        LongStream.rangeClosed(1, RobotState.BOOT_EXPIRY_BLOCK_COUNT)
-                .forEach(sequence -> partition.applyReports(createReportFrame(0, sequence, 1)));
-        partition.applyReports(createFrameOfBoot(3));
-
-        assertThat(listRanges()).extracting(PartitionTotals.Range::getBootId).containsExactly(TestFleet.BOOT_ID, 3L);
+        assertThat(partition.applyReports(frame, frame).refusedRobotIds()).isEmpty();
+        assertThat(partition.readReports())
+                .extracting(StoredReport::getSiteName)
+                .containsExactly("");
     }
 
     @Test
-    void boundsTheBootsOfOneRobot() {
-        IntStream.rangeClosed(0, RobotState.MAX_BOOT_COUNT)
-                .forEach(bootId -> partition.applyReports(createFrameOfBoot(bootId)));
+    void remembersEveryBootAndRefusesNewOnesAtTheLimit() throws IOException {
+        long[] bootIds =
+                new SplittableRandom(1).longs(RobotState.MAX_BOOT_COUNT).toArray();
+        LongStream.of(bootIds).forEach(bootId -> partition.applyReports(createFrameOfBoot(bootId)));
+        partition.clockMillis = Duration.ofDays(400).toMillis();
+        partition.restartFromSnapshot();
 
-        assertThat(listRanges()).hasSize(RobotState.MAX_BOOT_COUNT).noneMatch(range -> range.getBootId() == 0);
+        assertThat(partition.applyReports(createFrameOfBoot(0)).refusedRobotIds())
+                .containsExactly(0);
+        LongStream.of(bootIds).limit(1000).forEach(bootId -> partition.applyReports(createFrameOfBoot(bootId)));
+
+        assertThat(partition.getCounts().getReportCount()).isEqualTo(RobotState.MAX_BOOT_COUNT);
+        assertThat(partition.getCounts().getDuplicateReportCount()).isEqualTo(1000);
+        assertThat(listRanges()).hasSize(RobotState.MAX_BOOT_COUNT);
+    }
+
+    @Test
+    void acceptsMissingReportsOfEarlierBoots() {
+        partition.applyReports(createReportFrame(0, 2, 1), createFrameOfBoot(1));
+        LongStream.range(10, 20).forEach(bootId -> partition.applyReports(createFrameOfBoot(bootId)));
+        ReportBatch.Frame.Builder archived = createReportFrame(0, 1, 5);
+        archived.getBlockBuilder().setBootId(1);
+
+        assertThat(partition.applyReports(createReportFrame(0, 1, 3)).acceptedCount())
+                .isEqualTo(2);
+        assertThat(partition.applyReports(archived).acceptedCount()).isEqualTo(4);
     }
 
     private List<PartitionTotals.Range> listRanges() {

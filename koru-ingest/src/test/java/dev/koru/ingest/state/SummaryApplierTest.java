@@ -38,6 +38,20 @@ class SummaryApplierTest {
     }
 
     @Test
+    void remembersSummariesOfArchivedBoot() {
+        IntStream.range(0, 10)
+                .forEach(bootId -> partition.applySummaries(
+                        FLEET_GATEWAY, createSummaryFrame(CANARY, 1, 0).setBootId(bootId)));
+
+        assertThat(partition.applySummaries(
+                        FLEET_GATEWAY,
+                        createSummaryFrame(CANARY, sequence, 1),
+                        createSummaryFrame(CANARY, sequence + 1, 0)))
+                .extracting(ApplyResult::duplicateCount, ApplyResult::acceptedCount)
+                .containsExactly(1L, 1L);
+    }
+
+    @Test
     void scoresSilenceOfRobotOnHealthyGateway() {
         runSeconds(15, () -> partition.applySummaries(CANARY_GATEWAY));
         assertThat(partition.countScoredEvents()).isPositive();

@@ -15,12 +15,12 @@ import java.util.TreeMap;
 /** Counts the distinct raw reports that one robot produced, sent and had acknowledged, over all of its boots. */
 final class ReportRecorder {
     /** A report that is older than this when it is first sent must be flagged late. */
-    private static final long LATE_AGE_MILLIS = 181_000;
+    private static final long LATE_AGE_MILLIS = 10_000;
     /** A crash may lose the reports of the current and the previous period, which the agent may not have synced. */
     private static final long SYNC_PERIOD_MILLIS = 1_500;
 
     /** Leaves room for the rate errors of the clocks that measure a report's age. */
-    private static final long TIMELY_AGE_MILLIS = 170_000;
+    private static final long TIMELY_AGE_MILLIS = 9_000;
 
     private static final int MAX_TRACKED_BLOCKS = 64;
 
