@@ -3,6 +3,6 @@ import globals from "globals";
 
 export default [
   js.configs.recommended,
-  { files: ["src/main/**"], languageOptions: { globals: globals.browser } },
-  { files: ["src/test/**"], languageOptions: { globals: globals.node } },
+  { files: ["src/main/**", "src/benchmark/**"], languageOptions: { globals: globals.browser } },
+  { files: ["src/test/**", "src/benchmark/**"], languageOptions: { globals: globals.node } },
 ];

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import generateTypes, { astToString } from "openapi-typescript";
-import { chromium } from "playwright-core";
+import { launchBrowser } from "./browser.js";
 import { LocalCluster, MARKUP_TEXT, runProgram } from "./local-cluster.js";
 
 const COHORT_COUNT = 60_000;
@@ -11,8 +11,7 @@ const cluster = new LocalCluster();
 let browser;
 
 before(async () => {
-  const executablePath = process.env.CHROMIUM ?? (await runProgram("which", ["chromium"])).stdout.trim();
-  browser = await chromium.launch({ executablePath });
+  browser = await launchBrowser();
   await cluster.start();
 });
 

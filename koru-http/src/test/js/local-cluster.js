@@ -11,14 +11,16 @@ export const MARKUP_TEXT = "<b id=injected>text</b>";
 
 /** Three server processes in a temporary directory, driven through the command line. */
 export class LocalCluster {
-  async start() {
+  async start(...initOptions) {
     this.directory = await mkdtemp(join(tmpdir(), "koru-"));
-    await this.runCommand("cluster", "init");
+    await this.runCommand("cluster", "init", ...initOptions);
     await this.runCommand("cluster", "start");
     const status = await this.runCommand("cluster", "status");
     const formatAddress = ({ node }) => `${node.host}:${node.base_port}`;
     this.addresses = status.nodes.map(formatAddress);
     this.followerUrl = `https://${formatAddress(status.nodes.find(({ node }) => node.name !== status.leader))}`;
+    this.leaderUrl = `https://${formatAddress(status.nodes.find(({ node }) => node.name === status.leader))}`;
+    this.adminToken = (await readFile(join(this.directory, ".koru/admin.token"), "utf8")).trim();
     this.caFile = join(this.directory, ".koru/operator/node-ca.crt");
   }
 
@@ -27,14 +29,15 @@ export class LocalCluster {
     await rm(this.directory, { recursive: true });
   }
 
-  async runCommand(...commandArguments) {
+  /** Returns a promise of the output, with the process as its `child`. */
+  startCommand(...commandArguments) {
     // KORU_ variables could direct the commands at another cluster.
     const env = Object.fromEntries(Object.entries(process.env).filter(([name]) => !name.startsWith("KORU_")));
-    const { stdout } = await runProgram(join(REPOSITORY_ROOT, "koru"), [...commandArguments, "--json"], {
-      cwd: this.directory,
-      env,
-    });
-    return JSON.parse(stdout);
+    return runProgram(join(REPOSITORY_ROOT, "koru"), commandArguments, { cwd: this.directory, env });
+  }
+
+  async runCommand(...commandArguments) {
+    return JSON.parse((await this.startCommand(...commandArguments, "--json")).stdout);
   }
 
   async createFile(name, content) {
@@ -45,6 +48,12 @@ export class LocalCluster {
   async createToken(role) {
     await this.runCommand("token", "create", role, "--role", role, "--secret-file", `${role}.token`);
     return readFile(join(this.directory, `${role}.token`), "utf8");
+  }
+
+  /** Registers the known-good model "v1" and the candidate "v2". */
+  async registerModels() {
+    await this.runCommand("model", "register", await this.createFile("v1.bin", "old"), "--name", "v1", "--known-good");
+    await this.runCommand("model", "register", await this.createFile("v2.bin", "new"), "--name", "v2");
   }
 
   /** Starts the rollout "picker" on one-robot cohorts, 150 to a site. No agent is connected. */
@@ -59,8 +68,7 @@ export class LocalCluster {
       "import",
       await this.createFile("fleet.csv", `robot_id,site,hardware_revision,task\n${rows.join("")}`),
     );
-    await this.runCommand("model", "register", await this.createFile("v1.bin", "old"), "--name", "v1", "--known-good");
-    await this.runCommand("model", "register", await this.createFile("v2.bin", "new"), "--name", "v2");
+    await this.registerModels();
     const spec = {
       name: "picker",
       model: "v2",
