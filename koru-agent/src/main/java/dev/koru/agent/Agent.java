@@ -104,11 +104,10 @@ public final class Agent {
 
     private final class LinkListener implements GatewayLink.Listener {
         @Override
-        public Hello createHello() {
+        public Hello.Builder createHello() {
             return Hello.newBuilder()
                     .setBootId(bootId)
-                    .setHighestStamp(supervisor.getState().getHighestStamp())
-                    .build();
+                    .setHighestStamp(supervisor.getState().getHighestStamp());
         }
 
         @Override

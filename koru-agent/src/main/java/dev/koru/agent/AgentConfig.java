@@ -10,16 +10,9 @@ import java.util.List;
  * @param installedDigest the known-good model of a robot without saved state; empty if its file is unknown
  * @param spoolCapacityBytes above it, the oldest unacknowledged reports become gaps
  * @param revertTimeout a slower revert stops the robot
- * @param standbyConnection keeps a second connection, over which a rollback arrives without delay when the gateway
- *     fails. Off by default, because it doubles the gateways' sockets and fan-out to save 1 to 3 s. Enable it if
- *     those seconds matter, or if gateways have few cores for handshakes. See journal/gateway-failover.md.
  */
 public record AgentConfig(
-        List<NodeAddress> gateways,
-        String installedDigest,
-        long spoolCapacityBytes,
-        Duration revertTimeout,
-        boolean standbyConnection) {
+        List<NodeAddress> gateways, String installedDigest, long spoolCapacityBytes, Duration revertTimeout) {
     /** Holds 24 hours of reports of any content at 5 a second, and about a month of typical ones at 1 a second. */
     public static final long DEFAULT_SPOOL_CAPACITY_BYTES = 8L << 20;
 
@@ -32,6 +25,6 @@ public record AgentConfig(
     }
 
     public AgentConfig(List<NodeAddress> gateways, String installedDigest) {
-        this(gateways, installedDigest, DEFAULT_SPOOL_CAPACITY_BYTES, DEFAULT_REVERT_TIMEOUT, false);
+        this(gateways, installedDigest, DEFAULT_SPOOL_CAPACITY_BYTES, DEFAULT_REVERT_TIMEOUT);
     }
 }

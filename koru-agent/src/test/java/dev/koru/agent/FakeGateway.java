@@ -22,6 +22,7 @@ import java.util.List;
 /** One gateway of a {@link FakeCluster}. */
 public final class FakeGateway {
     private static final int HEARTBEAT_MILLIS = 1500;
+    private static final int STANDBY_HEARTBEAT_MILLIS = 30_000;
 
     public final SimulatedMachine machine;
     public boolean degraded;
@@ -47,6 +48,11 @@ public final class FakeGateway {
 
     public void broadcastDirective(Directive directive) {
         connections.forEach(connection -> connection.send(createUpdate(directive)));
+    }
+
+    public void rejectConnections() {
+        connections.forEach(connection -> connection.send(
+                GatewayMessage.newBuilder().setRejection("too few sockets").build()));
     }
 
     private GatewayMessage createUpdate(Directive directive) {
@@ -82,6 +88,7 @@ public final class FakeGateway {
     private final class Session implements ConnectionListener<RobotMessage> {
         private final Connection<GatewayMessage> connection;
 
+        private boolean standby;
         private final DeadlineTimer heartbeatTimer =
                 new DeadlineTimer(eventLoop, () -> sendAcknowledgement(ReportFrame.getDefaultInstance()));
 
@@ -90,7 +97,7 @@ public final class FakeGateway {
         }
 
         private void admitRobot() {
-            heartbeatTimer.setDelay(HEARTBEAT_MILLIS);
+            scheduleHeartbeat();
             connections.add(connection);
             connection.send(createUpdate(cluster.directive));
         }
@@ -99,15 +106,27 @@ public final class FakeGateway {
             connection.send(GatewayMessage.newBuilder()
                     .setAcknowledgement(acknowledgeFrame(frame))
                     .build());
-            heartbeatTimer.setDelay(HEARTBEAT_MILLIS);
+            scheduleHeartbeat();
+        }
+
+        private void scheduleHeartbeat() {
+            heartbeatTimer.setDelay(standby ? STANDBY_HEARTBEAT_MILLIS : HEARTBEAT_MILLIS);
         }
 
         @Override
         public void onMessage(RobotMessage message) {
-            if (message.hasHello()) {
+            if (message.hasHello() && standby) {
+                standby = false;
+                scheduleHeartbeat();
+                connection.send(createUpdate(cluster.directive));
+            } else if (standby) {
+                sendAcknowledgement(ReportFrame.getDefaultInstance());
+            } else if (message.hasHello()) {
                 cluster.helloCount++;
+                standby = message.getHello().getStandby();
                 eventLoop.schedule(cluster.helloDelay, this::admitRobot);
             } else if (message.hasFrame()) {
+
                 cluster.frames.add(message.getFrame());
                 sendAcknowledgement(message.getFrame());
             } else if (cluster.granting && !degraded) {

@@ -33,7 +33,7 @@ public final class SimulatedRobot {
     public Consumer<String> switchObserver = digest -> {};
     public Duration switchTime = Duration.ofMillis(50);
     public long spoolCapacityBytes = AgentConfig.DEFAULT_SPOOL_CAPACITY_BYTES;
-    public boolean standbyConnection;
+
     public Agent agent;
     public MemoryControlProcess control;
 
@@ -57,11 +57,7 @@ public final class SimulatedRobot {
                 .map(name -> new NodeAddress("", name, 0))
                 .toList();
         AgentConfig config = new AgentConfig(
-                gateways,
-                FakeCluster.MODEL_A.getDigest(),
-                spoolCapacityBytes,
-                AgentConfig.DEFAULT_REVERT_TIMEOUT,
-                standbyConnection);
+                gateways, FakeCluster.MODEL_A.getDigest(), spoolCapacityBytes, AgentConfig.DEFAULT_REVERT_TIMEOUT);
         try {
             AgentStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("storage"));
             agent = new Agent(

@@ -9,10 +9,9 @@ import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -20,6 +19,8 @@ import java.util.stream.IntStream;
  * follows the controllers, so a decision never queues behind reports.
  */
 public final class Gateway {
+    private static final Duration SHARD_BATCH_DELAY = Duration.ofMillis(15);
+
     private final NodeContext context;
     private final List<Shard> shards = new ArrayList<>();
     private final ControllerClient controllers;
@@ -33,7 +34,7 @@ public final class Gateway {
         this.context = context;
         Environment environment = context.environment();
         EventLoop controlLoop = environment.createEventLoop("gateway-control");
-        Map<String, RobotSession> sessions = new ConcurrentHashMap<>();
+        SessionRegistry sessions = new SessionRegistry();
         controllers = new ControllerClient(context, controlLoop, new ControllerListener());
         confirmer = new QuorumConfirmer(controlLoop, controllers::broadcast);
         suspensions = new SuspendService(
@@ -41,7 +42,7 @@ public final class Gateway {
                 controlLoop,
                 controllers::broadcast,
                 confirmer,
-                sessions::size,
+                sessions::getActiveCount,
                 () -> publishView(view.getClusterView()));
         modelCache = new ModelCache(context);
         EventLoop forwardLoop = environment.createEventLoop("gateway-forward");
@@ -58,7 +59,7 @@ public final class Gateway {
                 sessions,
                 new GatewayMetrics(registry, sessions));
         for (int index = 0; index < shardCount; index++) {
-            shards.add(new Shard(environment.createBatchingEventLoop("gateway-shard"), services));
+            shards.add(new Shard(environment.createBatchingEventLoop("gateway-shard", SHARD_BATCH_DELAY), services));
         }
     }
 
@@ -121,7 +122,7 @@ public final class Gateway {
         @Override
         public NodeHeartbeat createHeartbeat() {
             return NodeHeartbeat.newBuilder()
-                    .setConnectedRobotCount(services.sessions().size())
+                    .setConnectedRobotCount(services.sessions().getActiveCount())
                     .setOmitGatePlans(true)
                     .build();
         }

@@ -61,7 +61,9 @@ final class RobotConnection implements ConnectionListener<RobotMessage> {
                     "more than " + RobotLimits.MAX_SUMMARIES_PER_SECOND + " summaries per second");
         }
         if (session == null) {
-            openSession(message);
+            openSession(message, nowMillis);
+        } else if (message.hasHello() && session.isStandby()) {
+            session.acceptHello(message.getHello(), nowMillis);
         } else if (message.hasFrame()) {
             FrameValidator.validateFrame(message.getFrame());
             session.acceptFrame(message.getFrame(), nowMillis);
@@ -72,7 +74,7 @@ final class RobotConnection implements ConnectionListener<RobotMessage> {
         }
     }
 
-    private void openSession(RobotMessage message) {
+    private void openSession(RobotMessage message, long nowMillis) {
         if (!message.hasHello()) {
             throw new IllegalArgumentException("the first message is " + message.getBodyCase() + ", expected HELLO");
         }
@@ -82,7 +84,7 @@ final class RobotConnection implements ConnectionListener<RobotMessage> {
                 .orElseThrow(() -> new IllegalArgumentException(describeRefusal()));
         session = new RobotSession(connection, shard, placement, message.getHello());
         shard.addSession(session);
-        session.sendDirective();
+        session.acceptHello(message.getHello(), nowMillis);
     }
 
     private String describeRefusal() {

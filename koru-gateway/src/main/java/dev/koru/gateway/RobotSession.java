@@ -8,6 +8,7 @@ import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.SequenceRange;
 import dev.koru.protocol.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,13 @@ final class RobotSession {
     /** Longer than the robot's frame period, so that a healthy connection needs no separate heartbeat. */
     private static final long HEARTBEAT_MILLIS = 1250;
 
+    /** A standby has no idle timeout. TCP closes it when it cannot deliver these heartbeats. */
+    private static final long STANDBY_HEARTBEAT_MILLIS = 30_000;
+
     private static final long IDLE_TIMEOUT_MILLIS = 8000;
-    /** Applies near the connection limit, so that probes cannot lock out a robot that has no connection. */
-    private static final long PROBE_TIMEOUT_MILLIS = 1000;
+
+    /** Applies near the connection limit, so that standbys cannot lock out a robot that has no connection. */
+    private static final long EVICTION_TIMEOUT_MILLIS = 1000;
     /** A connection that closes within this time after a fault of the cluster is attributed to that fault. */
     private static final long FAULT_WINDOW_MILLIS = IDLE_TIMEOUT_MILLIS + 2000;
 
@@ -34,13 +39,14 @@ final class RobotSession {
     private long sendTimeMillis;
     private long receiveTimeMillis;
     private boolean superseded;
+    private boolean standby;
 
     RobotSession(Connection<GatewayMessage> connection, Shard shard, FleetView.Placement placement, Hello hello) {
         this.connection = connection;
         this.shard = shard;
         this.placement = placement;
-        this.awaitedStamp = shard.getView().isOlderThan(hello.getHighestStamp()) ? hello.getHighestStamp() : null;
-        this.receiveTimeMillis = shard.getEventLoop().getTimeMillis();
+
+        this.standby = hello.getStandby();
         this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
     }
 
@@ -64,6 +70,10 @@ final class RobotSession {
         connection.close();
     }
 
+    boolean isStandby() {
+        return standby;
+    }
+
     boolean isMonitored() {
         return forwarder.getLease().isMonitored(getEventLoop().getTimeMillis());
     }
@@ -78,9 +88,24 @@ final class RobotSession {
         }
     }
 
+    /** Answers the first Hello, or the one that makes a standby session active. */
+    void acceptHello(Hello hello, long nowMillis) {
+        receiveTimeMillis = nowMillis;
+        if (standby && !hello.getStandby()) {
+            standby = false;
+            shard.getServices().sessions().recordActivation();
+        }
+        awaitedStamp = shard.getView().isOlderThan(hello.getHighestStamp()) ? hello.getHighestStamp() : null;
+        sendDirective();
+    }
+
     void acceptFrame(ReportFrame frame, long nowMillis) {
         receiveTimeMillis = nowMillis;
-        forwarder.forwardFrame(frame, nowMillis);
+        if (standby) {
+            sendAcknowledgement(nowMillis);
+        } else {
+            forwarder.forwardFrame(frame, nowMillis);
+        }
     }
 
     /** Closes the connection of a robot that was removed, revoked or moved to another site. */
@@ -123,7 +148,12 @@ final class RobotSession {
                 .setLeaseRolloutId(canaryRolloutId)
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
                 .setDegraded(isDegraded(nowMillis));
-        send(GatewayMessage.newBuilder().setAcknowledgement(acknowledgement).build());
+        GatewayMessage message =
+                GatewayMessage.newBuilder().setAcknowledgement(acknowledgement).build();
+        for (SequenceRange range : message.getAcknowledgement().getRangesList()) {
+            shard.getServices().metrics().acknowledgedReports().increment(range.getReportCount());
+        }
+        send(message);
     }
 
     void checkTimers(long nowMillis) {
@@ -131,11 +161,17 @@ final class RobotSession {
             awaitedStamp = null;
             sendDirective();
         }
-        boolean evictable =
-                !forwarder.hasForwardedStatus() && shard.getServices().network().isNearConnectionLimit();
-        if (nowMillis - receiveTimeMillis > (evictable ? PROBE_TIMEOUT_MILLIS : IDLE_TIMEOUT_MILLIS)) {
+        long idleMillis = nowMillis - receiveTimeMillis;
+        if (standby
+                && idleMillis > EVICTION_TIMEOUT_MILLIS
+                && shard.getServices().network().isNearConnectionLimit()) {
+            send(GatewayMessage.newBuilder()
+                    .setRejection("the gateway's open-file limit leaves no socket for a standby connection")
+                    .build());
             connection.close();
-        } else if (nowMillis - sendTimeMillis >= HEARTBEAT_MILLIS) {
+        } else if (!standby && idleMillis > IDLE_TIMEOUT_MILLIS) {
+            connection.close();
+        } else if (nowMillis - sendTimeMillis >= (standby ? STANDBY_HEARTBEAT_MILLIS : HEARTBEAT_MILLIS)) {
             sendAcknowledgement(nowMillis);
         }
     }

@@ -4,11 +4,15 @@ import dev.koru.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** The sessions of one event loop. Views and confirmations arrive in the order in which the controllers sent them. */
 final class Shard {
     private static final Duration SCAN_PERIOD = Duration.ofMillis(250);
     private static final long PAUSE_THRESHOLD_MILLIS = 1500;
+
+    /** Most directives on standby connections are duplicates, so they wait until the other fan-out has ended. */
+    private static final Duration STANDBY_DIRECTIVE_DELAY = Duration.ofMillis(250);
 
     private final EventLoop eventLoop;
     private final GatewayServices services;
@@ -55,7 +59,7 @@ final class Shard {
 
     void addSession(RobotSession session) {
         sessions.add(session);
-        RobotSession previous = services.sessions().put(session.getRobotName(), session);
+        RobotSession previous = services.sessions().addSession(session);
         if (previous != null) {
             previous.getEventLoop().execute(previous::supersede);
         }
@@ -64,7 +68,7 @@ final class Shard {
     void removeSession(RobotSession session) {
         sessions.remove(session);
         grantIssuer.removeRequest(session);
-        services.sessions().remove(session.getRobotName(), session);
+        services.sessions().removeSession(session);
     }
 
     void applyView(FleetView next) {
@@ -82,8 +86,20 @@ final class Shard {
         if (settingsChanged) {
             sessions.forEach(RobotSession::sendDirective);
         } else if (assignmentsChanged) {
-            sessions.forEach(RobotSession::sendDirectiveIfChanged);
+            sendChangedDirectives();
         }
+    }
+
+    private void sendChangedDirectives() {
+        long startNanos = eventLoop.getNanoTime();
+        for (RobotSession session : sessions) {
+            if (!session.isStandby()) {
+                session.sendDirectiveIfChanged();
+            }
+        }
+        eventLoop.execute(
+                () -> services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS));
+        eventLoop.schedule(STANDBY_DIRECTIVE_DELAY, () -> sessions.forEach(RobotSession::sendDirectiveIfChanged));
     }
 
     void applyConfirmation(long round) {

@@ -179,6 +179,10 @@ final class GatewayFixture {
         return new Robot(name, createStamp(0));
     }
 
+    Robot connectStandby(String name) {
+        return new Robot(name, Hello.newBuilder().setStandby(true));
+    }
+
     static Stamp createStamp(long index) {
         return Stamp.newBuilder().setGeneration(1).setEpoch(1).setIndex(index).build();
     }
@@ -219,14 +223,21 @@ final class GatewayFixture {
         final Connection<RobotMessage> connection;
 
         Robot(String name, Stamp highestStamp) {
+            this(name, Hello.newBuilder().setHighestStamp(highestStamp));
+        }
+
+        private Robot(String name, Hello.Builder hello) {
             Environment environment = simulation.addMachine(name).start();
             connection = environment
                     .getNetwork()
                     .connect(Services.ROBOT, GATEWAY, environment.createEventLoop(name), createListener(messages::add));
             runForMillis(10);
-            connection.send(RobotMessage.newBuilder()
-                    .setHello(Hello.newBuilder().setBootId(5).setHighestStamp(highestStamp))
-                    .build());
+            sendHello(hello);
+        }
+
+        void sendHello(Hello.Builder hello) {
+            connection.send(
+                    RobotMessage.newBuilder().setHello(hello.setBootId(5)).build());
             runForMillis(10);
         }
 

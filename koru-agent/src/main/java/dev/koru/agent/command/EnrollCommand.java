@@ -105,14 +105,7 @@ final class EnrollCommand implements Callable<Integer> {
             Yaml.write(
                     directory.getConfigFile(),
                     new DaemonConfig(
-                            enrollment.gateways(),
-                            profile.endpoints(),
-                            installedModelFile,
-                            null,
-                            null,
-                            false,
-                            null,
-                            null));
+                            enrollment.gateways(), profile.endpoints(), installedModelFile, null, null, null, null));
         }
         command.commandLine()
                 .getOut()

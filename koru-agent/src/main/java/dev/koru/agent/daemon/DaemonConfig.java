@@ -27,7 +27,7 @@ public record DaemonConfig(
         @Nullable String installedModel,
         @Nullable Integer spoolCapacityMib,
         @Nullable Integer revertTimeoutSeconds,
-        boolean standbyConnection,
+
         @Nullable SiteCacheAddress siteCache,
         @Nullable Hooks hooks) {
     /** Where the site's cache listens, and the robot id in its certificate. */
@@ -82,7 +82,6 @@ public record DaemonConfig(
                 spoolCapacityMib == null ? AgentConfig.DEFAULT_SPOOL_CAPACITY_BYTES : (long) spoolCapacityMib << 20,
                 revertTimeoutSeconds == null
                         ? AgentConfig.DEFAULT_REVERT_TIMEOUT
-                        : Duration.ofSeconds(revertTimeoutSeconds),
-                standbyConnection);
+                        : Duration.ofSeconds(revertTimeoutSeconds));
     }
 }

@@ -24,12 +24,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one connection to a gateway. It knows nothing about models, so canaries and controls behave identically.
+ * Keeps an active connection to one gateway and a standby connection to another. Both deliver directives, so the failure
+ * of one gateway does not delay a rollback. It knows nothing about models, so canaries and controls behave identically.
  *
- * <p>Each robot tries the gateways in its own random order. A closed or silent connection is replaced at once. A
- * degraded gateway still delivers suspend orders, so the robot stays on it and probes the others with a second
- * connection, ever more rarely, until one is healthy. A probe of another degraded gateway stays open for a few seconds,
- * because that gateway may only be waiting for an election. Confined to the agent's event loop.
+ * <p>Each robot tries the gateways in its own random order. The standby replaces a closed or silent connection at once. A
+ * degraded gateway still delivers suspend orders, so the robot stays on it until the standby answers that it is healthy,
+ * and meanwhile tries the other gateways at increasing intervals. Confined to the agent's event loop.
  */
 public final class GatewayLink {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLink.class);
@@ -39,18 +39,21 @@ public final class GatewayLink {
     private static final long RETRY_JITTER_MILLIS = 500;
     private static final long MAX_RETRY_JITTER_MILLIS = 3000;
     private static final long PROBE_JITTER_MILLIS = 500;
-    private static final long PROBE_DURATION_MILLIS = 5000;
+
     private static final long PROBE_BACKOFF_MILLIS = 5000;
     private static final long MAX_PROBE_BACKOFF_MILLIS = 10_000;
     private static final long REBALANCE_DELAY_MILLIS = 600_000;
-    private static final long STANDBY_DELAY_MILLIS = 5000;
-    private static final long STANDBY_HEARTBEAT_MILLIS = 4000;
+    private static final long STANDBY_DELAY_MILLIS = 2000;
+    private static final long STANDBY_SILENCE_TIMEOUT_MILLIS = 45_000;
+
+    /** A slow handshake means that other robots are waiting for their first connection, so the standby waits longer. */
+    private static final int STANDBY_DELAY_PER_CONNECT_TIME = 5;
 
     /** Receives the link's events. */
     public interface Listener {
-        Hello createHello();
+        Hello.Builder createHello();
 
-        /** Runs for the updates of every connection, including probes. */
+        /** Runs for the updates of every connection, including the standby. */
         void onDirectiveUpdate(DirectiveUpdate update);
 
         /** A new connection has received its directive, and carries the robot's messages from now on. */
@@ -67,7 +70,7 @@ public final class GatewayLink {
     private final RandomGenerator random;
     private final List<NodeAddress> gateways = new ArrayList<>();
     private final Listener listener;
-    private final boolean standbyEnabled;
+
     private final DeadlineTimer connectTimer;
     private @Nullable Session activeSession;
     private @Nullable Session pendingSession;
@@ -75,6 +78,7 @@ public final class GatewayLink {
     private int nextGatewayIndex;
     private int failedAttemptCount;
     private long connectTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
+    private long standbyDelayMillis;
     private String lastRejection = "";
 
     public GatewayLink(
@@ -83,7 +87,7 @@ public final class GatewayLink {
         this.network = network;
         this.random = random;
         this.listener = listener;
-        standbyEnabled = config.standbyConnection() && config.gateways().size() > 1;
+
         config.gateways().forEach(address -> gateways.add(random.nextInt(gateways.size() + 1), address));
         connectTimer = new DeadlineTimer(eventLoop, this::connectToNextGateway);
     }
@@ -117,12 +121,14 @@ public final class GatewayLink {
         if (activeSession != null && activeSession.gatewayIndex == nextGatewayIndex) {
             nextGatewayIndex = (nextGatewayIndex + 1) % gateways.size();
         }
-        if (standbySession != null && standbySession.gatewayIndex == nextGatewayIndex) {
-            closeSession(standbySession);
-            standbySession = null;
-        }
-        pendingSession = new Session(nextGatewayIndex);
+        int gatewayIndex = nextGatewayIndex;
         nextGatewayIndex = (nextGatewayIndex + 1) % gateways.size();
+        if (standbySession != null && standbySession.gatewayIndex == gatewayIndex) {
+            standbySession.requestHealth();
+            scheduleNextAttempt();
+        } else {
+            pendingSession = new Session(gatewayIndex);
+        }
     }
 
     private void scheduleNextAttempt() {
@@ -133,26 +139,42 @@ public final class GatewayLink {
         if (activeSession == null) {
             long jitterMillis = FAILOVER_JITTER_MILLIS + RETRY_JITTER_MILLIS * (failedAttemptCount / gateways.size());
             connectTimer.setDelay(random.nextLong(Math.min(jitterMillis, MAX_RETRY_JITTER_MILLIS)));
-        } else if (!activeSession.isHealthy() && gateways.size() > 1) {
-            long backoffMillis = Math.min(PROBE_BACKOFF_MILLIS * failedAttemptCount, MAX_PROBE_BACKOFF_MILLIS);
-            connectTimer.setDelay(backoffMillis + random.nextLong(backoffMillis + PROBE_JITTER_MILLIS));
-        } else if (standbyEnabled && standbySession == null) {
-            connectTimer.setDelay(STANDBY_DELAY_MILLIS + random.nextLong(STANDBY_DELAY_MILLIS));
+        } else if (gateways.size() == 1) {
+            return;
+        } else if (!activeSession.isHealthy()) {
+            scheduleWithJitter(getBackoffMillis(standbySession == null ? failedAttemptCount : failedAttemptCount + 1));
+        } else if (standbySession == null) {
+            scheduleWithJitter(Math.max(standbyDelayMillis, getBackoffMillis(failedAttemptCount)));
         } else if (activeSession.gatewayIndex != 0) {
             // Returning to the first choice spreads the fleet evenly again after a gateway restart.
             nextGatewayIndex = 0;
-            connectTimer.setDelay(REBALANCE_DELAY_MILLIS + random.nextLong(REBALANCE_DELAY_MILLIS));
+            scheduleWithJitter(REBALANCE_DELAY_MILLIS);
         }
+    }
+
+    private void scheduleWithJitter(long minDelayMillis) {
+        connectTimer.setDelay(minDelayMillis + random.nextLong(minDelayMillis + PROBE_JITTER_MILLIS));
+    }
+
+    private static long getBackoffMillis(int attemptCount) {
+        return Math.min(PROBE_BACKOFF_MILLIS * attemptCount, MAX_PROBE_BACKOFF_MILLIS);
+    }
+
+    private boolean isBetterThanActive(Session session) {
+        return activeSession == null
+                || (session.isHealthy() && (!activeSession.isHealthy() || session.gatewayIndex == 0));
     }
 
     private void onFirstDirective(Session session) {
         pendingSession = null;
-        if (activeSession == null
-                || (session.isHealthy() && (!activeSession.isHealthy() || session.gatewayIndex == 0))) {
+        standbyDelayMillis = STANDBY_DELAY_MILLIS
+                + STANDBY_DELAY_PER_CONNECT_TIME * (eventLoop.getTimeMillis() - session.startMillis);
+        if (isBetterThanActive(session)) {
             activateSession(session);
         } else {
             closeSession(standbySession);
             standbySession = session;
+            session.resetSilenceTimer();
             failedAttemptCount++;
         }
         scheduleNextAttempt();
@@ -164,6 +186,7 @@ public final class GatewayLink {
         if (session == standbySession) {
             standbySession = null;
         }
+        session.endStandby();
         failedAttemptCount = session.isHealthy() ? 0 : 1;
         connectTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
         lastRejection = "";
@@ -174,9 +197,7 @@ public final class GatewayLink {
     private void onSessionClosed(Session session, String reason) {
         if (session == standbySession) {
             standbySession = null;
-            if (!standbyEnabled) {
-                return;
-            }
+
         } else if (session == activeSession && standbySession != null) {
             activateSession(standbySession);
         } else if (session == activeSession) {
@@ -216,13 +237,14 @@ public final class GatewayLink {
     private final class Session implements ConnectionListener<GatewayMessage> {
         private final int gatewayIndex;
         private final long startMillis = eventLoop.getTimeMillis();
-        private final Hello hello = listener.createHello();
+        private Hello hello =
+                listener.createHello().setStandby(activeSession != null).build();
         private final Connection<RobotMessage> connection;
         private final DeadlineTimer silenceTimer;
         private boolean degraded;
         private boolean current;
         private boolean timedOut;
-        private long standbyHeartbeatMillis = startMillis;
+        private boolean healthRequested;
 
         Session(int gatewayIndex) {
             this.gatewayIndex = gatewayIndex;
@@ -244,16 +266,44 @@ public final class GatewayLink {
             return current && !degraded;
         }
 
+        /** Makes the gateway of a standby connection send a heartbeat now. */
+        void requestHealth() {
+            if (!healthRequested) {
+                healthRequested = true;
+                silenceTimer.setDelay(SILENCE_TIMEOUT_MILLIS);
+                connection.send(RobotMessage.newBuilder()
+                        .setFrame(ReportFrame.getDefaultInstance())
+                        .build());
+            }
+        }
+
+        /** Repeats the Hello, because the other connection may have raised the robot's highest stamp. */
+        void endStandby() {
+            if (hello.getStandby()) {
+                hello = listener.createHello().build();
+                sendHello();
+                resetSilenceTimer();
+            }
+        }
+
+        private void sendHello() {
+            connection.send(RobotMessage.newBuilder().setHello(hello).build());
+        }
+
+        void resetSilenceTimer() {
+            silenceTimer.setDelay(this == standbySession ? STANDBY_SILENCE_TIMEOUT_MILLIS : SILENCE_TIMEOUT_MILLIS);
+        }
+
         @Override
         public void onOpen() {
             // The gateway is alive, and its half of the handshake may still be queued.
             silenceTimer.setDelay(MAX_CONNECT_TIMEOUT_MILLIS);
-            connection.send(RobotMessage.newBuilder().setHello(hello).build());
+            sendHello();
         }
 
         @Override
         public void onMessage(GatewayMessage message) {
-            silenceTimer.setDelay(SILENCE_TIMEOUT_MILLIS);
+            resetSilenceTimer();
             boolean wasHealthy = isHealthy();
             if (message.hasRejection()) {
                 onRejection(message.getRejection());
@@ -264,6 +314,9 @@ public final class GatewayLink {
                     degraded = message.getAcknowledgement().getDegraded();
                 }
                 listener.onMessage(message, current);
+                if (!isHealthy() && standbySession != null) {
+                    standbySession.requestHealth();
+                }
             } else if (this == standbySession) {
                 onStandbyHeartbeat(message.getAcknowledgement());
             }
@@ -284,23 +337,18 @@ public final class GatewayLink {
 
         private void onStandbyHeartbeat(Acknowledgement heartbeat) {
             degraded = heartbeat.getDegraded();
-            boolean needed = activeSession != null && !activeSession.isHealthy();
-            if (needed && isHealthy()) {
+            if (healthRequested && isBetterThanActive(this)) {
                 activateSession(this);
                 scheduleNextAttempt();
-            } else if (!standbyEnabled) {
-                if (!needed || eventLoop.getTimeMillis() - startMillis >= PROBE_DURATION_MILLIS) {
-                    connection.close();
-                }
-            } else if (eventLoop.getTimeMillis() - standbyHeartbeatMillis >= STANDBY_HEARTBEAT_MILLIS) {
-                standbyHeartbeatMillis = eventLoop.getTimeMillis();
-                connection.send(RobotMessage.newBuilder()
-                        .setFrame(ReportFrame.getDefaultInstance())
-                        .build());
             }
+            healthRequested = false;
         }
 
         private void onRejection(String rejection) {
+            if (this == standbySession) {
+                // The gateway has too few sockets, which an early retry would not change.
+                standbyDelayMillis = REBALANCE_DELAY_MILLIS;
+            }
             if (!rejection.equals(lastRejection)) {
                 lastRejection = rejection;
                 LOG.info(

@@ -85,10 +85,7 @@ class GatewayLinkTest {
 
     @Test
     void standbyConnectionDeliversARollbackWhileTheGatewayIsFrozen() {
-        for (SimulatedRobot robot : robots) {
-            robot.standbyConnection = true;
-            robot.start();
-        }
+
         cluster.publishState(createCanaryState(MODEL_A, MODEL_B, ROLLOUT_ID));
         cluster.runSeconds(30);
         cluster.helloCount = 0;
@@ -98,9 +95,41 @@ class GatewayLinkTest {
                 .build();
         cluster.gateways.subList(1, 3).forEach(gateway -> gateway.broadcastDirective(cluster.directive));
         cluster.simulation.runFor(Duration.ofMillis(10));
-        robots.forEach(robot -> robot.assertSwitches(MODEL_A, MODEL_A, MODEL_B, MODEL_A));
+        robots.forEach(robot -> robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A));
         assertFailoverWithin(Duration.ofMillis(3100));
         assertThat(cluster.helloCount).isZero();
+    }
+
+    @Test
+    void keepsItsConnectionsWhileAllGatewaysWaitForAnElection() {
+        cluster.gateways.forEach(gateway -> gateway.degraded = true);
+        cluster.runSeconds(3);
+        cluster.gateways.forEach(gateway -> gateway.degraded = false);
+        cluster.runSeconds(300);
+
+        assertThat(cluster.helloCount).isLessThan(ROBOT_COUNT / 20);
+    }
+
+    @Test
+    void reconnectsWhenBothOfItsGatewaysAreKilled() {
+        firstGateway.machine.kill();
+        cluster.gateways.get(1).machine.kill();
+        cluster.runSeconds(2);
+
+        assertThat(countRobots(cluster.gateways.get(2))).isEqualTo(ROBOT_COUNT);
+    }
+
+    @Test
+    void waitsMinutesBeforeItReplacesARejectedStandby() {
+        long activeCount = countRobots(firstGateway);
+        firstGateway.rejectConnections();
+        cluster.runSeconds(1);
+        firstGateway.machine.kill();
+        cluster.runSeconds(500);
+        assertThat(cluster.helloCount).isEqualTo(activeCount);
+
+        cluster.runSeconds(800);
+        assertThat((long) cluster.helloCount).isGreaterThan(activeCount);
     }
 
     private void assertFailoverWithin(Duration timeout) {

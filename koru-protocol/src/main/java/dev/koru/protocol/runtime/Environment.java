@@ -1,5 +1,6 @@
 package dev.koru.protocol.runtime;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -9,8 +10,8 @@ public interface Environment {
     /** Creates a thread for logic and connections. Its tasks must not block. */
     EventLoop createEventLoop(String name);
 
-    /** Creates an event loop for thousands of connections, which may delay events by a few milliseconds to wake up less often. */
-    default EventLoop createBatchingEventLoop(String name) {
+    /** Creates an event loop for thousands of connections, which delays events by up to {@code maxDelay} to wake up less often. */
+    default EventLoop createBatchingEventLoop(String name, Duration maxDelay) {
         return createEventLoop(name);
     }
 

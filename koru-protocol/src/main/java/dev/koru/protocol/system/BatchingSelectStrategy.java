@@ -2,12 +2,10 @@ package dev.koru.protocol.system;
 
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Sleeps briefly when the event loop runs out of work, so that one wake-up serves the frames of many connections. */
-final class BatchingSelectStrategy implements SelectStrategy {
-    private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+record BatchingSelectStrategy(long sleepNanos) implements SelectStrategy {
 
     @Override
     public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
@@ -15,7 +13,7 @@ final class BatchingSelectStrategy implements SelectStrategy {
         if (hasTasks || readyCount > 0) {
             return readyCount;
         }
-        LockSupport.parkNanos(SLEEP_NANOS);
+        LockSupport.parkNanos(sleepNanos);
         return SELECT;
     }
 }

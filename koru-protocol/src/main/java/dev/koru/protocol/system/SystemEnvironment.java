@@ -12,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -62,8 +63,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
-    public EventLoop createBatchingEventLoop(String name) {
-        return addEventLoop(name, BatchingSelectStrategy::new);
+    public EventLoop createBatchingEventLoop(String name, Duration maxDelay) {
+        return addEventLoop(name, () -> new BatchingSelectStrategy(maxDelay.toNanos()));
     }
 
     private EventLoop addEventLoop(String name, SelectStrategyFactory selectStrategy) {

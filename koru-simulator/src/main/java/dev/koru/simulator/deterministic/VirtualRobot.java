@@ -38,8 +38,7 @@ final class VirtualRobot implements RobotHost {
                         SharedCredentials.VERIFIER,
                         Duration.ofMillis(simulation.getRandom().nextLong(2000)),
                         Duration.ZERO,
-                        true,
-                        false),
+                        true),
                 simulation::getTimeMillis,
                 this);
         start();

@@ -52,8 +52,7 @@ public final class LiveRunner implements Closeable {
                 "--listen requires --cluster-directory");
         Checks.require(
                 options.clusterDirectory() == null
-                        || model.getScenario().live().actions().stream()
-                                .noneMatch(action -> action.kind().isNodeFault()),
+                        || !model.getScenario().live().hasNodeFaults(),
                 "the scenario has node faults, which require a cluster that the simulator starts; omit --cluster-directory");
         clock = new RunClock(progressOutput);
         workspace = Workspace.create(options.workDirectory(), tasks::close);

@@ -9,10 +9,14 @@ import java.util.List;
 
 /** Starts robot workers as child processes. */
 final class LocalWorkers {
-    /** A robot can have two sockets, and a process may be limited to 20,000. */
+    /** A robot has two sockets and a third while it downloads, and a process may be limited to 20,000. */
     private static final int MAX_ROBOTS_PER_WORKER = 7_000;
 
     private static final int MIN_ROBOTS_PER_THREAD = 1_500;
+
+    /** Real robots do not pause together for garbage collection or recompilation. */
+    private static final String LOW_PAUSE_OPTIONS =
+            "-XX:+UseZGC -XX:+AlwaysPreTouch -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0";
 
     private LocalWorkers() {}
 
@@ -29,9 +33,8 @@ final class LocalWorkers {
                 Math.min(
                         robotsPerWorker / MIN_ROBOTS_PER_THREAD,
                         Runtime.getRuntime().availableProcessors() / workerCount));
-        // A fixed heap and metaspace size avoid full collections, whose pauses would look like silent robots.
-        String javaOptions = "-XX:+UseParallelGC -XX:ActiveProcessorCount=%d -XX:MetaspaceSize=128m -Xms%dm -Xmx%<dm"
-                .formatted(threadCount + 2, 128 + robotsPerWorker / 5);
+        String javaOptions = LOW_PAUSE_OPTIONS
+                + " -XX:ActiveProcessorCount=%d -Xms%dm -Xmx%<dm".formatted(threadCount + 2, 128 + robotsPerWorker / 2);
         List<String> arguments = List.of(
                 "sim",
                 "robots",

@@ -49,6 +49,9 @@ record RunSetup(
     private static final String BASELINE_MODEL_NAME = "model-0";
     private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
+    /** Each cluster status costs the servers several handshakes, and only node faults need a recent one. */
+    private static final Duration IDLE_POLL_PERIOD = Duration.ofSeconds(5);
+
     RunContext createContext() throws IOException, InterruptedException {
         Instant historyStart = Instant.now().minus(model.getScenario().history().duration());
         CompletableFuture<List<HistoryRow>> historyRows =
@@ -174,7 +177,8 @@ record RunSetup(
     }
 
     private void startPolling(RunContext context) {
-        tasks.startRepeating(POLL_PERIOD, context.probe()::pollCluster);
+        tasks.startRepeating(
+                context.getSettings().hasNodeFaults() ? POLL_PERIOD : IDLE_POLL_PERIOD, context.probe()::pollCluster);
         tasks.startRepeating(POLL_PERIOD, context.usage()::sampleProcesses);
         if (options.clusterDirectory() == null) {
             tasks.startRepeating(POLL_PERIOD, context.faults()::requireNodesRunning);

@@ -53,8 +53,7 @@ public final class SimulatedRobot {
             SignatureVerifier verifier,
             Duration switchTime,
             Duration roundTrip,
-            boolean diskSpool,
-            boolean standbyConnection) {}
+            boolean diskSpool) {}
 
     private record Boot(
             EventLoop eventLoop, Agent agent, MemoryControlProcess controlProcess, RobotLink link, GatewayTap tap) {}
@@ -96,12 +95,7 @@ public final class SimulatedRobot {
                     eventLoop,
                     tap,
                     random,
-                    new AgentConfig(
-                            config.gateways(),
-                            config.installedDigest(),
-                            AgentConfig.DEFAULT_SPOOL_CAPACITY_BYTES,
-                            AgentConfig.DEFAULT_REVERT_TIMEOUT,
-                            config.standbyConnection()),
+                    new AgentConfig(config.gateways(), config.installedDigest()),
                     new AgentPorts(
                             storage,
                             new AdmittedModelSource(

@@ -37,6 +37,10 @@ public record LiveRun(
         Checks.requirePositive("timeout", timeout);
     }
 
+    public boolean hasNodeFaults() {
+        return actions.stream().anyMatch(action -> action.kind().isNodeFault());
+    }
+
     /** The candidate of one rollout. */
     public enum Release {
         /** Has the scenario's effects, scripted nuisance and actions. */
@@ -66,8 +70,8 @@ public record LiveRun(
      * @param extraGateways the number of gateway-only nodes, or null for enough to lose one gateway
      */
     public record Cluster(int nodes, @Nullable Integer extraGateways) {
-        /** Leaves room for model downloads under a limit of 20,000 open files. */
-        private static final double ROBOTS_PER_GATEWAY = 14_000;
+        /** Leaves room for standby connections and model downloads under a limit of 20,000 open files. */
+        private static final double ROBOTS_PER_GATEWAY = 8_400;
 
         public Cluster {
             Checks.requireRange("nodes", nodes, 1, 9);
@@ -91,8 +95,7 @@ public record LiveRun(
             double clockSkewPpm,
             Duration maxWallClockOffset,
             double roamingGapsPerHour,
-            Duration maxRoamingGap,
-            boolean standbyConnection) {
+            Duration maxRoamingGap) {
         public Robots {
             Checks.requireOrdered("round_trip", minRoundTrip, maxRoundTrip);
             Checks.requireRange("clock_skew_ppm", clockSkewPpm, 0, 100_000);

@@ -71,8 +71,7 @@ record RobotFactory(
                 verifier,
                 getSettings().switchTime(),
                 Duration.ofMillis(roundTripMillis),
-                restarts,
-                getSettings().standbyConnection());
+                restarts);
     }
 
     LiveRun.Robots getSettings() {

@@ -36,6 +36,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration CLOCK_PROBE_PERIOD = Duration.ofMillis(500);
+    private static final Duration SHARD_BATCH_DELAY = Duration.ofMillis(5);
     private static final int MIN_STATUS_PERIOD_MILLIS = 25;
     /** Bounds the coordinator's load from all workers together. */
     private static final int MAX_STATUSES_PER_MILLISECOND = 5;
@@ -141,7 +142,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
         List<CompletableFuture<RobotShard>> pendingShards = new ArrayList<>();
         for (RobotRange range : new RobotRange(firstRobot, firstRobot + assignment.getRobotCount())
                 .split(threadCount, fleet.getLayout())) {
-            EventLoop shardLoop = environment.createEventLoop("robots");
+            EventLoop shardLoop = environment.createBatchingEventLoop("robots", SHARD_BATCH_DELAY);
             CompletableFuture<RobotShard> shard = new CompletableFuture<>();
             shardLoop.execute(() -> shard.complete(new RobotShard(shardLoop, factory, range)));
             pendingShards.add(shard);

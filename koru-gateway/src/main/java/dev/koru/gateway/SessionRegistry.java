@@ -1,0 +1,43 @@
+package dev.koru.gateway;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The newest session of each robot, and the session counts of all shards. Thread-safe. */
+final class SessionRegistry {
+    private final Map<String, RobotSession> sessionsByRobotName = new ConcurrentHashMap<>();
+    private final AtomicInteger activeCount = new AtomicInteger();
+    private final AtomicInteger standbyCount = new AtomicInteger();
+
+    /** Returns the robot's previous session, if any. */
+    @Nullable
+    RobotSession addSession(RobotSession session) {
+        getCounter(session).incrementAndGet();
+        return sessionsByRobotName.put(session.getRobotName(), session);
+    }
+
+    void removeSession(RobotSession session) {
+        getCounter(session).decrementAndGet();
+        sessionsByRobotName.remove(session.getRobotName(), session);
+    }
+
+    /** Records that a standby session has become active. */
+    void recordActivation() {
+        standbyCount.decrementAndGet();
+        activeCount.incrementAndGet();
+    }
+
+    int getActiveCount() {
+        return activeCount.get();
+    }
+
+    int getStandbyCount() {
+        return standbyCount.get();
+    }
+
+    private AtomicInteger getCounter(RobotSession session) {
+        return session.isStandby() ? standbyCount : activeCount;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.koru.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.IngestRequest;
+import org.junit.jupiter.api.Test;
+
+class GatewayStandbyTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final GatewayFixture.Robot robot = fixture.connectStandby("canary");
+
+    @Test
+    void deliversARollback() {
+        fixture.publishView(false);
+        fixture.runForMillis(300);
+
+        assertThat(robot.getDirectiveUpdates())
+                .extracting(update -> update.getDirective().getDesired().hasCandidate())
+                .containsExactly(true, false);
+    }
+
+    @Test
+    void staysOpenWithAHeartbeatEvery30Seconds() {
+        fixture.runForMillis(100_000);
+
+        assertThat(robot.connection.isOpen()).isTrue();
+        assertThat(robot.getAcknowledgements()).hasSize(3);
+    }
+
+    @Test
+    void answersAFrameWithItsHealthAndForwardsNothing() {
+        robot.sendEverySecond(1, 1);
+        fixture.hasMajority = false;
+        fixture.runForMillis(2000);
+        robot.sendEverySecond(2, 2);
+
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getDegraded)
+                .containsExactly(false, true);
+        assertThat(robot.getAcknowledgements()).allMatch(heartbeat -> heartbeat.getLeaseNonce() == 0);
+        assertThat(fixture.ingestRequests).noneMatch(IngestRequest::hasReportBatch);
+    }
+
+    @Test
+    void becomesActiveWithTheCurrentDirectiveFirst() {
+        robot.messages.clear();
+        fixture.publishView(false);
+        fixture.runForMillis(10);
+        robot.sendHello(Hello.newBuilder());
+        robot.sendEverySecond(1, 3);
+
+        assertThat(robot.messages.get(0).getDirectiveUpdate().getDirective().getStamp())
+                .isEqualTo(GatewayFixture.createStamp(2));
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getSummarySequence)
+                .endsWith(3L);
+    }
+
+    @Test
+    void repeatsTheDirectiveOnceItHasReachedTheStampOfTheSecondHello() {
+        robot.sendHello(Hello.newBuilder().setHighestStamp(GatewayFixture.createStamp(2)));
+        fixture.publishView(true);
+        fixture.runForMillis(300);
+
+        assertThat(robot.getDirectiveUpdates())
+                .extracting(update -> update.getDirective().getStamp().getIndex())
+                .containsExactly(1L, 1L, 2L);
+    }
+}
