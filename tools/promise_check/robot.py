@@ -66,13 +66,16 @@ class Robot:
 
         send_message(type="attach", version=1)
         self._receive_message(connection)
-        send_message(type="running", digest=self.get_running_digest())
+        last_announcement = None
         while not self._stopped.wait(REPORT_PERIOD_MILLIS / 1000):
             while select.select([connection], [], [], 0)[0]:
                 self._receive_message(connection)
             if (digest := self._select_digest()) != self.get_running_digest():
                 self.switches.append((get_time(), digest))
-                send_message(type="running", digest=digest)
+            announcement = {"digest": digest, "revert_sequence": self._assignment["revert_sequence"]}
+            if announcement != last_announcement:
+                last_announcement = announcement
+                send_message(type="running", **announcement)
             if self._assignment.get("preload_digest") not in (None, digest):
                 send_message(type="safe_point", digest=self._assignment["preload_digest"])
             send_message(

@@ -41,6 +41,7 @@ class Assignment:
     fallback_digest: str | None = None
     preload_digest: str | None = None
     permit: Permit | None = None
+    revert_sequence: int = 0
 
     @staticmethod
     def parse_message(message: Message) -> Assignment:
@@ -49,6 +50,7 @@ class Assignment:
             message["fallback_digest"],
             message["preload_digest"],
             Permit(**message["permit"]) if message["permit"] else None,
+            message["revert_sequence"],
         )
 
     def select_digest(self, running_digest: str | None) -> str | None:

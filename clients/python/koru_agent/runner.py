@@ -42,6 +42,7 @@ class ModelRunner(Generic[Model]):
         self._loads: dict[str, Future[Model]] = {}
         self._reload_times: dict[str, float] = {}
         self._running_digest: str | None = None
+        self._confirmed_revert_sequence: int | None = None
         self._next_safe_point_time = 0.0
         self._next_grant_wait_time = 0.0
 
@@ -80,6 +81,8 @@ class ModelRunner(Generic[Model]):
         for message in self._connection.receive_messages(timeout_seconds):
             if message["type"] == "assignment":
                 self._assignment = Assignment.parse_message(message)
+                if self._assignment.revert_sequence != self._confirmed_revert_sequence:
+                    self._announce_running_model()
             elif message["type"] == "safe_stop":
                 self._stop_robot(message["reason"])
             elif message["type"] == "error":
@@ -134,7 +137,10 @@ class ModelRunner(Generic[Model]):
             self._announce_running_model()
 
     def _announce_running_model(self) -> None:
-        self._connection.send_message({"type": "running", "digest": self._running_digest})
+        sequence = self._assignment.revert_sequence
+        message = {"type": "running", "digest": self._running_digest, "revert_sequence": sequence}
+        if self._connection.send_message(message):
+            self._confirmed_revert_sequence = sequence
 
     def _is_grant_needed(self) -> bool:
         digest = self._assignment.preload_digest

@@ -43,7 +43,7 @@ class ModelRunnerTest(unittest.TestCase):
         self.wait_until(lambda: self.runner.select_model() == "old model")
 
     def send_assignment(self, **fields: object) -> None:
-        defaults = {"fallback_digest": "old", "preload_digest": None, "permit": None}
+        defaults = dict(fallback_digest="old", preload_digest=None, permit=None, revert_sequence=0)
         header = {"type": "assignment", "model_directory": str(self.directory)}
         self.agent.sendall(json.dumps({**header, **defaults, **fields}).encode() + b"\n")
 
@@ -82,6 +82,11 @@ class ModelRunnerTest(unittest.TestCase):
         self.grant_new_model()
         self.clock.return_value = 1000
         self.assertEqual(self.runner.select_model(), "old model")
+
+    def test_confirms_the_withdrawal_of_an_unused_permit(self) -> None:
+        self.grant_new_model()
+        self.send_assignment(revert_sequence=1)
+        self.wait_for_message({"type": "running", "digest": "old", "revert_sequence": 1})
 
     def test_reverts_when_the_agent_exits(self) -> None:
         self.grant_new_model()

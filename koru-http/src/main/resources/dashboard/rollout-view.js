@@ -155,7 +155,7 @@ export function renderProgress(rollout, progress) {
       : [];
   const rolledBackCount = progress.robot_count - progress.desired_candidate_count;
   const rows = progress.divergent_robots.map((robot) => {
-    const isUnreverted = robot.observed_model !== null && rollout.model_digest.startsWith(robot.observed_model);
+    const isUnreverted = robot.desired_model !== rollout.model_digest;
     return [
       createElement("span", isUnreverted ? "bad" : "", robot.robot_id),
       robot.site,
@@ -170,7 +170,7 @@ export function renderProgress(rollout, progress) {
     ...createLine(
       "running the model",
       "active",
-      progress.observed_candidate_count - progress.unreverted_count,
+      Math.min(progress.observed_candidate_count, progress.desired_candidate_count),
       progress.desired_candidate_count,
     ),
     ...createLine("off the rolled-back model", "good", rolledBackCount - progress.unreverted_count, rolledBackCount),

@@ -71,7 +71,7 @@ final class RolloutMetrics {
         progressReads.forEach((tags, read) -> readValue(read).ifPresent(progress -> {
             addValue("koru.rollout.desired.robots", tags, progress.desiredCandidateCount());
             addValue("koru.rollout.observed.robots", tags, progress.observedCandidateCount());
-            addValue("koru.rollout.unreverted.robots", tags, progress.unrevertedCount());
+            addValue("koru.rollout.unreverted.robots", tags, progress.countPendingReverts());
         }));
     }
 

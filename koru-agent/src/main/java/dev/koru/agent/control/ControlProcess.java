@@ -14,12 +14,18 @@ public interface ControlProcess {
 
         /** The model failed to load, or the process crashed while running it. */
         void onModelFailed(String digest);
+
+        /** {@link #isSwitchPending} may have become false although the running model is unchanged. */
+        void onAssignmentConfirmed();
     }
 
     void start(Listener listener);
 
     /** Replaces the assignment. The process follows {@link ModelAssignment#selectModel}. */
     void applyAssignment(ModelAssignment assignment);
+
+    /** Returns true if a switch that the listener has not heard of may be in progress, other than to the permit's model. */
+    boolean isSwitchPending();
 
     /** Stops the robot, because a revert is overdue or no valid model can run. */
     void stopSafely(String reason);

@@ -59,6 +59,11 @@ public final class MemoryControlProcess implements ControlProcess {
     }
 
     @Override
+    public boolean isSwitchPending() {
+        return switchTimer.isPending();
+    }
+
+    @Override
     public void stopSafely(String reason) {
         runningDigest = null;
         eventLoop.execute(() -> Objects.requireNonNull(listener).onModelRunning(runningDigest));

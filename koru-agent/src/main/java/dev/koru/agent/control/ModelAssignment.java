@@ -31,4 +31,15 @@ public record ModelAssignment(
         }
         return fallbackDigest;
     }
+
+    /** Returns true if {@code earlier} allows a model that this assignment does not. */
+    public boolean withdrawsModelOf(ModelAssignment earlier) {
+        return !allowsModel(earlier.fallbackDigest)
+                || (earlier.permit != null && !allowsModel(earlier.permit.digest()));
+    }
+
+    /** Ignores the deadlines. Running no model is always allowed. */
+    public boolean allowsModel(@Nullable String digest) {
+        return digest == null || digest.equals(fallbackDigest) || (permit != null && digest.equals(permit.digest()));
+    }
 }

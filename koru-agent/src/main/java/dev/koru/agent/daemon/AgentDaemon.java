@@ -58,6 +58,8 @@ public final class AgentDaemon implements Closeable {
         environment = new SystemEnvironment(directory.getDataDirectory(), credentials);
         eventLoop = new BootTimeEventLoop(environment.createEventLoop("agent"));
         RobotNetwork network = new RobotNetwork(environment, credentials);
+        // The previous agent may have died between the rename of its state file and the sync of the directory.
+        environment.getDisk().sync();
         DiskStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("storage"));
         // LocalDisk would create a private directory, and the control process may run as another user.
         ModelStore store = ModelStore.open(LocalDisk.open(Files.createDirectories(directory.getModelDirectory())));
@@ -114,7 +116,7 @@ public final class AgentDaemon implements Closeable {
         Hooks hooks = Objects.requireNonNullElse(config.hooks(), Hooks.NONE);
         HookRunner hookRunner = new HookRunner(eventLoop, hooks, directory.root(), directory.getModelDirectory());
         return hooks.activate().isEmpty()
-                ? new SocketControlProcess(directory.getModelDirectory(), hookRunner)
+                ? new SocketControlProcess(eventLoop, directory.getModelDirectory(), hookRunner)
                 : new HookControlProcess(eventLoop, hookRunner);
     }
 

@@ -37,17 +37,20 @@ final class ControlMonitor {
             assignment = next;
             control.applyAssignment(next);
         }
-        ModelAssignment.Permit permit = next.permit();
-        if (wasInService && next.fallbackDigest() == null && permit == null) {
+
+        if (wasInService && next.fallbackDigest() == null && next.permit() == null) {
             control.stopSafely("the robot has no valid model");
         }
-        if (runningDigest == null
-                || runningDigest.equals(next.fallbackDigest())
-                || (permit != null && runningDigest.equals(permit.digest()))) {
+        if (next.allowsModel(runningDigest)) {
             revertTimer.cancel();
         } else if (!revertTimer.isPending()) {
             revertTimer.setDelay(revertTimeoutMillis);
         }
+    }
+
+    /** Returns true if the control process has left every model that its assignment does not allow. */
+    boolean hasCompletedReverts() {
+        return !revertTimer.isPending() && !control.isSwitchPending();
     }
 
     void stop() {

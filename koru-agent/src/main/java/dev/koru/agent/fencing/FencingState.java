@@ -25,8 +25,8 @@ final class FencingState {
     private final AgentStorage storage;
     private final Runnable onDurable;
     private AgentState state;
-    private AgentState durableState;
     private int pendingSaveCount;
+    private int pendingKnownGoodChangeCount;
 
     FencingState(AgentStorage storage, String installedDigest, Runnable onDurable) {
         this.storage = storage;
@@ -35,7 +35,6 @@ final class FencingState {
                 .orElseGet(() -> AgentState.newBuilder()
                         .setKnownGood(ModelSlot.newBuilder().setDigest(installedDigest))
                         .build());
-        durableState = state;
     }
 
     AgentState getState() {
@@ -48,10 +47,7 @@ final class FencingState {
 
     /** Returns true if the robot would start with its current known-good model after a power loss. */
     boolean isKnownGoodDurable() {
-        return durableState
-                .getKnownGood()
-                .getDigest()
-                .equals(state.getKnownGood().getDigest());
+        return pendingKnownGoodChangeCount == 0;
     }
 
     @Nullable
@@ -157,10 +153,13 @@ final class FencingState {
     private void updateState(AgentState.Builder builder) {
         AgentState next = builder.build();
         if (!next.equals(state)) {
+            int knownGoodChangeCount =
+                    next.getKnownGood().getDigest().equals(state.getKnownGood().getDigest()) ? 0 : 1;
             state = next;
             pendingSaveCount++;
+            pendingKnownGoodChangeCount += knownGoodChangeCount;
             storage.saveState(next, () -> {
-                durableState = next;
+                pendingKnownGoodChangeCount -= knownGoodChangeCount;
                 pendingSaveCount--;
                 onDurable.run();
             });

@@ -195,6 +195,11 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         reconcile();
     }
 
+    @Override
+    public void onAssignmentConfirmed() {
+        reconcile();
+    }
+
     private void reconcile() {
         if (stopped) {
             return;
@@ -269,6 +274,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     private void publishStatus(@Nullable Activation target) {
         status = RobotStatus.newBuilder()
+                .setConfirmedStamp(
+                        monitor.hasCompletedReverts() ? state.getState().getHighestStamp() : status.getConfirmedStamp())
                 .setRunningModelId(toModelId(monitor.getRunningDigest()))
                 .setKnownGoodModelId(toModelId(state.getKnownGoodDigest()))
                 .setStagedModelId(toModelId(stager.getStagedDigest()))

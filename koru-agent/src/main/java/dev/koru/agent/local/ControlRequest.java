@@ -63,8 +63,8 @@ public sealed interface ControlRequest {
         }
     }
 
-    /** See {@link dev.koru.agent.control.ControlProcess.Listener#onModelRunning}. */
-    record Running(@Nullable String digest) implements ControlRequest {
+    /** The running model. No switch that began before the assignment with {@code revertSequence} is in progress. */
+    record Running(@Nullable String digest, long revertSequence) implements ControlRequest {
         public Running {
             checkDigest(digest);
         }

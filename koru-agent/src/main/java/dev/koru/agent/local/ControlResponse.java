@@ -19,7 +19,8 @@ public sealed interface ControlResponse {
             String modelDirectory,
             @Nullable String fallbackDigest,
             @Nullable String preloadDigest,
-            ModelAssignment.@Nullable Permit permit)
+            ModelAssignment.@Nullable Permit permit,
+            long revertSequence)
             implements ControlResponse {}
 
     /** Orders the control process to stop the robot. */

@@ -28,6 +28,7 @@ public final class HookControlProcess extends LocalControlProcess {
     private @Nullable String selectedDigest;
     private @Nullable String preloadedDigest;
     private HookRunner.@Nullable Execution execution;
+    private boolean switchPending;
 
     /** {@code eventLoop} must have the {@code CLOCK_BOOTTIME} clock. */
     public HookControlProcess(EventLoop eventLoop, HookRunner hookRunner) {
@@ -52,6 +53,12 @@ public final class HookControlProcess extends LocalControlProcess {
         }
         assignment = next;
         followAssignment();
+    }
+
+    /** A killed or failed hook leaves the running model unknown, so only a successful one ends a switch. */
+    @Override
+    public boolean isSwitchPending() {
+        return switchPending;
     }
 
     @Override
@@ -96,6 +103,7 @@ public final class HookControlProcess extends LocalControlProcess {
 
     private void activateModel(@Nullable String digest) {
         selectedDigest = digest;
+        switchPending = true;
         preloadedDigest = null;
         retryTimer.cancel();
         if (execution != null) {
@@ -103,6 +111,7 @@ public final class HookControlProcess extends LocalControlProcess {
             execution = null;
         }
         Runnable announceSwitch = () -> {
+            switchPending = !Objects.equals(digest, selectedDigest);
             LOG.info("Running model: {}", Objects.requireNonNullElse(digest, "none"));
             Objects.requireNonNull(listener).onModelRunning(digest);
         };

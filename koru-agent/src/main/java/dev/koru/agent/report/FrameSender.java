@@ -94,21 +94,14 @@ public final class FrameSender {
 
     /**
      * Adds {@code newStatus}, which has no sequence number, to the next frame if it has changed. A frame of its own would
-     * compete with the fan-out of the directive that caused the change. Only a switch to a candidate is sent at once,
-     * because the controllers count the robot as reverted until they learn of it.
+     * compete with the fan-out of the directive that caused the change.
      */
     public void setStatus(RobotStatus newStatus) {
         if (!newStatus.equals(status)) {
-            long modelId = newStatus.getRunningModelId();
-            boolean candidateStarted =
-                    modelId != 0 && modelId != status.getRunningModelId() && modelId != newStatus.getKnownGoodModelId();
+
             status = newStatus;
             statusSequence++;
             statusSent = false;
-            if (candidateStarted) {
-                frameRequired = true;
-                flush();
-            }
         }
     }
 

@@ -35,6 +35,7 @@ public final class DiskStorage implements AgentStorage {
     public DiskStorage(Environment environment, EventLoop eventLoop, Executor worker) throws IOException {
         this.environment = environment;
         this.eventLoop = eventLoop;
+
         RecordFile stateFile = new RecordFile(environment.getDisk(), STATE_FILE_NAME);
         RecordFile spoolFile = new RecordFile(environment.getDisk(), SPOOL_FILE_NAME);
         stateWriter = new RecordWriter(stateFile, eventLoop, worker);

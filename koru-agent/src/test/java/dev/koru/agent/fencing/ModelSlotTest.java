@@ -9,6 +9,7 @@ import static dev.koru.agent.FakeCluster.createStableState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.SingleRobotFixture;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus.Condition;
@@ -125,5 +126,43 @@ class ModelSlotTest extends SingleRobotFixture {
         assertThat(robot.control.getRunningDigest()).isEqualTo(MODEL_B.getDigest());
         cluster.runSeconds(2);
         assertThat(robot.control.getRunningDigest()).isNull();
+    }
+
+    @Test
+    void recallIsNotConfirmedWhileThePromotionIsBeingWritten() {
+        activateCandidate();
+        cluster.runSeconds(1);
+        robot.machine.setWorkerDelay(Duration.ofSeconds(10));
+        cluster.publishState(createStableState(MODEL_B));
+        cluster.simulation.runUntil(
+                () -> robot.agent.getStatus().getKnownGoodModelId() == ModelDigests.toModelId(MODEL_B.getDigest()),
+                Duration.ofSeconds(30));
+        cluster.publishState(createStableState(MODEL_A, MODEL_B));
+        cluster.runSeconds(3);
+        assertThat(isDirectiveConfirmed()).isFalse();
+
+        cluster.simulation.runUntil(this::isDirectiveConfirmed, Duration.ofSeconds(30));
+        robot.disconnect();
+        robot.cyclePower();
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A, MODEL_A);
+    }
+
+    @Test
+    void rollbackIsNotConfirmedWhileASwitchIsInProgress() {
+        robot.switchTime = Duration.ofSeconds(10);
+        publishCandidate();
+        cluster.runSeconds(2);
+        cluster.publishState(createStableState(MODEL_A, MODEL_B));
+        cluster.runSeconds(9);
+        assertThat(robot.control.getRunningDigest()).isEqualTo(MODEL_A.getDigest());
+        assertThat(isDirectiveConfirmed()).isFalse();
+
+        cluster.runSeconds(3);
+        assertThat(isDirectiveConfirmed()).isTrue();
+    }
+
+    private boolean isDirectiveConfirmed() {
+        return cluster.frames.stream()
+                .anyMatch(frame -> frame.getStatus().getConfirmedStamp().equals(cluster.directive.getStamp()));
     }
 }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 
 class FrameSenderTest {
     private static final long KNOWN_GOOD_MODEL_ID = 7;
-    private static final long CANDIDATE_MODEL_ID = 8;
 
     private final Simulation simulation = new Simulation(1);
     private final EventLoop eventLoop = simulation.addMachine("robot").start().createEventLoop("agent");
@@ -33,15 +32,6 @@ class FrameSenderTest {
         simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(listSentModelIds()).containsExactly(0L, KNOWN_GOOD_MODEL_ID);
-    }
-
-    @Test
-    void switchToACandidateIsSentAtOnce() {
-        sender.onConnected();
-
-        setRunningModel(CANDIDATE_MODEL_ID);
-
-        assertThat(listSentModelIds()).containsExactly(0L, CANDIDATE_MODEL_ID);
     }
 
     private void setRunningModel(long modelId) {

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param desiredCandidateCount robots whose cohort's last decision is the candidate
  * @param observedCandidateCount robots that last reported the candidate
- * @param unrevertedCount robots that last reported the candidate although their cohort was rolled back
- * @param divergentRobots at most {@link #MAX_LISTED_ROBOTS} robots whose observed model is not the desired one, unreverted robots first
+ * @param unrevertedCount robots of rolled-back cohorts that have not confirmed the rollback
+ * @param expiredLeaseCount the unreverted robots that hold no lease: they have never connected, or the model was never promoted and they have been silent for longer than a lease
+ * @param divergentRobots at most {@link #MAX_LISTED_ROBOTS} robots: the unreverted ones, then those that lack the candidate
  */
 public record RolloutProgress(
         int robotCount,
@@ -17,11 +18,17 @@ public record RolloutProgress(
         int observedCandidateCount,
         int unreachableCount,
         int unrevertedCount,
+        int expiredLeaseCount,
         List<DivergentRobot> divergentRobots) {
     public static final int MAX_LISTED_ROBOTS = 1000;
 
+    /** Returns the number of robots that may still run the model although their cohort was rolled back. */
+    public int countPendingReverts() {
+        return unrevertedCount - expiredLeaseCount;
+    }
+
     /**
-     * A robot that has not reported its desired model.
+     * A robot that has not confirmed its desired model.
      *
      * @param observedModel digest or digest prefix; absent if the robot has never reported
      * @param condition {@code offline}, or what the agent last reported, such as {@code downloading} or {@code missing_grants}

@@ -28,7 +28,7 @@ record RolloutReport(
         }
     }
 
-    boolean hasNoUnrevertedRobots() {
-        return progress != null && progress.unrevertedCount() == 0;
+    boolean hasNoPendingReverts() {
+        return progress != null && progress.countPendingReverts() == 0;
     }
 }

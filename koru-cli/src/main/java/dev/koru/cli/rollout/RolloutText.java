@@ -39,7 +39,7 @@ final class RolloutText {
         appendField(text, "Observed", formatObserved(progress));
         if (progress != null) {
             text.append(TextFormats.formatSection(
-                    "Robots that have not reported their desired model",
+                    "Robots that have not confirmed their desired model",
                     truncateList(progress.divergentRobots().stream()
                             .map(RolloutText::formatRobot)
                             .toList())));
@@ -82,7 +82,11 @@ final class RolloutText {
         return progress == null
                 ? "robot reports are unavailable"
                 : progress.observedCandidateCount() + " robots on the model, " + progress.unrevertedCount()
-                        + " not reverted, " + progress.unreachableCount() + " unreachable";
+                        + " not reverted"
+                        + (progress.expiredLeaseCount() == 0
+                                ? ""
+                                : " (" + progress.expiredLeaseCount() + " offline without a lease)")
+                        + ", " + progress.unreachableCount() + " unreachable";
     }
 
     private static String formatRobot(RolloutProgress.DivergentRobot robot) {

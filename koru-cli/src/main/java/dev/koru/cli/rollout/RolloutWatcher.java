@@ -34,7 +34,7 @@ final class RolloutWatcher {
         boolean isReached(RolloutReport report) {
             RolloutState state = report.status().state();
             return (this == REVERTED || state == RolloutState.ROLLED_BACK)
-                    ? report.hasNoUnrevertedRobots()
+                    ? report.hasNoPendingReverts()
                     : state == RolloutState.PROMOTED;
         }
     }

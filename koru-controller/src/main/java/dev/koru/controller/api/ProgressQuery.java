@@ -9,6 +9,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.Withdrawal;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.FleetTable;
@@ -28,13 +29,16 @@ final class ProgressQuery {
     /** Bounds the number of robots that are fetched in order to name those that lack the candidate. */
     private static final int MAX_INSPECTED_ROBOTS = 20_000;
 
+    /** Covers the age of a robot's last frame at its last grant, and the revert after the lease. */
+    private static final long LEASE_MARGIN_MILLIS = 30_000;
+
     private final PartitionCaller partitions;
     private final ControllerState state;
     private final Assignments assignments;
     private final long candidateModelId;
     private final BitSet reachedCohorts;
     private final BitSet candidateCohorts = new BitSet();
-    private final BitSet revertedCohorts;
+    private final List<Withdrawal> withdrawals;
 
     ProgressQuery(PartitionCaller partitions, ControllerState state, RolloutRecord rollout) {
         this.partitions = partitions;
@@ -42,35 +46,36 @@ final class ProgressQuery {
         assignments = DesiredStates.buildAssignments(state);
         String digest = rollout.getModel().getDigest();
         candidateModelId = ModelDigests.toModelId(digest);
-        reachedCohorts = Rollouts.getExposedCohorts(state, rollout);
+        withdrawals = Withdrawal.listWithdrawals(state, rollout);
+        reachedCohorts = Rollouts.getReachedCohorts(rollout);
+        withdrawals.forEach(withdrawal -> reachedCohorts.or(withdrawal.cohortIds()));
         reachedCohorts.stream()
                 .filter(cohortId -> getDesiredDigest(cohortId).equals(digest))
                 .forEach(candidateCohorts::set);
-        revertedCohorts = (BitSet) reachedCohorts.clone();
-        revertedCohorts.andNot(Rollouts.getCanaryCohorts(rollout));
-        revertedCohorts.andNot(candidateCohorts);
     }
 
     /** The counts are exact. {@code observed} can be a second old, and only selects the cohorts to inspect. */
     CompletableFuture<RolloutProgress> fetchProgress(List<ObservedModels> observed) {
-        var running =
-                queryRobots(candidateCohorts, RobotStatusQuery.newBuilder().setRunningModelId(candidateModelId));
+        var running = queryRobots(reachedCohorts, RobotStatusQuery.newBuilder().setRunningModelId(candidateModelId));
         var unreachable =
                 queryRobots(reachedCohorts, RobotStatusQuery.newBuilder().setConnected(false));
-        var unreverted = queryRobots(
-                revertedCohorts,
-                RobotStatusQuery.newBuilder()
-                        .setRunningModelId(candidateModelId)
-                        .setLimit(RolloutProgress.MAX_LISTED_ROBOTS));
+        var unreverted =
+                queryUnrevertedRobots(RobotStatusQuery.newBuilder().setLimit(RolloutProgress.MAX_LISTED_ROBOTS));
+        var expired = queryUnrevertedRobots(RobotStatusQuery.newBuilder()
+                .setMinLastSeenAgeMillis(
+                        withdrawals.stream().allMatch(Withdrawal::leased)
+                                ? state.getSettings().getLeaseMillis() + LEASE_MARGIN_MILLIS
+                                : Long.MAX_VALUE));
         var inspected = queryRobots(
                 selectIncompleteCohorts(observed), RobotStatusQuery.newBuilder().setLimit(MAX_INSPECTED_ROBOTS));
-        return CompletableFuture.allOf(running, unreachable, unreverted, inspected)
+        return CompletableFuture.allOf(running, unreachable, unreverted, expired, inspected)
                 .thenApply(finished -> new RolloutProgress(
                         Cohorts.countRobots(state.getInventory(), reachedCohorts),
                         Cohorts.countRobots(state.getInventory(), candidateCohorts),
-                        running.join().getMatchCount() + unreverted.join().getMatchCount(),
+                        running.join().getMatchCount(),
                         unreachable.join().getMatchCount(),
                         unreverted.join().getMatchCount(),
+                        expired.join().getMatchCount(),
                         listDivergentRobots(unreverted.join(), inspected.join())));
     }
 
@@ -103,6 +108,20 @@ final class ProgressQuery {
             robotCount += inventory.getCohortRobotCounts(cohortId);
         }
         return selected;
+    }
+
+    /** Omits the cohorts to which a retry has assigned the model again. */
+    private CompletableFuture<RobotStatusPage> queryUnrevertedRobots(RobotStatusQuery.Builder query) {
+        BitSet allCohorts = new BitSet();
+        for (Withdrawal withdrawal : withdrawals) {
+            allCohorts.or(withdrawal.cohortIds());
+            query.addUnconfirmedRollbacksBuilder()
+                    .addAllCohortIds(Cohorts.toList(withdrawal.cohortIds()))
+                    .setStamp(withdrawal.stamp())
+                    .setModelId(candidateModelId);
+        }
+        allCohorts.andNot(candidateCohorts);
+        return queryRobots(allCohorts, query);
     }
 
     private CompletableFuture<RobotStatusPage> queryRobots(BitSet cohortIds, RobotStatusQuery.Builder query) {

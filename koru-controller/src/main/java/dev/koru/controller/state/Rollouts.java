@@ -59,17 +59,6 @@ public final class Rollouts {
         return collectCohorts(rollout.getStagesList().subList(0, rollout.getStageIndex() + 1));
     }
 
-    /** Returns the reached cohorts, and those that inherited the promoted model and were part of its rollback. */
-    public static BitSet getExposedCohorts(ControllerStateOrBuilder state, RolloutRecord rollout) {
-        BitSet cohortIds = getReachedCohorts(rollout);
-        state.getDecisionsList().stream()
-                .filter(decision -> decision.getRevision() == rollout.getRevision()
-                        && rollout.getState() == RolloutRecord.State.ROLLED_BACK
-                        && state.getRollouts(decision.getRolloutIndex()).getId() == rollout.getId())
-                .forEach(rollback -> rollback.getCohortIdsList().forEach(cohortIds::set));
-        return cohortIds;
-    }
-
     /** Returns the cohorts to which the rollout's last decision assigns its model. */
     public static BitSet getCanaryCohorts(RolloutRecordOrBuilder rollout) {
         return rollout.getState() == RolloutRecord.State.ROLLED_BACK
@@ -105,6 +94,7 @@ public final class Rollouts {
                                 Cohorts.formatName(state.getInventory().getTable(), overlap.nextSetBit(0))));
             }
         }
+        checkKnownGoodModels(state, targets);
         Optional<RolloutRecord> rejecting = retry ? Optional.empty() : findRejectingRollout(state, digest, targets);
         if (rejecting.isPresent()) {
             throw ApiException.conflict(
@@ -148,6 +138,21 @@ public final class Rollouts {
         return state.getRolloutsList().stream()
                 .filter(rollout -> hasModel(rollout, digest))
                 .reduce((earlier, later) -> later);
+    }
+
+    private static void checkKnownGoodModels(ControllerStateOrBuilder state, BitSet targets) {
+        int[] cohortIds = targets.stream()
+                .filter(cohortId -> Lineages.findKnownGood(Lineages.getLineage(state.getLineages(), cohortId))
+                        .isEmpty())
+                .toArray();
+        if (cohortIds.length > 0) {
+            throw ApiException.conflict(
+                    ("%d target cohorts, such as %s, have no known-good model to roll back to; declare the model "
+                                    + "that they run with 'koru model register FILE --name NAME --known-good' or 'koru model baseline MODEL'")
+                            .formatted(
+                                    cohortIds.length,
+                                    Cohorts.formatName(state.getInventory().getTable(), cohortIds[0])));
+        }
     }
 
     /** Finds the rollout whose rollback of the model no later promotion has superseded. */

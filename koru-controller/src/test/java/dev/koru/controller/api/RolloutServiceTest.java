@@ -24,6 +24,8 @@ import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.RobotStatusPage;
+import dev.koru.protocol.wire.RobotStatusQuery;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -191,6 +193,26 @@ class RolloutServiceTest {
                         RolloutProgress.DivergentRobot::desiredModel,
                         RolloutProgress.DivergentRobot::condition)
                 .containsExactly("robot-" + 10 * cohortId, ControllerCluster.getDigest("v1"), "offline");
+    }
+
+    @Test
+    void progressRequiresTheStampOfTheRollback() {
+        cluster.startRelease();
+        List<Integer> canaries = cluster.getEdge().listCanaries();
+        cluster.await(cluster.requestRollback(cluster.awaitLeader()));
+        List<RobotStatusQuery.Rollback> rollbacks = new ArrayList<>();
+        cluster.getEdge().setQueryHandler(request -> {
+            rollbacks.addAll(request.getRobotStatusQuery().getUnconfirmedRollbacksList());
+            return IngestResponse.newBuilder();
+        });
+
+        cluster.call(api -> api.rollouts().getProgress("release"));
+
+        assertThat(rollbacks).isNotEmpty().allSatisfy(rollback -> {
+            assertThat(rollback.getCohortIdsList()).isEqualTo(canaries);
+            assertThat(rollback.getStamp().getIndex())
+                    .isEqualTo(cluster.listDecisions().get(1).stamp().index());
+        });
     }
 
     @Test

@@ -46,11 +46,7 @@ class RollbackControlTest {
 
         assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v1 v1 v1 v1 v1 v1 v1");
         assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).containsExactly("v2");
-        assertThat(
-                        Rollouts.getExposedCohorts(
-                                fixture.getState(), Rollouts.getRollout(fixture.getState(), "release"))
-                                .stream())
-                .containsExactly(0, 1, 2, 3, 4, 5, 8);
+        assertThat(formatWithdrawals()).containsExactly("{0, 1, 2, 3, 4, 5, 8} leased=false");
     }
 
     @Test
@@ -80,5 +76,22 @@ class RollbackControlTest {
         fixture.startRollout("release", "v2", false);
 
         assertFails(ErrorCode.INVALID, "is not a target", () -> fixture.rollBack("release", 0, cohortId));
+    }
+
+    @Test
+    void withdrawalsOmitCohortsThatNeverHadTheModel() {
+        fixture.startRollout("release", "v2", false);
+        fixture.rollBack("release", 0, 3);
+        fixture.advanceRollout("release");
+        fixture.rollBack("release");
+
+        assertThat(formatWithdrawals()).containsExactly("{0} leased=true", "{1, 2} leased=true");
+    }
+
+    private List<String> formatWithdrawals() {
+        return Withdrawal.listWithdrawals(fixture.getState(), Rollouts.getRollout(fixture.getState(), "release"))
+                .stream()
+                .map(withdrawal -> withdrawal.cohortIds() + " leased=" + withdrawal.leased())
+                .toList();
     }
 }

@@ -96,4 +96,18 @@ class RolloutControlTest {
         assertThat(fixture.getDesiredState(2).getRevokedDigestsList()).containsExactly("v2");
         assertThat(fixture.getDesiredState(2).hasPrefetch()).isFalse();
     }
+
+    @Test
+    void rejectsStartUntilEveryTargetHasAKnownGoodModel() {
+        fixture.recallModel("v1");
+
+        assertFails(
+                ErrorCode.CONFLICT,
+                "2 target cohorts, such as b/r1/sort, have no known-good model",
+                () -> fixture.startRollout("other", "v3", false, List.of(List.of(6, 7))));
+
+        fixture.registerModel("v0", true);
+        fixture.startRollout("other", "v3", false, List.of(List.of(6, 7)));
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v0 v0 v0 v0 v3 v3");
+    }
 }

@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.RobotSnapshot;
+import dev.koru.protocol.Stamps;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionTotals;
@@ -9,6 +10,7 @@ import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.TotalsQuery;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -58,11 +61,17 @@ public final class RobotQueries {
     public RobotStatusPage getStatuses(RobotStatusQuery query) {
         HealthReport.checkRange("limit", query.getLimit(), MAX_PAGE_SIZE);
         Set<Integer> cohortIds = new HashSet<>(query.getCohortIdsList());
+        Map<Integer, RobotStatusQuery.Rollback> rollbacks = new HashMap<>();
+        query.getUnconfirmedRollbacksList()
+                .forEach(
+                        rollback -> rollback.getCohortIdsList().forEach(cohortId -> rollbacks.put(cohortId, rollback)));
         List<RobotState> matches = selectRobots(query.getRobotIdsList()).stream()
                 .filter(robot -> robot.cohortId != RobotState.NO_COHORT
                         && (cohortIds.isEmpty() || cohortIds.contains(robot.cohortId)))
                 .filter(robot -> !query.hasConnected() || query.getConnected() == robot.isConnected(state.gateways))
                 .filter(robot -> matchesStatus(query, robot.getStatus()))
+                .filter(robot -> rollbacks.isEmpty() || isUnconfirmed(rollbacks.get(robot.cohortId), robot.getStatus()))
+                .filter(robot -> isSilent(robot, query.getMinLastSeenAgeMillis()))
                 .toList();
         RobotStatusPage.Builder page = RobotStatusPage.newBuilder().setMatchCount(matches.size());
         fillPage(matches, query.getStartRobotId(), query.getLimit(), robot -> page.addRobots(describeStatus(robot)))
@@ -113,6 +122,18 @@ public final class RobotQueries {
             page.accept(remaining.next());
         }
         return limit > 0 && remaining.hasNext() ? OptionalInt.of(remaining.next().id) : OptionalInt.empty();
+    }
+
+    private boolean isSilent(RobotState robot, long durationMillis) {
+        OptionalLong lastSeenMillis = robot.getLastSeenMillis();
+        return lastSeenMillis.isEmpty() || state.clockMillis - lastSeenMillis.getAsLong() >= durationMillis;
+    }
+
+    private static boolean isUnconfirmed(RobotStatusQuery.@Nullable Rollback rollback, @Nullable RobotStatus status) {
+        return rollback != null
+                && (status == null
+                        || Stamps.isOlder(status.getConfirmedStamp(), rollback.getStamp())
+                        || status.getRunningModelId() == rollback.getModelId());
     }
 
     private static boolean matchesStatus(RobotStatusQuery query, @Nullable RobotStatus status) {

@@ -7,6 +7,7 @@ import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
+import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.SummaryBatch;
 import dev.koru.protocol.wire.TotalsQuery;
 import java.util.List;
@@ -70,6 +71,25 @@ class RobotQueriesTest {
         assertThat(second.getRobots(0).getRangesList())
                 .extracting(PartitionTotals.Range::getLastSequence)
                 .containsExactly(2L, 5L);
+    }
+
+    @Test
+    void selectsRobotsThatHaveNotConfirmedARollback() {
+        Stamp stamp = Stamp.newBuilder().setIndex(8).build();
+        partition.applySummaries(1, createConfirmation(5, 10, 7), createConfirmation(6, 10, 8));
+        partition.clockMillis += 5000;
+        partition.applySummaries(1, createConfirmation(7, 10, 7), createConfirmation(8, 20, 9));
+        RobotStatusQuery.Builder query = RobotStatusQuery.newBuilder();
+        query.addUnconfirmedRollbacksBuilder().addCohortIds(1).setStamp(stamp).setModelId(20);
+
+        assertThat(listRobotIds(query)).containsExactly(5, 7, 8, 9);
+        assertThat(listRobotIds(query.setMinLastSeenAgeMillis(5000))).containsExactly(5, 9);
+    }
+
+    private static SummaryBatch.Frame.Builder createConfirmation(int robotId, long modelId, long stampIndex) {
+        SummaryBatch.Frame.Builder frame = createStatusFrame(robotId, 1, modelId);
+        frame.getStatusBuilder().getConfirmedStampBuilder().setIndex(stampIndex);
+        return frame;
     }
 
     private List<Integer> listRobotIds(RobotStatusQuery.Builder query) {

@@ -157,6 +157,7 @@ public final class SeedRun {
                 robots,
                 client.listCalls(),
                 client.listLogReads(),
+                operator.listProgressReads(),
                 faults.listMajorityLosses(),
                 faults.listOutages(),
                 totals,

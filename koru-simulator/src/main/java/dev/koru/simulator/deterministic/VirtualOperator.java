@@ -12,9 +12,14 @@ import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.gateway.RolloutSuspender;
 import dev.koru.protocol.runtime.Environment;
+import dev.koru.simulator.history.DecisionLog;
+import dev.koru.simulator.history.History;
 import dev.koru.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +35,8 @@ final class VirtualOperator {
     private final VirtualFleet fleet;
     private final VirtualClient client;
     private final RolloutSuspender suspender;
+    private final List<History.ProgressRead> progressReads = new ArrayList<>();
+    private final Set<String> movedRobots = new HashSet<>();
     private int modelCount;
     private int remainingNodeChanges;
 
@@ -58,6 +65,7 @@ final class VirtualOperator {
             suspender.suspend(cluster.listGatewayAddresses(), new VirtualModel(modelCount).getName(), REASON);
         } else if (choice == 1) {
             InventoryImport move = fleet.drawMove();
+            move.robots().forEach(row -> movedRobots.add(row.robotId()));
             client.mutate((api, context) -> api.fleet().importInventory(context, move));
         } else if (choice == 2 && remainingNodeChanges-- > 0) {
             changeNodes();
@@ -70,7 +78,14 @@ final class VirtualOperator {
                             choice < 7 ? this::rollBack : this::advance,
                             () -> startRollout(simulation.getRandom().nextBoolean()));
         }
-        client.readLog();
+        client.readLog().stream()
+                .filter(DecisionLog::isFullRollback)
+                .reduce((earlier, later) -> later)
+                .ifPresent(rollback -> readProgress(rollback.rolloutId()));
+    }
+
+    List<History.ProgressRead> listProgressReads() {
+        return progressReads;
     }
 
     VirtualModel startRollout(boolean bad) {
@@ -108,6 +123,15 @@ final class VirtualOperator {
                 rollout.name(),
                 (api, context) ->
                         api.rollouts().rollBack(context, rollout.name(), new RollbackRequest(List.of(), REASON)));
+    }
+
+    /** The progress covers the current robots of the rollout's cohorts, so it says nothing about one that was moved. */
+    private void readProgress(String rolloutId) {
+        Set<String> unconfirmedRobots = new HashSet<>(movedRobots);
+        client.call(api -> api.rollouts().getProgress(rolloutId))
+                .divergentRobots()
+                .forEach(robot -> unconfirmedRobots.add(robot.robotId()));
+        progressReads.add(new History.ProgressRead(simulation.getTimeMillis(), rolloutId, unconfirmedRobots));
     }
 
     private void changeNodes() {

@@ -62,6 +62,10 @@ public final class DecisionLog {
         return ROLLBACKS.contains(decision.kind());
     }
 
+    public static boolean isFullRollback(Decision decision) {
+        return isRollback(decision) && decision.kind() != DecisionKind.COHORT_ROLLBACK;
+    }
+
     static Stamp getStamp(ReceivedDirective directive) {
         return new Stamp(
                 directive.getStamp().getGeneration(),

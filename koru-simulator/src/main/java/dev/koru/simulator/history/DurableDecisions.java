@@ -76,11 +76,7 @@ record DurableDecisions(History history, DecisionLog log) implements Invariant {
                 .noneMatch(decision -> call.idempotencyKey().equals(decision.idempotencyKey())
                         || (call.kind() == DecisionKind.ROLLBACK
                                 && decision.rollout().equals(call.rollout())
-                                && isFullRollback(decision)));
-    }
-
-    private static boolean isFullRollback(Decision decision) {
-        return DecisionLog.isRollback(decision) && decision.kind() != DecisionKind.COHORT_ROLLBACK;
+                                && DecisionLog.isFullRollback(decision)));
     }
 
     private void checkRollbacksAreFinal(Violations violations) {
@@ -93,7 +89,7 @@ record DurableDecisions(History history, DecisionLog log) implements Invariant {
                         "decision %d (%s) follows the rollback of %s"
                                 .formatted(decision.sequence(), decision.kind(), decision.rollout()));
             }
-            if (isFullRollback(decision)) {
+            if (DecisionLog.isFullRollback(decision)) {
                 endedRolloutIds.add(decision.rolloutId());
             }
         }

@@ -6,6 +6,7 @@ import dev.koru.api.rollout.DecisionKind;
 import dev.koru.simulator.wire.RobotHistory;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param robots iterated more than once, so that a large fleet can stay serialized
  * @param logReads reads of the whole decision log; the last one began after the robots' histories ended
+ * @param progressReads reads of the progress of rolled-back rollouts
  * @param majorityLosses intervals in which no majority of the controllers could communicate
  * @param clusterOutages intervals in which faults may have left robots with no path to an up-to-date gateway
  * @param storedTotals totals by robot name, read after the robots had time to empty their spools; null skips P3
@@ -22,6 +24,7 @@ public record History(
         Iterable<RobotHistory> robots,
         List<OperatorCall> operatorCalls,
         List<LogRead> logReads,
+        List<ProgressRead> progressReads,
         List<Interval> majorityLosses,
         List<Interval> clusterOutages,
         @Nullable Map<String, ReportTotals.RobotTotals> storedTotals,
@@ -29,6 +32,9 @@ public record History(
 
     /** A successful read of all decisions. */
     public record LogRead(Interval interval, List<Decision> decisions) {}
+
+    /** The answer, at {@code endMillis}, that every robot but {@code unconfirmedRobots} has left a rollout's model. */
+    public record ProgressRead(long endMillis, String rolloutId, Set<String> unconfirmedRobots) {}
 
     /** A mutation, from the first attempt with its idempotency key to the last response. */
     public record OperatorCall(

@@ -7,13 +7,14 @@ import java.util.List;
 
 /**
  * P4: a robot is back on its old model once it has been reachable for 30 s after a saved rollback, and every connection
- * begins with the directive.
+ * begins with the directive. Operators are told of a revert only after it.
  */
 record TimelyReverts(History history, DecisionLog log, Bounds bounds) implements Invariant {
     @Override
     public void checkRobot(RobotTimeline robot, Violations violations) {
         for (Activation activation : robot.getActivations()) {
             log.findRollback(activation).ifPresent(rollback -> {
+                checkProgressReads(robot, activation, rollback.rolloutId(), violations);
                 long savedMillis = log.getFirstSeenMillis(rollback);
                 long deadlineMillis = computeDeadline(robot, savedMillis) + bounds.clockToleranceMillis();
                 if (Math.min(activation.endMillis(), history.endMillis()) > deadlineMillis) {
@@ -32,6 +33,19 @@ record TimelyReverts(History history, DecisionLog log, Bounds bounds) implements
                                 .formatted(robot.getName(), event.getUnexpectedFirstMessage(), event.getTimeMillis()));
             }
         }
+    }
+
+    private void checkProgressReads(
+            RobotTimeline robot, Activation activation, String rolloutId, Violations violations) {
+        history.progressReads().stream()
+                .filter(read -> read.rolloutId().equals(rolloutId)
+                        && !read.unconfirmedRobots().contains(robot.getName())
+                        && read.endMillis() + bounds.clockToleranceMillis() < activation.endMillis())
+                .findFirst()
+                .ifPresent(read -> violations.add(
+                        Rule.REVERT_REPORTED_EARLY,
+                        "%s ran model %016x after it was reported as reverted at %d ms"
+                                .formatted(robot.getName(), activation.modelId(), read.endMillis())));
     }
 
     private long computeDeadline(RobotTimeline robot, long savedMillis) {

@@ -51,6 +51,7 @@ record RunEvaluator(
                 robots,
                 context.operator().listCalls(),
                 context.operator().completeLogReads(),
+                List.of(),
                 majorityLosses,
                 majorityLosses,
                 totals.map(stored -> stored.robots().stream()

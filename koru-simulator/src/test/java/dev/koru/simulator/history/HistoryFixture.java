@@ -26,6 +26,7 @@ public final class HistoryFixture {
     final List<Decision> decisions = new ArrayList<>();
     final List<History.LogRead> logReads = new ArrayList<>();
     final List<History.OperatorCall> calls = new ArrayList<>();
+    private final List<History.ProgressRead> progressReads = new ArrayList<>();
     final List<Interval> majorityLosses = new ArrayList<>();
     final List<Interval> clusterOutages = new ArrayList<>();
     final Map<String, ReportTotals.RobotTotals> storedTotals = new HashMap<>();
@@ -59,6 +60,11 @@ public final class HistoryFixture {
                 "",
                 List.of()));
         readLog(timeMillis);
+    }
+
+    void readProgress(long timeMillis, String... unconfirmedRobots) {
+        progressReads.add(new History.ProgressRead(
+                timeMillis, HexFormat.of().toHexDigits(ROLLOUT_ID), Set.of(unconfirmedRobots)));
     }
 
     void readLog(long timeMillis) {
@@ -112,7 +118,14 @@ public final class HistoryFixture {
     public History createHistory() {
         readLog(1_000_000);
         return new History(
-                List.of(robot.build()), calls, logReads, majorityLosses, clusterOutages, storedTotals, 1_000_000);
+                List.of(robot.build()),
+                calls,
+                logReads,
+                progressReads,
+                majorityLosses,
+                clusterOutages,
+                storedTotals,
+                1_000_000);
     }
 
     Violations checkHistory() {

@@ -74,4 +74,16 @@ class TimelyRevertsTest {
         history.addEvent(200).setUnexpectedFirstMessage("GRANT");
         assertThat(history.findBrokenRules()).containsExactly(Rule.DIRECTIVE_NOT_FIRST);
     }
+
+    @Test
+    void detectsARevertThatIsReportedBeforeItCompletes() {
+        history.saveDecision(1_000, DecisionKind.ROLLBACK, 1, 11);
+        history.switchModel(2_000, OLD_MODEL);
+        history.readProgress(1_500, "robot");
+        history.readProgress(2_000);
+        assertThat(history.findBrokenRules()).isEmpty();
+
+        history.readProgress(1_999);
+        assertThat(history.findBrokenRules()).containsExactly(Rule.REVERT_REPORTED_EARLY);
+    }
 }

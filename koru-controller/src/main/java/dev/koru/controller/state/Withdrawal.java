@@ -1,0 +1,47 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.wire.Stamp;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A decision that took a rollout's model from cohorts that had received it.
+ *
+ * @param leased whether the model could only run under a lease, so that a robot without contact leaves it by itself
+ */
+public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
+    /** Returns the withdrawals of {@code rollout}, oldest first. */
+    public static List<Withdrawal> listWithdrawals(ControllerState state, RolloutRecord rollout) {
+        List<DecisionRecord> decisions = state.getDecisionsList().stream()
+                .filter(decision ->
+                        state.getRollouts(decision.getRolloutIndex()).getId() == rollout.getId())
+                .toList();
+        List<Withdrawal> withdrawals = new ArrayList<>();
+        BitSet assignedCohorts = new BitSet();
+        boolean leased = true;
+        for (DecisionRecord decision : decisions) {
+            BitSet cohortIds = Cohorts.toSet(decision.getCohortIdsList());
+            // A recovery may have lost a promotion.
+            leased &= decision.getStamp().getGeneration()
+                    == decisions.get(0).getStamp().getGeneration();
+            switch (decision.getKind()) {
+                case START, ADVANCE -> assignedCohorts.or(cohortIds);
+                case PROMOTE -> {
+                    leased = false;
+                    // Any cohort of a later import can inherit the promotion.
+                    assignedCohorts.set(0, state.getInventory().getTable().getCohortsCount());
+                }
+                case ROLLBACK, COHORT_ROLLBACK, SUSPEND, RECALL -> {
+                    cohortIds.and(assignedCohorts);
+                    withdrawals.add(new Withdrawal(decision.getStamp(), cohortIds, leased));
+                }
+                default -> {}
+            }
+        }
+        return withdrawals;
+    }
+}
