@@ -68,7 +68,7 @@ class ClusterRecoveryIT {
         awaitHealthyCluster();
         cluster.stop();
 
-        runOnFirstNode("cluster", "recover", "--controller", "--partitions=0,1,2");
+        runOnFirstNode("cluster", "recover", "--controller", "--partitions=0");
         nodes.get(0).start();
 
         runCommand("node", "replace", "node-2", "node-4", "--host=127.0.0.1", "--base-port=" + basePorts.get(0));

@@ -80,8 +80,7 @@ public final class Gateway {
         confirmer.start();
         suspensions.start();
         modelCache.start();
-        services.partitions()
-                .forEach(partition -> partition.start(services.partitions().size()));
+        services.partitions().forEach(PartitionLink::start);
         List<EventLoop> eventLoops = shards.stream().map(Shard::getEventLoop).toList();
         context.environment()
                 .getNetwork()

@@ -1,9 +1,9 @@
 package dev.koru.gateway;
 
-import com.google.protobuf.MessageLite;
+import dev.koru.protocol.report.BatchWriter;
 
 /** One frame of a future batch. The lane's event loop calls the abstract methods. */
-abstract class LaneItem {
+abstract class LaneItem<W extends BatchWriter> {
     private final RobotSession session;
     private final long generation;
     private final long arrivalMillis;
@@ -14,7 +14,7 @@ abstract class LaneItem {
         this.arrivalMillis = arrivalMillis;
     }
 
-    abstract MessageLite createFrame(int waitMillis);
+    abstract void writeTo(W batch, int waitMillis);
 
     /** Returns true if the item no longer needs to be sent. */
     abstract boolean isObsolete(long waitMillis);

@@ -2,52 +2,54 @@ package dev.koru.gateway;
 
 import dev.koru.protocol.cluster.NodeContext;
 import dev.koru.protocol.cluster.PartitionClient;
+import dev.koru.protocol.report.ReportBatchWriter;
+import dev.koru.protocol.report.SummaryBatchWriter;
+import dev.koru.protocol.runtime.DeadlineTimer;
 import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
-import dev.koru.protocol.wire.ReportBatch;
-import dev.koru.protocol.wire.SummaryBatch;
-import java.time.Duration;
 
 /** The two lanes to one partition, and whether its summaries reach the gate. Any thread may call the getters. */
 final class PartitionLink {
-    private static final long MIN_BATCH_DELAY_MILLIS = 40;
-    private static final long MAX_BATCH_DELAY_MILLIS = 120;
-    /** Bounds a gateway's batches per second as partitions are added. */
-    private static final long BATCH_DELAY_MILLIS_PER_PARTITION = 8;
+    /**
+     * The time from an acknowledgement to the next flush. One replication round acknowledges the batches of several
+     * gateways, so they flush together and share the next round too. The measurements are in journal/ingest-cpu.md.
+     */
+    private static final long FLUSH_DELAY_MILLIS = 80;
 
-    private static final long WATERMARK_PERIOD_MILLIS = 200;
+    /** Applies while acknowledgements are slow or missing. */
+    private static final long MAX_FLUSH_INTERVAL_MILLIS = 140;
+
     /** Longer than a partition election, so that a failover does not send robots to other gateways. */
     private static final long HEALTH_TIMEOUT_MILLIS = 4000;
 
     private final EventLoop eventLoop;
-    private final Lane summaryLane;
-    private final Lane bulkLane;
+    private final Lane<SummaryBatchWriter> summaryLane;
+    private final Lane<ReportBatchWriter> bulkLane;
+    private final DeadlineTimer flushTimer;
+    private long flushDeadlineMillis;
     private volatile long healthySinceMillis;
     private volatile long healthyUntilMillis = Long.MIN_VALUE;
 
     PartitionLink(NodeContext context, EventLoop eventLoop, int partitionId, long gatewayBootId) {
         this.eventLoop = eventLoop;
-        summaryLane = new Lane(
+        flushTimer = new DeadlineTimer(eventLoop, this::flushLanes);
+        summaryLane = new Lane<>(
                 eventLoop,
                 new PartitionClient(context, eventLoop, partitionId),
-                SummaryBatch.newBuilder().setGatewayBootId(gatewayBootId).build(),
+                () -> new SummaryBatchWriter(gatewayBootId),
                 IngestRequest.Builder::setSummaryBatch,
                 this::recordSummaryResponse);
-        bulkLane = new Lane(
+        bulkLane = new Lane<>(
                 eventLoop,
                 new PartitionClient(context, eventLoop, partitionId),
-                ReportBatch.getDefaultInstance(),
+                ReportBatchWriter::new,
                 IngestRequest.Builder::setReportBatch,
                 response -> {});
     }
 
-    void start(int partitionCount) {
-        long delayMillis = Math.max(MIN_BATCH_DELAY_MILLIS, BATCH_DELAY_MILLIS_PER_PARTITION * partitionCount);
-        eventLoop.scheduleRepeating(Duration.ofMillis(Math.min(delayMillis, MAX_BATCH_DELAY_MILLIS)), () -> {
-            summaryLane.flush(WATERMARK_PERIOD_MILLIS);
-            bulkLane.flush(Long.MAX_VALUE);
-        });
+    void start() {
+        eventLoop.execute(this::flushLanes);
     }
 
     void setGeneration(long generation) {
@@ -55,11 +57,11 @@ final class PartitionLink {
         bulkLane.setGeneration(generation);
     }
 
-    Lane getSummaryLane() {
+    Lane<SummaryBatchWriter> getSummaryLane() {
         return summaryLane;
     }
 
-    Lane getBulkLane() {
+    Lane<ReportBatchWriter> getBulkLane() {
         return bulkLane;
     }
 
@@ -71,8 +73,18 @@ final class PartitionLink {
         return isHealthy(nowMillis) ? Math.max(0, nowMillis - healthySinceMillis) : 0;
     }
 
+    /** An empty summary batch advances the partition's watermark. */
+    private void flushLanes() {
+        flushDeadlineMillis = eventLoop.getTimeMillis() + MAX_FLUSH_INTERVAL_MILLIS;
+        flushTimer.setDeadline(flushDeadlineMillis);
+        summaryLane.flush(true);
+        bulkLane.flush(false);
+    }
+
     private void recordSummaryResponse(IngestResponse response) {
         long nowMillis = eventLoop.getTimeMillis();
+        flushDeadlineMillis = Math.min(flushDeadlineMillis, nowMillis + FLUSH_DELAY_MILLIS);
+        flushTimer.setDeadline(flushDeadlineMillis);
         if (!isHealthy(nowMillis)) {
             healthySinceMillis = nowMillis;
         }

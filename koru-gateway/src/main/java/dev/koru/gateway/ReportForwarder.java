@@ -1,14 +1,13 @@
 package dev.koru.gateway;
 
-import com.google.protobuf.MessageLite;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.wire.Acknowledgement;
-import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.SequenceRange;
-import dev.koru.protocol.wire.SummaryBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,7 +59,7 @@ final class ReportForwarder {
         return lease;
     }
 
-    void forwardFrame(ReportFrame frame, long nowMillis) {
+    void forwardFrame(ReportFrame frame, boolean viewIsCurrent, long nowMillis) {
         if (frame.getSummariesCount() > 0 || frame.hasStatus()) {
             undeliveredItemCount++;
             partition.getSummaryLane().addItem(new SummaryItem(frame, nowMillis));
@@ -70,7 +69,9 @@ final class ReportForwarder {
             HealthReport.checkRange(
                     "the cost of the unacknowledged blocks", unacknowledgedBytes, RobotLimits.BULK_WINDOW_BYTES);
             undeliveredItemCount++;
-            getSitePartition(shard, block.getSiteId()).getBulkLane().addItem(new BlockItem(block, nowMillis));
+            getSitePartition(shard, block.getSiteId())
+                    .getBulkLane()
+                    .addItem(new BlockItem(markRemovedSite(block, viewIsCurrent), nowMillis));
         }
     }
 
@@ -94,6 +95,16 @@ final class ReportForwarder {
         closed = true;
     }
 
+    private ReportBlock markRemovedSite(ReportBlock block, boolean viewIsCurrent) {
+        if (block.getSiteId() < shard.getView().getClusterView().fleet().getSitesCount()) {
+            return block;
+        }
+        if (!viewIsCurrent) {
+            throw new IllegalArgumentException("the gateway does not know site " + block.getSiteId() + " yet");
+        }
+        return block.toBuilder().setSiteId(ReportBatchWriter.REMOVED_SITE_ID).build();
+    }
+
     /** Does not read the inventory, from which a restore can remove the site of a spooled block. */
     private static PartitionLink getSitePartition(Shard shard, int siteId) {
         List<PartitionLink> partitions = shard.getServices().partitions();
@@ -107,14 +118,7 @@ final class ReportForwarder {
         }
     }
 
-    private SummaryBatch.Frame.Builder createSummaryFrame(int waitMillis) {
-        return SummaryBatch.Frame.newBuilder()
-                .setRobotId(robotId)
-                .setBootId(bootId)
-                .setWaitMillis(waitMillis);
-    }
-
-    private final class SummaryItem extends LaneItem {
+    private final class SummaryItem extends LaneItem<SummaryBatchWriter> {
         private final ReportFrame frame;
         private final long ticket = shard.getServices().confirmer().takeTicket();
         private final int statusNumber;
@@ -126,10 +130,8 @@ final class ReportForwarder {
         }
 
         @Override
-        MessageLite createFrame(int waitMillis) {
-            SummaryBatch.Frame.Builder builder =
-                    createSummaryFrame(waitMillis).addAllSummaries(frame.getSummariesList());
-            return (frame.hasStatus() ? builder.setStatus(frame.getStatus()) : builder).build();
+        void writeTo(SummaryBatchWriter batch, int waitMillis) {
+            batch.addFrame(robotId, bootId, waitMillis, frame);
         }
 
         @Override
@@ -155,7 +157,7 @@ final class ReportForwarder {
         }
     }
 
-    private final class BlockItem extends LaneItem {
+    private final class BlockItem extends LaneItem<ReportBatchWriter> {
         private final ReportBlock block;
 
         BlockItem(ReportBlock block, long arrivalMillis) {
@@ -164,13 +166,8 @@ final class ReportForwarder {
         }
 
         @Override
-        MessageLite createFrame(int waitMillis) {
-            return ReportBatch.Frame.newBuilder()
-                    .setRobotId(robotId)
-                    .setBootId(bootId)
-                    .setWaitMillis(waitMillis)
-                    .setBlock(block)
-                    .build();
+        void writeTo(ReportBatchWriter batch, int waitMillis) {
+            batch.addBlock(robotId, bootId, waitMillis, block);
         }
 
         /** The robot resends unacknowledged blocks on its next connection. */
@@ -191,7 +188,7 @@ final class ReportForwarder {
         }
     }
 
-    private final class DisconnectionItem extends LaneItem {
+    private final class DisconnectionItem extends LaneItem<SummaryBatchWriter> {
         private final boolean gatewayFault;
 
         DisconnectionItem(boolean gatewayFault, long arrivalMillis) {
@@ -200,11 +197,8 @@ final class ReportForwarder {
         }
 
         @Override
-        MessageLite createFrame(int waitMillis) {
-            return createSummaryFrame(waitMillis)
-                    .setDisconnected(true)
-                    .setGatewayFault(gatewayFault)
-                    .build();
+        void writeTo(SummaryBatchWriter batch, int waitMillis) {
+            batch.addDisconnection(robotId, bootId, waitMillis, gatewayFault);
         }
 
         @Override

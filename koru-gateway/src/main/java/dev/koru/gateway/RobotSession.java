@@ -104,7 +104,7 @@ final class RobotSession {
         if (standby) {
             sendAcknowledgement(nowMillis);
         } else {
-            forwarder.forwardFrame(frame, nowMillis);
+            forwarder.forwardFrame(frame, awaitedStamp == null, nowMillis);
         }
     }
 

@@ -12,7 +12,6 @@ import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.PartitionStatusQuery;
 import dev.koru.protocol.wire.PartitionTotals;
-import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
@@ -115,7 +114,7 @@ final class IngestCluster {
         return simulation.awaitResult(client.send(() -> request.setMinStamp(controller.view.getStamp())), TIMEOUT);
     }
 
-    IngestResponse storeReports(ReportBatch.Frame.Builder... frames) {
+    IngestResponse storeReports(ReportRow.Builder... frames) {
         return sendRequest(IngestRequest.newBuilder()
                 .setReportBatch(TestFleet.createReportBatch(frames)
                         .setGeneration(controller.view.getStamp().getGeneration())));

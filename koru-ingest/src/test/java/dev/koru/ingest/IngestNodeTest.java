@@ -11,11 +11,9 @@ import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
-import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.StoredReport;
-import dev.koru.protocol.wire.SummaryBatch;
 import dev.koru.protocol.wire.TotalsQuery;
 import java.io.IOException;
 import java.time.Duration;
@@ -156,7 +154,7 @@ class IngestNodeTest {
                         1,
                         IntStream.range(0, 5000)
                                 .mapToObj(index -> TestFleet.createSummaryFrame(0, index, 0))
-                                .toArray(SummaryBatch.Frame.Builder[]::new))
+                                .toArray(SummaryRow.Builder[]::new))
                 .build();
         long batchCount = 3 * IngestCluster.OPTIONS.logOptions().maxPendingBytes() / 2 / batch.getSerializedSize();
         IngestCluster.NODE_NAMES.forEach(name -> cluster.getMachine(name).setWorkerDelay(Duration.ofMillis(100)));
@@ -208,7 +206,7 @@ class IngestNodeTest {
         fleet.addCohortsBuilder().setSiteId(fleet.getSitesCount() - 1);
         fleet.addRobotNames("moved").addRobotCohortIds(TestFleet.COHORT_COUNT);
         cluster.controller.publishView();
-        ReportBatch.Frame.Builder backlog = TestFleet.createReportFrame(TestFleet.ROBOT_COUNT, 1, 4);
+        ReportRow.Builder backlog = TestFleet.createReportFrame(TestFleet.ROBOT_COUNT, 1, 4);
 
         assertThat(cluster.storeReports(backlog).getRefusedRobotIdsList()).containsExactly(TestFleet.ROBOT_COUNT);
         cluster.simulation.runFor(Duration.ofMillis(500));
@@ -241,7 +239,7 @@ class IngestNodeTest {
         assertThat(response.getErrorMessage()).contains(expectedMessage);
     }
 
-    private IngestResponse sendSummary(SummaryBatch.Frame.Builder frame) {
+    private IngestResponse sendSummary(SummaryRow.Builder frame) {
         return cluster.sendRequest(IngestRequest.newBuilder().setSummaryBatch(TestFleet.createSummaryBatch(1, frame)));
     }
 }

@@ -3,7 +3,6 @@ package dev.koru.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.wire.IngestRequest;
-import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
@@ -21,7 +20,7 @@ class ReportExportTest {
                 TestFleet.createReportFrame(0, 1, 1),
                 TestFleet.createReportFrame(1, 1, 2).setBootId(5));
         cluster.simulation.runFor(Duration.ofSeconds(2));
-        ReportBatch.Frame.Builder candidateFrame = TestFleet.createReportFrame(10, 1, 4);
+        ReportRow.Builder candidateFrame = TestFleet.createReportFrame(10, 1, 4);
         candidateFrame.getBlockBuilder().setModelId(TestFleet.CANDIDATE_ID);
         cluster.storeReports(candidateFrame);
         long lastArrivalMillis = cluster.verifyStoredReports(7).stream()

@@ -10,17 +10,17 @@ import dev.koru.gate.plan.GatePlanner;
 import dev.koru.gate.plan.StageSpec;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.PartitionUpdate;
-import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportBlock;
+import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
-import dev.koru.protocol.wire.SummaryBatch;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -93,8 +93,8 @@ public final class TestFleet {
         return new HealthReport(1000, true, 0, 0, (int) (sequence % 3), 0, (int) (sequence % 251));
     }
 
-    public static ReportBatch.Frame.Builder createReportFrame(int robotId, long firstSequence, int reportCount) {
-        return ReportBatch.Frame.newBuilder()
+    public static ReportRow.Builder createReportFrame(int robotId, long firstSequence, int reportCount) {
+        return ReportRow.newBuilder()
                 .setRobotId(robotId)
                 .setBootId(BOOT_ID)
                 .setBlock(ReportBlock.newBuilder()
@@ -108,8 +108,8 @@ public final class TestFleet {
                                 .toList())));
     }
 
-    public static SummaryBatch.Frame.Builder createSummaryFrame(int robotId, long sequence, int takeoverCount) {
-        return SummaryBatch.Frame.newBuilder()
+    public static SummaryRow.Builder createSummaryFrame(int robotId, long sequence, int takeoverCount) {
+        return SummaryRow.newBuilder()
                 .setRobotId(robotId)
                 .setBootId(BOOT_ID)
                 .addSummaries(Summary.newBuilder()
@@ -120,16 +120,28 @@ public final class TestFleet {
                         .setTakeoverCount(takeoverCount));
     }
 
-    public static Batch.Builder createReportBatch(ReportBatch.Frame.Builder... frames) {
-        ReportBatch.Builder batch = ReportBatch.newBuilder();
-        Arrays.stream(frames).forEach(batch::addFrames);
-        return Batch.newBuilder().setGeneration(1).setBody(batch.build().toByteString());
+    public static Batch.Builder createReportBatch(ReportRow.Builder... frames) {
+        ReportBatchWriter batch = new ReportBatchWriter();
+        for (ReportRow.Builder row : frames) {
+            batch.addBlock(row.getRobotId(), row.getBootId(), row.getWaitMillis(), row.getBlock());
+        }
+        return Batch.newBuilder().setGeneration(1).setBody(batch.finishBatch());
     }
 
-    public static Batch.Builder createSummaryBatch(long gatewayBootId, SummaryBatch.Frame.Builder... frames) {
-        SummaryBatch.Builder batch = SummaryBatch.newBuilder().setGatewayBootId(gatewayBootId);
-        Arrays.stream(frames).forEach(batch::addFrames);
-        return Batch.newBuilder().setGeneration(1).setBody(batch.build().toByteString());
+    public static Batch.Builder createSummaryBatch(long gatewayBootId, SummaryRow.Builder... frames) {
+        SummaryBatchWriter batch = new SummaryBatchWriter(gatewayBootId);
+        for (SummaryRow.Builder row : frames) {
+            ReportFrame.Builder frame = ReportFrame.newBuilder().addAllSummaries(row.getSummariesList());
+            if (row.hasStatus()) {
+                frame.setStatus(row.getStatus());
+            }
+            if (row.getDisconnected()) {
+                batch.addDisconnection(row.getRobotId(), row.getBootId(), row.getWaitMillis(), row.getGatewayFault());
+            } else {
+                batch.addFrame(row.getRobotId(), row.getBootId(), row.getWaitMillis(), frame.build());
+            }
+        }
+        return Batch.newBuilder().setGeneration(1).setBody(batch.finishBatch());
     }
 
     /** Returns the number of scored events, summed over all of the gate's tests. */

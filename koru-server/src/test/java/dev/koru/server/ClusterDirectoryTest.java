@@ -63,8 +63,7 @@ class ClusterDirectoryTest {
         NodeSpec second = new NodeSpec("second", "127.0.0.1", 7020, ALL_ROLES);
 
         directory.addNode(second);
-        assertThat(directory.readDescription().cluster().toTopology().getPartitionsCount())
-                .isOne();
+        assertThat(directory.readDescription().cluster().partitionCount()).isOne();
         directory.removeNode("first");
         assertThat(ClientProfile.read(root).endpoints()).containsExactly(second.toUrl());
     }

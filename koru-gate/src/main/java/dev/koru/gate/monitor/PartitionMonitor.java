@@ -87,6 +87,12 @@ public final class PartitionMonitor {
         return true;
     }
 
+    /** Loads the state that {@link #addSummary} reads into the CPU cache. The result has no meaning. */
+    public long touchRobot(int robotId) {
+        RobotState robot = events.getInventory().findRobot(robotId);
+        return robot == null ? 0 : robot.id + robot.cohort.id + robot.cohort.getReachableCount() + robot.cohort.site.id;
+    }
+
     /** Declares that every summary that reached a gateway by {@code newWatermarkMillis} has been added. */
     public void advanceWatermark(long newWatermarkMillis) {
         if (newWatermarkMillis <= watermarkMillis) {

@@ -28,6 +28,11 @@ public final class ByteReader {
         return Math.toIntExact(readVarint());
     }
 
+    public int readFixedInt() {
+        position += Integer.BYTES;
+        return (int) ByteWriter.FIXED_INT.get(bytes, position - Integer.BYTES);
+    }
+
     public long readSignedVarint() {
         return CodedInputStream.decodeZigZag64(readVarint());
     }

@@ -3,14 +3,23 @@ package dev.koru.ingest.encoding;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** An append-only byte buffer. Not thread-safe. */
 public final class ByteWriter {
     private static final int MAX_VARINT_BYTES = 10;
 
-    private byte[] bytes = new byte[1024];
+    static final VarHandle FIXED_INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] bytes;
     private int size;
+
+    public ByteWriter(int expectedBytes) {
+        bytes = new byte[expectedBytes];
+    }
 
     public void writeVarint(long value) {
         reserveBytes(MAX_VARINT_BYTES);
@@ -20,6 +29,17 @@ public final class ByteWriter {
             remaining >>>= 7;
         }
         bytes[size++] = (byte) remaining;
+    }
+
+    public void writeFixedInt(int value) {
+        reserveBytes(Integer.BYTES);
+        setFixedInt(size, value);
+        size += Integer.BYTES;
+    }
+
+    /** Overwrites bytes that no result of {@link #toByteString} contains yet. */
+    public void setFixedInt(int offset, int value) {
+        FIXED_INT.set(bytes, offset, value);
     }
 
     public void writeSignedVarint(long value) {
@@ -38,7 +58,7 @@ public final class ByteWriter {
         size += source.size();
     }
 
-    void writeBytes(byte[] source, int offset, int length) {
+    public void writeBytes(byte[] source, int offset, int length) {
         reserveBytes(length);
         System.arraycopy(source, offset, bytes, size, length);
         size += length;
@@ -51,6 +71,11 @@ public final class ByteWriter {
     /** Returns the current content without copying. Later writes do not change it. */
     public ByteString toByteString() {
         return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+    }
+
+    /** Returns the content in the format of {@link Compression}. */
+    public ByteString compressContent() {
+        return Compression.compress(bytes, size);
     }
 
     private void reserveBytes(int byteCount) {

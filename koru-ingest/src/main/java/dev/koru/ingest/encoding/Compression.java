@@ -11,7 +11,13 @@ public final class Compression {
     private Compression() {}
 
     public static ByteString compress(ByteString content) {
-        return UnsafeByteOperations.unsafeWrap(Zstd.compress(content.toByteArray(), LEVEL));
+        return compress(content.toByteArray(), content.size());
+    }
+
+    static ByteString compress(byte[] content, int sizeBytes) {
+        byte[] frame = new byte[Math.toIntExact(Zstd.compressBound(sizeBytes))];
+        long frameBytes = Zstd.compressByteArray(frame, 0, frame.length, content, 0, sizeBytes, LEVEL);
+        return UnsafeByteOperations.unsafeWrap(frame, 0, Math.toIntExact(frameBytes));
     }
 
     public static byte[] decompress(ByteString compressed) {

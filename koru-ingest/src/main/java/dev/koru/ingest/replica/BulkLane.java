@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * {@link #MAX_PROPOSED_BYTES} of reports at most. A batch that does not fit the queue is deferred to its gateway.
  */
 final class BulkLane {
-    static final int MAX_PROPOSED_BYTES = 512 << 10;
+    static final int MAX_PROPOSED_BYTES = 1 << 20;
     static final int MAX_QUEUED_BYTES = 32 << 20;
 
     private record QueuedBatch(int sizeBytes, CompletableFuture<Boolean> admission) {}

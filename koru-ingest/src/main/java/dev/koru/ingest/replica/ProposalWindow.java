@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Releases proposals in groups, in submission order. A replication round costs the same system calls and fsyncs for one
- * batch as for the batches of all gateways, so rounds start at most once per {@link #INTERVAL_MILLIS}, or as soon as
- * {@link #MAX_HELD_BYTES} are waiting. The measurements are in journal/ingest-cpu.md.
+ * batch as for the batches of all gateways. So a round starts {@link #LINGER_MILLIS} after its first proposal and at most
+ * once per {@link #INTERVAL_MILLIS}, or as soon as {@link #MAX_HELD_BYTES} are waiting. The measurements are in
+ * journal/ingest-cpu.md.
  */
 final class ProposalWindow {
     static final long INTERVAL_MILLIS = 40;
-    static final int MAX_HELD_BYTES = 384 << 10;
+    static final long LINGER_MILLIS = 10;
+    static final int MAX_HELD_BYTES = BulkLane.MAX_PROPOSED_BYTES;
 
     private final EventLoop eventLoop;
     private final Deque<Runnable> heldProposals = new ArrayDeque<>();
@@ -36,7 +38,7 @@ final class ProposalWindow {
             timer.cancel();
         }
         if (timer == null || becameFull) {
-            long delayMillis = becameFull ? 0 : Math.max(0, nextReleaseMillis - eventLoop.getTimeMillis());
+            long delayMillis = becameFull ? 0 : Math.max(LINGER_MILLIS, nextReleaseMillis - eventLoop.getTimeMillis());
             timer = eventLoop.schedule(Duration.ofMillis(delayMillis), this::releaseProposals);
         }
     }

@@ -2,29 +2,34 @@ package dev.koru.ingest.segment;
 
 import dev.koru.ingest.encoding.ByteWriter;
 import dev.koru.ingest.proto.SegmentRows;
-import dev.koru.protocol.wire.ReportBlock;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * The blocks that were stored since the last seal. They are durable through the log and its snapshots. Not thread-safe.
  *
- * <p>A row is the varints stream index, encoded length, first sequence, shape, arrival offset and age, followed by the
- * encoded reports.
+ * <p>A row is the stream index and the size of the rest as 32-bit integers, the varints first sequence, shape, arrival
+ * offset and age, and the encoded reports.
  */
 public final class OpenSegment {
-    private final Map<ReportStream, Integer> streamIndexes = new HashMap<>();
-    private final ByteWriter streams = new ByteWriter();
-    private final ByteWriter rows = new ByteWriter();
+
+    private final ByteWriter streams = new ByteWriter(0);
+    private final ByteWriter streamKeys = new ByteWriter(0);
+    private final ByteWriter rows;
+    private int streamCount;
     private int rowCount;
     private long reportCount;
     private long baseEpochMillis;
     private long minArrivalEpochMillis = Long.MAX_VALUE;
     private long maxArrivalEpochMillis = Long.MIN_VALUE;
 
+    public OpenSegment(int expectedBytes) {
+        rows = new ByteWriter(expectedBytes);
+    }
+
     public static OpenSegment fromRows(SegmentRows captured) {
-        OpenSegment segment = new OpenSegment();
-        ReportStream.readAll(captured.getStreams().toByteArray()).forEach(segment::registerStream);
+        OpenSegment segment = new OpenSegment(0);
+        segment.streams.writeBytes(captured.getStreams());
+        segment.streamKeys.writeBytes(captured.getStreamKeys());
+        segment.streamCount = captured.getStreamCount();
         segment.rows.writeBytes(captured.getRows());
         segment.rowCount = captured.getRowCount();
         segment.reportCount = captured.getReportCount();
@@ -34,31 +39,30 @@ public final class OpenSegment {
         return segment;
     }
 
-    /** Returns the index of {@code stream} in this segment. */
-    public int registerStream(ReportStream stream) {
-        int nextIndex = streamIndexes.size();
-        Integer existingIndex = streamIndexes.putIfAbsent(stream, nextIndex);
-        if (existingIndex != null) {
-            return existingIndex;
-        }
+    /** Returns the index of the new stream. The file orders streams by {@code robotId}, so that their names compress. */
+    public int addStream(int robotId, ReportStream stream) {
         stream.writeTo(streams);
-        return nextIndex;
+        streamKeys.writeFixedInt(robotId);
+        streamKeys.writeFixedInt(streams.getSize());
+        return streamCount++;
     }
 
-    public void appendBlock(int streamIndex, ReportBlock block, long arrivalEpochMillis, boolean late) {
+    public void appendBlock(int streamIndex, EncodedBlock block, long arrivalEpochMillis, boolean late) {
         if (rowCount++ == 0) {
             baseEpochMillis = arrivalEpochMillis;
         }
         minArrivalEpochMillis = Math.min(minArrivalEpochMillis, arrivalEpochMillis);
         maxArrivalEpochMillis = Math.max(maxArrivalEpochMillis, arrivalEpochMillis);
-        reportCount += block.getGap() ? 0 : block.getReportCount();
-        rows.writeVarint(streamIndex);
-        rows.writeVarint(block.getReports().size());
-        rows.writeVarint(block.getFirstSequence());
-        rows.writeVarint(BlockShape.packShape(block.getReportCount(), late, block.getGap()));
+        reportCount += block.isGap() ? 0 : block.reportCount();
+        rows.writeFixedInt(streamIndex);
+        rows.writeFixedInt(0);
+        int startOffset = rows.getSize();
+        rows.writeVarint(block.firstSequence());
+        rows.writeVarint(BlockShape.packShape(block.reportCount(), late, block.isGap()));
         rows.writeSignedVarint(arrivalEpochMillis - baseEpochMillis);
-        rows.writeVarint(block.getAgeMillis());
-        rows.writeBytes(block.getReports());
+        rows.writeVarint(block.ageMillis());
+        rows.writeBytes(block.bytes(), block.offset(), block.sizeBytes());
+        rows.setFixedInt(startOffset - Integer.BYTES, rows.getSize() - startOffset);
     }
 
     public int getSizeBytes() {
@@ -70,6 +74,8 @@ public final class OpenSegment {
         return SegmentRows.newBuilder()
                 .setStreams(streams.toByteString())
                 .setRows(rows.toByteString())
+                .setStreamKeys(streamKeys.toByteString())
+                .setStreamCount(streamCount)
                 .setRowCount(rowCount)
                 .setReportCount(reportCount)
                 .setBaseEpochMillis(baseEpochMillis)

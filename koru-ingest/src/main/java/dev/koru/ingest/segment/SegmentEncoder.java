@@ -1,18 +1,15 @@
 package dev.koru.ingest.segment;
 
-import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.ByteWriter;
-import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.SegmentColumns;
 import dev.koru.ingest.proto.SegmentRows;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * Turns the rows of an {@link OpenSegment} into a segment file. It groups the rows by stream, in robot name order, and
+ * Turns the rows of an {@link OpenSegment} into a segment file. It groups the rows by stream, in robot id order, and
  * splits them into columns of varints. A row's sequence number and arrival time are stored as the difference from a
  * prediction by the previous row of its stream.
  */
@@ -20,80 +17,91 @@ public final class SegmentEncoder {
     /** Agents send one frame per second. */
     static final long EXPECTED_ARRIVAL_GAP_MILLIS = 1000;
 
-    private static final int VARINTS_AFTER_LENGTH = 4;
-    private static final int NO_ROW = -1;
+    private static final int ROW_HEADER_BYTES = 2 * Integer.BYTES;
 
-    private final ByteReader rows;
-    private final int[] rowOffsets;
-    /** With {@link #firstRows}, a linked list of the rows of each stream in log order. */
-    private final int[] nextRows;
+    private final ByteWriter streamSizes;
+    private final ByteWriter shapes;
+    private final ByteWriter arrivals;
+    private final ByteWriter ages;
+    private final ByteWriter reports;
 
-    private final int[] firstRows;
-    private final ByteWriter streamSizes = new ByteWriter();
-    private final ByteWriter shapes = new ByteWriter();
-    private final ByteWriter arrivals = new ByteWriter();
-    private final ByteWriter ages = new ByteWriter();
-    private final ByteWriter reports = new ByteWriter();
-
-    private SegmentEncoder(SegmentRows source, int streamCount) {
-        rows = new ByteReader(source.getRows().toByteArray());
-        rowOffsets = new int[source.getRowCount()];
-        nextRows = new int[source.getRowCount()];
-        firstRows = new int[streamCount];
+    private SegmentEncoder(SegmentRows source) {
+        int columnBytes = 3 * source.getRowCount();
+        streamSizes = new ByteWriter(3 * source.getStreamCount());
+        shapes = new ByteWriter(columnBytes);
+        arrivals = new ByteWriter(columnBytes);
+        ages = new ByteWriter(columnBytes);
+        reports = new ByteWriter(source.getRows().size() - ROW_HEADER_BYTES * source.getRowCount());
     }
 
     public static byte[] encodeSegment(SegmentRows source) {
-        List<ReportStream> streams = ReportStream.readAll(source.getStreams().toByteArray());
-        SegmentEncoder encoder = new SegmentEncoder(source, streams.size());
-        encoder.linkRows();
-        ByteWriter sortedStreams = new ByteWriter();
-        IntStream.range(0, streams.size())
-                .boxed()
-                .sorted(Comparator.comparing(index -> streams.get(index).robotName()))
-                .forEachOrdered(index -> {
-                    streams.get(index).writeTo(sortedStreams);
-                    encoder.encodeStream(index);
-                });
+        SegmentEncoder encoder = new SegmentEncoder(source);
+        ByteBuffer rows = source.getRows().asReadOnlyByteBuffer().slice();
+        int[] streamOffsets = computeStreamOffsets(rows, source.getStreamCount());
+        ByteReader groupedRows = new ByteReader(groupRows(rows, streamOffsets.clone()));
+        IntBuffer keys = source.getStreamKeys().asReadOnlyByteBuffer().asIntBuffer();
+        byte[] streams = source.getStreams().toByteArray();
+        ByteWriter sortedStreams = new ByteWriter(streams.length);
+        for (long key : sortStreams(keys)) {
+            int index = (int) key;
+            int startOffset = index == 0 ? 0 : keys.get(2 * index - 1);
+            sortedStreams.writeBytes(streams, startOffset, keys.get(2 * index + 1) - startOffset);
+            groupedRows.setPosition(streamOffsets[index]);
+            encoder.encodeStream(groupedRows, streamOffsets[index + 1]);
+        }
         return SegmentFormat.wrapColumns(SegmentColumns.newBuilder()
                 .setBaseEpochMillis(source.getBaseEpochMillis())
-                .setStreams(compressColumn(sortedStreams))
-                .setStreamSizes(compressColumn(encoder.streamSizes))
-                .setShapes(compressColumn(encoder.shapes))
-                .setArrivals(compressColumn(encoder.arrivals))
-                .setAges(compressColumn(encoder.ages))
-                .setReports(compressColumn(encoder.reports))
+                .setStreams(sortedStreams.compressContent())
+                .setStreamSizes(encoder.streamSizes.compressContent())
+                .setShapes(encoder.shapes.compressContent())
+                .setArrivals(encoder.arrivals.compressContent())
+                .setAges(encoder.ages.compressContent())
+                .setReports(encoder.reports.compressContent())
                 .build());
     }
 
-    private void linkRows() {
-        Arrays.fill(firstRows, NO_ROW);
-        int[] lastRows = new int[firstRows.length];
-        for (int row = 0; row < rowOffsets.length; row++) {
-            int streamIndex = rows.readInt();
-            rowOffsets[row] = rows.getPosition();
-            nextRows[row] = NO_ROW;
-            if (firstRows[streamIndex] == NO_ROW) {
-                firstRows[streamIndex] = row;
-            } else {
-                nextRows[lastRows[streamIndex]] = row;
-            }
-            lastRows[streamIndex] = row;
-            int encodedLength = rows.readInt();
-            for (int field = 0; field < VARINTS_AFTER_LENGTH; field++) {
-                rows.readVarint();
-            }
-            rows.setPosition(rows.getPosition() + encodedLength);
-        }
+    /** Each element of the result has a robot id in its high half and a stream index in its low half. */
+    private static long[] sortStreams(IntBuffer keys) {
+        long[] sorted = new long[keys.limit() / 2];
+        Arrays.setAll(sorted, index -> ((long) keys.get(2 * index) << Integer.SIZE) | index);
+        Arrays.sort(sorted);
+        return sorted;
     }
 
-    private void encodeStream(int streamIndex) {
+    /** Returns the start offset of each stream in the result of {@link #groupRows}, followed by its size. */
+    private static int[] computeStreamOffsets(ByteBuffer rows, int streamCount) {
+        int[] offsets = new int[streamCount + 1];
+        for (int offset = 0; offset < rows.limit(); ) {
+            int rowBytes = Integer.BYTES + rows.getInt(offset + Integer.BYTES);
+            offsets[rows.getInt(offset) + 1] += rowBytes;
+            offset += Integer.BYTES + rowBytes;
+        }
+        for (int index = 0; index < streamCount; index++) {
+            offsets[index + 1] += offsets[index];
+        }
+        return offsets;
+    }
+
+    /** A counting sort that drops the stream indexes. The cache misses of its writes overlap, unlike those of a gather. */
+    private static byte[] groupRows(ByteBuffer rows, int[] writeOffsets) {
+        byte[] grouped = new byte[writeOffsets[writeOffsets.length - 1]];
+        for (int offset = 0; offset < rows.limit(); ) {
+            int streamIndex = rows.getInt(offset);
+            int rowBytes = Integer.BYTES + rows.getInt(offset + Integer.BYTES);
+            rows.get(offset + Integer.BYTES, grouped, writeOffsets[streamIndex], rowBytes);
+            writeOffsets[streamIndex] += rowBytes;
+            offset += Integer.BYTES + rowBytes;
+        }
+        return grouped;
+    }
+
+    private void encodeStream(ByteReader rows, int endOffset) {
         int reportsOffset = reports.getSize();
         int rowCount = 0;
         long expectedSequence = 0;
         long expectedArrival = 0;
-        for (int row = firstRows[streamIndex]; row != NO_ROW; row = nextRows[row]) {
-            rows.setPosition(rowOffsets[row]);
-            int encodedLength = rows.readInt();
+        while (rows.getPosition() < endOffset) {
+            int rowEndOffset = rows.readFixedInt() + rows.getPosition();
             long sequence = rows.readVarint();
             long shape = rows.readVarint();
             long arrival = rows.readSignedVarint();
@@ -101,16 +109,12 @@ public final class SegmentEncoder {
             shapes.writeVarint(shape);
             arrivals.writeSignedVarint(arrival - expectedArrival);
             ages.writeVarint(rows.readVarint());
-            rows.copyBytes(encodedLength, reports);
+            rows.copyBytes(rowEndOffset - rows.getPosition(), reports);
             expectedSequence = sequence + BlockShape.getReportCount(shape);
             expectedArrival = arrival + EXPECTED_ARRIVAL_GAP_MILLIS;
             rowCount++;
         }
         streamSizes.writeVarint(rowCount);
         streamSizes.writeVarint(reports.getSize() - reportsOffset);
-    }
-
-    private static ByteString compressColumn(ByteWriter column) {
-        return Compression.compress(column.toByteString());
     }
 }

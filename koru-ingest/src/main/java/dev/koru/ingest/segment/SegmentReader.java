@@ -1,12 +1,11 @@
 package dev.koru.ingest.segment;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.SegmentColumns;
 import dev.koru.protocol.report.HealthReport;
-import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.wire.StoredReport;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -27,7 +26,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
     private final ByteReader reports;
     private final Deque<StoredReport> rowReports = new ArrayDeque<>();
     private StoredReport streamTemplate = StoredReport.getDefaultInstance();
-    private CodedInputStream streamReports = ByteString.EMPTY.newCodedInput();
+    private ReportCursor streamReports = new ReportCursor(new byte[0]);
     private boolean streamSelected;
     private int remainingRowCount;
     private long expectedSequence;
@@ -80,7 +79,8 @@ public final class SegmentReader implements Iterator<StoredReport> {
                 .setModelId(stream.modelId())
                 .build();
         remainingRowCount = streamSizes.readInt();
-        streamReports = reports.readBytes(streamSizes.readInt()).newCodedInput();
+        streamReports =
+                new ReportCursor(reports.readBytes(streamSizes.readInt()).toByteArray());
         expectedSequence = 0;
         expectedArrivalMillis = baseEpochMillis;
     }
@@ -113,7 +113,8 @@ public final class SegmentReader implements Iterator<StoredReport> {
     private void expandRow(StoredReport.Builder row, int reportCount) {
         HealthReport[] decoded = new HealthReport[reportCount];
         for (int index = 0; index < reportCount; index++) {
-            decoded[index] = ReportCodec.readReport(streamReports);
+            streamReports.readReport();
+            decoded[index] = streamReports.toReport();
         }
         long firstSequence = row.getSequence();
         for (int index = reportCount - 1; index >= 0; index--) {

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param errorMessage why the entry had no effect, or empty
  * @param acceptedCount the number of new summaries or reports, late ones included
- * @param waitMillis for each frame with summaries, how long it waited at the gateway
+ * @param waitMillis for each summary, how long it waited at the gateway
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ApplyResult(

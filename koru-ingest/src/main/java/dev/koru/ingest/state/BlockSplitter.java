@@ -1,9 +1,10 @@
 package dev.koru.ingest.state;
 
+import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.RangeSet;
+import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportCodec;
-import dev.koru.protocol.wire.ReportBlock;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,30 +13,30 @@ final class BlockSplitter {
     private BlockSplitter() {}
 
     /** Returns the parts of a valid {@code block} within {@code ranges}, cut where the age crosses {@code lateAgeMillis}. */
-    static List<ReportBlock> splitBlock(ReportBlock block, List<RangeSet.Range> ranges, long lateAgeMillis) {
-        if (block.getGap() || ranges.isEmpty()) {
+    static List<EncodedBlock> splitBlock(EncodedBlock block, List<RangeSet.Range> ranges, long lateAgeMillis) {
+        if (block.isGap() || ranges.isEmpty()) {
             return ranges.stream()
-                    .map(range -> block.toBuilder()
-                            .setFirstSequence(range.first())
-                            .setReportCount((int) (range.last() - range.first() + 1))
-                            .build())
+                    .map(range -> new EncodedBlock(
+                            range.first(),
+                            (int) (range.last() - range.first() + 1),
+                            block.ageMillis(),
+                            ByteString.EMPTY))
                     .toList();
         }
         List<HealthReport> reports = new ArrayList<>();
-        ReportCodec.decode(block.getReports(), reports::add);
-        long[] ages = computeAges(reports, block.getAgeMillis());
-        List<ReportBlock> parts = new ArrayList<>();
+        ReportCodec.decode(ByteString.copyFrom(block.bytes(), block.offset(), block.sizeBytes()), reports::add);
+        long[] ages = computeAges(reports, block.ageMillis());
+        List<EncodedBlock> parts = new ArrayList<>();
         for (RangeSet.Range range : ranges) {
-            int startIndex = (int) (range.first() - block.getFirstSequence());
-            int lastIndex = (int) (range.last() - block.getFirstSequence());
+            int startIndex = (int) (range.first() - block.firstSequence());
+            int lastIndex = (int) (range.last() - block.firstSequence());
             for (int index = startIndex; index <= lastIndex; index++) {
                 if (index == lastIndex || (ages[index] > lateAgeMillis && ages[index + 1] <= lateAgeMillis)) {
-                    parts.add(block.toBuilder()
-                            .setFirstSequence(block.getFirstSequence() + startIndex)
-                            .setReportCount(index - startIndex + 1)
-                            .setAgeMillis(ages[index])
-                            .setReports(ReportCodec.encode(reports.subList(startIndex, index + 1)))
-                            .build());
+                    parts.add(new EncodedBlock(
+                            block.firstSequence() + startIndex,
+                            index - startIndex + 1,
+                            ages[index],
+                            ReportCodec.encode(reports.subList(startIndex, index + 1))));
                     startIndex = index + 1;
                 }
             }

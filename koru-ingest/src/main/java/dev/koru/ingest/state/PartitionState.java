@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.consensus.SnapshotWriter;
@@ -13,8 +14,9 @@ import dev.koru.ingest.segment.SegmentCatalog;
 import dev.koru.protocol.wire.Batch;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntUnaryOperator;
 
 /** The data of a partition and its snapshot format. */
 final class PartitionState {
@@ -24,8 +26,10 @@ final class PartitionState {
     private static final long SILENCE_MASK_MILLIS = 20_000;
     private static final int SNAPSHOT_FORMAT_VERSION = 1;
 
-    final RobotTable robots = new RobotTable();
-    final ReportCounters totals = new ReportCounters();
+    final RobotTable robots;
+    /** In the order of {@link ReportCounters}. */
+    final long[] totals = new long[ReportCounters.FIELD_COUNT];
+
     final GatewayWatermarks gateways;
     final PartitionMonitor monitor;
     PartitionConfiguration configuration;
@@ -34,7 +38,12 @@ final class PartitionState {
     long clockMillis;
     long term;
 
-    private PartitionState(PartitionSnapshot snapshot, PartitionMonitor monitor, OpenSegment openSegment) {
+    /** Keeps the compiler from removing the loads that prefetch robot state. It has no meaning. */
+    long prefetchChecksum;
+
+    private PartitionState(
+            PartitionSnapshot snapshot, PartitionMonitor monitor, OpenSegment openSegment, RobotRows rows) {
+        robots = new RobotTable(rows);
         this.monitor = monitor;
         this.openSegment = openSegment;
         gateways = new GatewayWatermarks(snapshot);
@@ -45,11 +54,13 @@ final class PartitionState {
     }
 
     static PartitionState createEmpty() {
-        return new PartitionState(PartitionSnapshot.getDefaultInstance(), new PartitionMonitor(), new OpenSegment());
+        return new PartitionState(
+                PartitionSnapshot.getDefaultInstance(), new PartitionMonitor(), new OpenSegment(0), new RobotRows(0));
     }
 
     static PartitionState readSnapshot(InputStream input) throws IOException {
-        PartitionSnapshot snapshot = PartitionSnapshot.parseDelimitedFrom(input);
+        CodedInputStream messages = CodedInputStream.newInstance(input);
+        PartitionSnapshot snapshot = PartitionSnapshot.parseFrom(messages.readByteArray());
         if (snapshot.getFormatVersion() != SNAPSHOT_FORMAT_VERSION) {
             throw new IOException("the partition snapshot has format version " + snapshot.getFormatVersion()
                     + ", expected " + SNAPSHOT_FORMAT_VERSION);
@@ -57,19 +68,22 @@ final class PartitionState {
         PartitionState state = new PartitionState(
                 snapshot,
                 PartitionMonitor.fromSnapshot(snapshot.getMonitor().toByteArray()),
-                OpenSegment.fromRows(snapshot.getOpenSegment()));
+                OpenSegment.fromRows(snapshot.getOpenSegment()),
+                RobotRows.readFrom(messages, snapshot.getRobotCount()));
+        Arrays.setAll(state.totals, snapshot::getTotals);
         for (int index = 0; index < snapshot.getRobotCount(); index++) {
-            RobotState robot = RobotState.fromSnapshot(RobotSnapshot.parseDelimitedFrom(input));
-            state.robots.addRobot(robot);
-            state.totals.addCounters(robot.getCounters());
+            RobotSnapshot saved = RobotSnapshot.parseFrom(messages.readByteArray());
+            RobotState robot = state.robots.findOrAddRobot(saved.getName());
+            state.robots.allocateSlot(robot);
+            robot.restoreSnapshot(saved);
         }
         state.robots.assignIds(state.configuration.getInventory());
         return state;
     }
 
     SnapshotWriter captureSnapshot() {
-        List<RobotSnapshot> robotSnapshots =
-                robots.getAllRobots().stream().map(RobotState::toSnapshot).toList();
+        List<RobotSnapshot> robotSnapshots = robots.captureRobots();
+        RobotRows rows = robots.rows.copyRows(robotSnapshots.size());
         PartitionSnapshot.Builder builder = PartitionSnapshot.newBuilder()
                 .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
                 .setClockMillis(clockMillis)
@@ -80,11 +94,13 @@ final class PartitionState {
                 .setNextSegmentNumber(catalog.nextSegmentNumber())
                 .setOpenSegment(openSegment.captureRows())
                 .setRobotCount(robotSnapshots.size());
+        Arrays.stream(totals).forEach(builder::addTotals);
         gateways.writeTo(builder);
         PartitionSnapshot snapshot = builder.build();
         return output -> {
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
             messages.writeMessageNoTag(snapshot);
+            rows.writeTo(messages);
             for (RobotSnapshot robot : robotSnapshots) {
                 messages.writeMessageNoTag(robot);
             }
@@ -97,12 +113,17 @@ final class PartitionState {
         return batch.getGeneration() == configuration.getStamp().getGeneration();
     }
 
-    @Nullable
-    RobotState findRobot(Batch batch, int robotId) {
-        return hasGeneration(batch) ? robots.findRobot(robotId) : null;
+    /** Returns the slot of each row's robot, or {@link RobotRows#NO_SLOT}. */
+    int[] useSlots(Batch batch, int rowCount, IntUnaryOperator robotIdOfRow) {
+        boolean hasGeneration = hasGeneration(batch);
+        int[] slots = new int[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            slots[row] = hasGeneration ? robots.useSlot(robotIdOfRow.applyAsInt(row)) : RobotRows.NO_SLOT;
+        }
+        return slots;
     }
 
-    /** Returns the empty string for a site that is not in the inventory, as after a restore from an earlier backup. */
+    /** Returns the empty string unless the site belongs to this partition. */
     String getSiteName(int siteId) {
         PartitionInventory inventory = configuration.getInventory();
         return siteId >= 0 && siteId < inventory.getSiteNamesCount() ? inventory.getSiteNames(siteId) : "";

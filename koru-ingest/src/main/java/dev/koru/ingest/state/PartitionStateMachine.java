@@ -113,13 +113,20 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
     private ApplyResult applyBody(PartitionEntry entry) throws InvalidProtocolBufferException {
         return switch (entry.getBodyCase()) {
             case SUMMARY_BATCH ->
-                new SummaryApplier(state, entry.getSummaryBatch())
-                        .applyBatch(
-                                SummaryBatch.parseFrom(entry.getSummaryBatch().getBody()));
+                new SummaryApplier(
+                                state,
+                                entry.getSummaryBatch(),
+                                SummaryBatch.parseFrom(entry.getSummaryBatch().getBody()))
+                        .applyBatch();
             case REPORT_BATCH ->
-                new ReportApplier(state, entry.getReportBatch(), entry.getEpochMillis())
-                        .applyBatch(parseWithoutCopying(
-                                ReportBatch.parser(), entry.getReportBatch().getBody()));
+                new ReportApplier(
+                                state,
+                                entry.getReportBatch(),
+                                parseWithoutCopying(
+                                        ReportBatch.parser(),
+                                        entry.getReportBatch().getBody()),
+                                entry.getEpochMillis())
+                        .applyBatch();
             case CONFIGURATION ->
                 applyConfiguration(PartitionConfiguration.parseFrom(Compression.decompress(entry.getConfiguration())));
             case HISTORY_IMPORT -> importHistory(Compression.decompress(entry.getHistoryImport()));
@@ -185,7 +192,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         }
         SegmentRows rows = state.openSegment.captureRows();
         long segmentNumber = state.catalog.nextSegmentNumber();
-        state.openSegment = new OpenSegment();
+        state.openSegment = new OpenSegment(state.openSegment.getSizeBytes());
         state.catalog = state.catalog.withSegment(rows, position.generation(), state.clockMillis);
         segments.addSegment(state.catalog.findSegment(segmentNumber).orElseThrow(), rows);
         segments.setCatalog(state.catalog);

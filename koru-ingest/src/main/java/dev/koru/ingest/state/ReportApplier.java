@@ -1,14 +1,17 @@
 package dev.koru.ingest.state;
 
-import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.gate.monitor.PartitionMonitor;
 import dev.koru.ingest.encoding.RangeSet;
-import dev.koru.protocol.report.HealthReport;
-import dev.koru.protocol.report.ReportCodec;
+import dev.koru.ingest.segment.EncodedBlock;
+import dev.koru.ingest.segment.ReportStream;
+import dev.koru.ingest.state.RobotRows.Field;
+import dev.koru.protocol.report.ReportBatchWriter;
+import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
-import dev.koru.protocol.wire.ReportBlock;
+import dev.koru.protocol.wire.ReportCounts;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,127 +19,189 @@ import java.util.TreeSet;
 /** Applies one report batch: stores and counts the reports whose sequence numbers are new, and flags the late ones. */
 final class ReportApplier {
     /** A report is late if it is too old for the gate when it enters the log, or if it is from an earlier boot. */
-    static final long LATE_AGE_MILLIS = PartitionMonitor.SILENCE_TIMEOUT_MILLIS;
+    private static final long LATE_AGE_MILLIS = PartitionMonitor.SILENCE_TIMEOUT_MILLIS;
 
     private static final long MAX_SEQUENCE = 1L << 62;
 
     private final PartitionState state;
-    private final Batch envelope;
-    private final long sealEpochMillis;
-    private final Set<Integer> refusedRobotIds = new TreeSet<>();
-    private final ReportCounters batchCounters = new ReportCounters();
+    private final RobotRows robotRows;
+    private final ReportBatch batch;
+    private final byte[] reports;
+    private final ReportCursor batchCursor;
+    private final int[] slots;
+    private final long batchAgeMillis;
+    private final long epochMillis;
 
-    ReportApplier(PartitionState state, Batch envelope, long epochMillis) {
+    ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, long epochMillis) {
         this.state = state;
-        this.envelope = envelope;
-        sealEpochMillis = epochMillis - Integer.toUnsignedLong(envelope.getAgeMillis());
+        this.batch = batch;
+        this.epochMillis = epochMillis;
+        robotRows = state.robots.rows;
+        reports = batch.getReports().toByteArray();
+        batchCursor = new ReportCursor(reports);
+        slots = state.useSlots(envelope, batch.getRobotIdsCount(), batch::getRobotIds);
+        batchAgeMillis = Integer.toUnsignedLong(envelope.getAgeMillis());
     }
 
-    ApplyResult applyBatch(ReportBatch batch) {
-        state.robots.prefetchRobots(
-                batch.getFramesCount(), index -> batch.getFrames(index).getRobotId());
-        for (ReportBatch.Frame frame : batch.getFramesList()) {
-            if (!applyFrame(frame)) {
-                refusedRobotIds.add(frame.getRobotId());
-            }
-        }
-        state.totals.addCounters(batchCounters);
+    ApplyResult applyBatch() throws InvalidProtocolBufferException {
+        BatchColumns.validateBatch(batch);
+        prefetchRobots();
+        ReportCounts before = ReportCounters.toCounts(state.totals, 0);
+        Set<Integer> refusedRobotIds = applyRows();
+        ReportCounts after = ReportCounters.toCounts(state.totals, 0);
         return new ApplyResult(
                 "",
                 refusedRobotIds,
-                batchCounters.reportCount,
-                batchCounters.lateReportCount,
-                batchCounters.duplicateReportCount,
+                after.getReportCount() - before.getReportCount(),
+                after.getLateReportCount() - before.getLateReportCount(),
+                after.getDuplicateReportCount() - before.getDuplicateReportCount(),
                 ApplyResult.NO_WAITS);
     }
 
-    /** Returns false, having stored nothing, if the frame is refused. */
-    private boolean applyFrame(ReportBatch.Frame frame) {
-        ReportBlock block = frame.getBlock();
-        RobotState robot = state.findRobot(envelope, frame.getRobotId());
+    /** A robot is visited once a second, so its state is never in the CPU cache. In this short loop the misses overlap. */
+    private void prefetchRobots() {
+        long checksum = 0;
+        for (int slot : slots) {
+            checksum += slot == RobotRows.NO_SLOT ? 0 : robotRows.touchBlockFields(slot);
+        }
+        state.prefetchChecksum = checksum;
+    }
+
+    /** Returns the ids of the robots that have a refused row. */
+    private Set<Integer> applyRows() {
+        Set<Integer> refusedRobotIds = new TreeSet<>();
+        int offset = 0;
+        for (int row = 0; row < slots.length; row++) {
+            if (!applyRow(row, offset)) {
+                refusedRobotIds.add(batch.getRobotIds(row));
+            }
+            offset += batch.getSizeBytes(row);
+        }
+        return refusedRobotIds;
+    }
+
+    /** Returns false, having stored nothing, if the row is refused. */
+    private boolean applyRow(int row, int offset) {
+        int slot = slots[row];
+        EncodedBlock block = new EncodedBlock(
+                batch.getFirstSequences(row),
+                batch.getReportCounts(row),
+                batch.getAgeMillis(row),
+                reports,
+                offset,
+                batch.getSizeBytes(row));
         ReportCounters counters = new ReportCounters();
-        long spanMillis = hasValidHeader(block) ? countReports(block, counters) : -1;
-        if (robot == null || spanMillis < 0) {
+        long spanMillis =
+                hasValidHeader(block, batch.getSiteIds(row)) ? countReports(block, batchCursor, counters) : -1;
+        if (slot == RobotRows.NO_SLOT || spanMillis < 0) {
             return false;
         }
-        BootState boot = robot.useBoot(block.getBootId());
-        long first = block.getFirstSequence();
-        long last = first + block.getReportCount() - 1;
-        if (boot == null || !robot.canStoreRange(boot, first, last)) {
-            return false;
+        long timelyMillis = getMaxTimelyAge(row) - block.ageMillis();
+        boolean partlyLate = timelyMillis >= 0 && timelyMillis < spanMillis;
+        if (partlyLate
+                || robotRows.get(slot, Field.TAIL_BOOT_ID) != batch.getBootIds(row)
+                || robotRows.get(slot, Field.TAIL_NEXT_SEQUENCE) != block.firstSequence()) {
+            return storeNewParts(row, block);
         }
-        boolean late = block.getBootId() != frame.getBootId() || block.getAgeMillis() > getMaxTimelyAge(frame);
-        boolean partlyLate = !late && block.getAgeMillis() + spanMillis > getMaxTimelyAge(frame);
-        if (partlyLate || boot.storedSequences.overlapsRange(first, last)) {
-            counters = storeParts(robot, boot, frame, boot.storedSequences.findMissingRanges(first, last), late);
-        } else {
-            storeBlock(robot, boot, frame, block, late, counters);
-        }
-        robot.addBlock(boot, first, last, counters);
-        batchCounters.addCounters(counters);
+        robotRows.set(slot, Field.TAIL_NEXT_SEQUENCE, block.getLastSequence() + 1);
+        storeBlock(row, block, counters);
         return true;
     }
 
-    private ReportCounters storeParts(
-            RobotState robot, BootState boot, ReportBatch.Frame frame, List<RangeSet.Range> newRanges, boolean late) {
-        ReportCounters counters = new ReportCounters();
-        for (ReportBlock part : BlockSplitter.splitBlock(frame.getBlock(), newRanges, getMaxTimelyAge(frame))) {
-            countReports(part, counters);
-            storeBlock(robot, boot, frame, part, late || part.getAgeMillis() > getMaxTimelyAge(frame), counters);
+    /** The general case of {@link #applyRow}. */
+    private boolean storeNewParts(int row, EncodedBlock block) {
+        RobotState robot = state.robots.getRobot(slots[row]);
+        BootState boot = robot.useBoot(batch.getBootIds(row));
+        long first = block.firstSequence();
+        long last = block.getLastSequence();
+        if (boot == null || !robot.canStoreRange(boot, first, last)) {
+            return false;
         }
-        if (!frame.getBlock().getGap()) {
-            counters.duplicateReportCount = frame.getBlock().getReportCount() - counters.reportCount;
+        List<RangeSet.Range> newRanges = boot.storedSequences.findMissingRanges(first, last);
+        ReportCounters duplicates = new ReportCounters();
+        duplicates.duplicateReportCount = block.isGap() ? 0 : block.reportCount();
+        for (EncodedBlock part : BlockSplitter.splitBlock(block, newRanges, getMaxTimelyAge(row))) {
+            ReportCounters counters = new ReportCounters();
+            countReports(part, new ReportCursor(part.bytes()), counters);
+            storeBlock(row, part, counters);
+            duplicates.duplicateReportCount -= counters.reportCount;
         }
-        return counters;
+        addCounters(row, duplicates);
+        robot.addRange(boot, first, last);
+        return true;
     }
 
-    private void storeBlock(
-            RobotState robot,
-            BootState boot,
-            ReportBatch.Frame frame,
-            ReportBlock block,
-            boolean late,
-            ReportCounters counters) {
-        if (block.getGap()) {
-            counters.gapReportCount += block.getReportCount();
+    private void storeBlock(int row, EncodedBlock block, ReportCounters counters) {
+        boolean late = block.ageMillis() > getMaxTimelyAge(row);
+        if (block.isGap()) {
+            counters.gapReportCount = block.reportCount();
         } else if (late) {
-            counters.lateReportCount += block.getReportCount();
+            counters.lateReportCount = block.reportCount();
         }
-        int streamIndex = boot.findStreamIndex(state, robot.name, block);
-        state.openSegment.appendBlock(
-                streamIndex, block, sealEpochMillis - Integer.toUnsignedLong(frame.getWaitMillis()), late);
+        addCounters(row, counters);
+        state.openSegment.appendBlock(findStreamIndex(row), block, epochMillis - getMillisSinceArrival(row), late);
+    }
+
+    private void addCounters(int row, ReportCounters counters) {
+        robotRows.addCounters(slots[row], counters);
+        counters.addTo(state.totals, 0);
+    }
+
+    /** Continues the stream of the robot's last block if possible. */
+    private int findStreamIndex(int row) {
+        int slot = slots[row];
+        long segmentTag = state.catalog.nextSegmentNumber() + 1;
+        long bootId = batch.getBootIds(row);
+        int siteId = batch.getSiteIds(row);
+        long modelId = batch.getModelIds(batch.getModelIndexes(row));
+        if (robotRows.get(slot, Field.STREAM_POSITION) >>> Integer.SIZE != segmentTag
+                || robotRows.get(slot, Field.STREAM_BOOT_ID) != bootId
+                || robotRows.get(slot, Field.STREAM_SITE_ID) != siteId
+                || robotRows.get(slot, Field.STREAM_MODEL_ID) != modelId) {
+            RobotState robot = state.robots.getRobot(slot);
+            int streamIndex = state.openSegment.addStream(
+                    robot.id, new ReportStream(robot.name, state.getSiteName(siteId), bootId, modelId));
+            robotRows.set(slot, Field.STREAM_POSITION, (segmentTag << Integer.SIZE) | streamIndex);
+            robotRows.set(slot, Field.STREAM_BOOT_ID, bootId);
+            robotRows.set(slot, Field.STREAM_SITE_ID, siteId);
+            robotRows.set(slot, Field.STREAM_MODEL_ID, modelId);
+        }
+        return (int) robotRows.get(slot, Field.STREAM_POSITION);
+    }
+
+    private long getMillisSinceArrival(int row) {
+        return batchAgeMillis + Integer.toUnsignedLong(batch.getWaitMillis(row));
     }
 
     /** Returns the highest age in milliseconds, on arrival at the gateway, of a report that is not late now. */
-    private long getMaxTimelyAge(ReportBatch.Frame frame) {
-        return LATE_AGE_MILLIS
-                - Integer.toUnsignedLong(envelope.getAgeMillis())
-                - Integer.toUnsignedLong(frame.getWaitMillis());
+    private long getMaxTimelyAge(int row) {
+        return batch.getEarlierBoots(row) ? -1 : LATE_AGE_MILLIS - getMillisSinceArrival(row);
     }
 
-    private static boolean hasValidHeader(ReportBlock block) {
-        return block.getFirstSequence() > 0
-                && block.getFirstSequence() <= MAX_SEQUENCE
-                && block.getReportCount() > 0
-                && block.getAgeMillis() >= 0
-                && (block.getGap() || block.getReportCount() <= RobotLimits.MAX_REPORTS_PER_BLOCK)
-                && block.getSiteId() >= 0;
+    private boolean hasValidHeader(EncodedBlock block, int siteId) {
+        return block.firstSequence() > 0
+                && block.firstSequence() <= MAX_SEQUENCE
+                && block.reportCount() > 0
+                && block.ageMillis() >= 0
+                && (block.isGap() || block.reportCount() <= RobotLimits.MAX_REPORTS_PER_BLOCK)
+                && (siteId == ReportBatchWriter.REMOVED_SITE_ID
+                        || !state.getSiteName(siteId).isEmpty());
     }
 
     /** Returns the time from the end of the block's first report to the end of its last, or -1 if it is malformed. */
-    private static long countReports(ReportBlock block, ReportCounters counters) {
-        CodedInputStream input = block.getReports().newCodedInput();
-        int reportCount = block.getGap() ? 0 : block.getReportCount();
+    private static long countReports(EncodedBlock block, ReportCursor cursor, ReportCounters counters) {
+        cursor.selectRange(block.offset(), block.sizeBytes());
+        int reportCount = block.isGap() ? 0 : block.reportCount();
         long spanMillis = 0;
         try {
             for (int index = 0; index < reportCount; index++) {
-                HealthReport report = ReportCodec.readReport(input);
-                counters.addReport(report);
-                spanMillis += index == 0 ? 0 : report.intervalMillis();
+                cursor.readReport();
+                counters.addReport(cursor);
+                spanMillis += index == 0 ? 0 : cursor.getIntervalMillis();
             }
         } catch (IllegalArgumentException e) {
             return -1;
         }
-        return input.getTotalBytesRead() == block.getReports().size() ? spanMillis : -1;
+        return cursor.hasRemaining() ? -1 : spanMillis;
     }
 }

@@ -1,15 +1,16 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.wire.ReportCounts;
 
 /** A mutable {@link ReportCounts}. */
 final class ReportCounters {
+    static final int FIELD_COUNT = 10;
+
     long reportCount;
     long lateReportCount;
     long gapReportCount;
     long duplicateReportCount;
-
     private long workingMillis;
     private long stuckCount;
     private long safetyStopCount;
@@ -17,55 +18,44 @@ final class ReportCounters {
     private long pickFailureCount;
     private long pickAttemptCount;
 
-    void addReport(HealthReport report) {
-        reportCount++;
-
-        workingMillis += report.working() ? report.intervalMillis() : 0;
-        stuckCount += report.stuckCount();
-        safetyStopCount += report.safetyStopCount();
-        takeoverCount += report.takeoverCount();
-        pickFailureCount += report.pickFailureCount();
-        pickAttemptCount += report.pickAttemptCount();
-    }
-
-    void addCounters(ReportCounters other) {
-        reportCount += other.reportCount;
-        lateReportCount += other.lateReportCount;
-        gapReportCount += other.gapReportCount;
-        duplicateReportCount += other.duplicateReportCount;
-        workingMillis += other.workingMillis;
-        stuckCount += other.stuckCount;
-        safetyStopCount += other.safetyStopCount;
-        takeoverCount += other.takeoverCount;
-        pickFailureCount += other.pickFailureCount;
-        pickAttemptCount += other.pickAttemptCount;
-    }
-
-    void setCounts(ReportCounts counts) {
-        reportCount = counts.getReportCount();
-        lateReportCount = counts.getLateReportCount();
-        gapReportCount = counts.getGapReportCount();
-        duplicateReportCount = counts.getDuplicateReportCount();
-        workingMillis = counts.getWorkingMillis();
-        stuckCount = counts.getStuckCount();
-        safetyStopCount = counts.getSafetyStopCount();
-        takeoverCount = counts.getTakeoverCount();
-        pickFailureCount = counts.getPickFailureCount();
-        pickAttemptCount = counts.getPickAttemptCount();
-    }
-
-    ReportCounts toCounts() {
+    /** Reads the fields that {@link #addTo} has accumulated in {@code totals} from {@code offset}. */
+    static ReportCounts toCounts(long[] totals, int offset) {
         return ReportCounts.newBuilder()
-                .setReportCount(reportCount)
-                .setLateReportCount(lateReportCount)
-                .setGapReportCount(gapReportCount)
-                .setDuplicateReportCount(duplicateReportCount)
-                .setWorkingMillis(workingMillis)
-                .setStuckCount(stuckCount)
-                .setSafetyStopCount(safetyStopCount)
-                .setTakeoverCount(takeoverCount)
-                .setPickFailureCount(pickFailureCount)
-                .setPickAttemptCount(pickAttemptCount)
+                .setReportCount(totals[offset])
+                .setLateReportCount(totals[offset + 1])
+                .setGapReportCount(totals[offset + 2])
+                .setDuplicateReportCount(totals[offset + 3])
+                .setWorkingMillis(totals[offset + 4])
+                .setStuckCount(totals[offset + 5])
+                .setSafetyStopCount(totals[offset + 6])
+                .setTakeoverCount(totals[offset + 7])
+                .setPickFailureCount(totals[offset + 8])
+                .setPickAttemptCount(totals[offset + 9])
                 .build();
+    }
+
+    void addReport(ReportCursor report) {
+        reportCount++;
+        workingMillis += report.isWorking() ? report.getIntervalMillis() : 0;
+        pickAttemptCount += report.getPickAttemptCount();
+        if (report.hasIncident()) {
+            stuckCount += report.getStuckCount();
+            safetyStopCount += report.getSafetyStopCount();
+            takeoverCount += report.getTakeoverCount();
+            pickFailureCount += report.getPickFailureCount();
+        }
+    }
+
+    void addTo(long[] totals, int offset) {
+        totals[offset] += reportCount;
+        totals[offset + 1] += lateReportCount;
+        totals[offset + 2] += gapReportCount;
+        totals[offset + 3] += duplicateReportCount;
+        totals[offset + 4] += workingMillis;
+        totals[offset + 5] += stuckCount;
+        totals[offset + 6] += safetyStopCount;
+        totals[offset + 7] += takeoverCount;
+        totals[offset + 8] += pickFailureCount;
+        totals[offset + 9] += pickAttemptCount;
     }
 }

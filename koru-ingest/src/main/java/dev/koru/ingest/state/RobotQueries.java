@@ -1,7 +1,5 @@
 package dev.koru.ingest.state;
 
-import dev.koru.ingest.encoding.RangeSet;
-import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.ObservedModels;
@@ -46,13 +44,14 @@ public final class RobotQueries {
 
     public PartitionTotals getTotals(TotalsQuery query) {
         HealthReport.checkRange("robot_limit", query.getRobotLimit(), MAX_PAGE_SIZE);
-        PartitionTotals.Builder totals = PartitionTotals.newBuilder().setCounts(state.totals.toCounts());
+        PartitionTotals.Builder totals =
+                PartitionTotals.newBuilder().setCounts(ReportCounters.toCounts(state.totals, 0));
         if (query.getRobotLimit() > 0) {
             fillPage(
                             selectRobots(query.getRobotIdsList()),
                             query.getStartRobotId(),
                             query.getRobotLimit(),
-                            robot -> totals.addRobots(describeTotals(robot)))
+                            robot -> totals.addRobots(robot.describeTotals()))
                     .ifPresent(totals::setNextRobotId);
         }
         return totals.build();
@@ -142,23 +141,6 @@ public final class RobotQueries {
         }
         return (!query.hasRunningModelId() || query.getRunningModelId() == status.getRunningModelId())
                 && (query.getConditionsCount() == 0 || query.getConditionsList().contains(status.getCondition()));
-    }
-
-    private static PartitionTotals.Robot describeTotals(RobotState robot) {
-        PartitionTotals.Robot.Builder totals = PartitionTotals.Robot.newBuilder()
-                .setRobotId(robot.id)
-                .setRobotName(robot.name)
-                .setCounts(robot.getCounters().toCounts());
-        for (RobotSnapshot.Boot boot : robot.listBoots()) {
-            for (RangeSet.Range range :
-                    RangeSet.fromBounds(boot.getRangeBoundsList()).getRanges()) {
-                totals.addRangesBuilder()
-                        .setBootId(boot.getId())
-                        .setFirstSequence(range.first())
-                        .setLastSequence(range.last());
-            }
-        }
-        return totals.build();
     }
 
     private RobotStatusPage.Robot describeStatus(RobotState robot) {

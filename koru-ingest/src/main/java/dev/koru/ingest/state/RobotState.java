@@ -1,16 +1,17 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.RobotSnapshot;
+import dev.koru.ingest.state.RobotRows.Field;
+import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.RobotStatus;
-import dev.koru.protocol.wire.SummaryBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One robot's deduplication state, totals and connection. */
+/** The part of a robot's state that rarely changes: its boots, their ranges and statuses. {@link RobotRows} has the rest. */
 final class RobotState {
     static final int NO_COHORT = -1;
     /** A boot is never forgotten, so the frames of further boots are refused. */
@@ -22,100 +23,74 @@ final class RobotState {
     /** The archive has no statuses, and frames of consecutive boots can overtake each other. */
     private static final int UNARCHIVED_BOOT_COUNT = 2;
 
-    /** Shared by all robots that have not reported yet, and never modified. */
-    private static final ReportCounters NO_REPORTS = new ReportCounters();
-
     final String name;
-
+    int slot = RobotRows.NO_SLOT;
     int id;
     int cohortId = NO_COHORT;
 
+    private final RobotRows rows;
     private final List<BootState> boots = new ArrayList<>(0);
     private BootArchive archive = BootArchive.EMPTY;
-    private ReportCounters counters = NO_REPORTS;
     private @Nullable BootState currentBoot;
     private int rangeCount;
-    private long blockCount;
-    private long lastSeenMillis;
-    private long gatewayBootId;
-    private boolean connectionOpen;
+    private @Nullable RobotSnapshot cachedSnapshot;
 
-    RobotState(String name) {
+    RobotState(String name, RobotRows rows) {
         this.name = name;
+        this.rows = rows;
     }
 
-    static RobotState fromSnapshot(RobotSnapshot snapshot) {
-        RobotState robot = new RobotState(snapshot.getName());
-        if (snapshot.getBlockCount() > 0) {
-            robot.counters = new ReportCounters();
-            robot.counters.setCounts(snapshot.getCounts());
-        }
-        robot.blockCount = snapshot.getBlockCount();
-        robot.archive = new BootArchive(snapshot.getArchivedBoots());
-        robot.lastSeenMillis = snapshot.getLastSeenMillis();
-        robot.gatewayBootId = snapshot.getGatewayBootId();
-        robot.connectionOpen = snapshot.getConnectionOpen();
+    /** Restores a new robot whose row is already restored. */
+    void restoreSnapshot(RobotSnapshot snapshot) {
+        archive = new BootArchive(snapshot.getArchivedBoots());
         for (RobotSnapshot.Boot bootSnapshot : snapshot.getBootsList()) {
             BootState boot = new BootState(bootSnapshot);
-            robot.boots.add(boot);
-            robot.rangeCount += boot.storedSequences.getRangeCount();
-            if (snapshot.hasCurrentBootId() && boot.id == snapshot.getCurrentBootId()) {
-                robot.currentBoot = boot;
+            boots.add(boot);
+            rangeCount += boot.storedSequences.getRangeCount();
+            if (rows.isCurrentBoot(slot, boot.id)) {
+                currentBoot = boot;
             }
         }
-        return robot;
     }
 
-    /** Returns the state of {@code bootId}, creating it if necessary, or null at {@link #MAX_BOOT_COUNT}. */
+    /** Returns the state of {@code bootId} for a change, creating it if necessary, or null at {@link #MAX_BOOT_COUNT}. */
     @Nullable
     BootState useBoot(long bootId) {
-        return currentBoot != null && currentBoot.id == bootId ? currentBoot : findOrAddBoot(bootId);
-    }
-
-    /** Reads one field of each object that a frame updates. The result has no meaning. */
-    long touchState() {
-        return counters.reportCount
-                + (currentBoot == null ? 0 : currentBoot.id + currentBoot.storedSequences.getRangeCount());
+        cachedSnapshot = null;
+        BootState boot = findOrAddBoot(bootId);
+        if (boot != null) {
+            mergeTail(boot.id, boot.storedSequences);
+        }
+        return boot;
     }
 
     boolean canStoreRange(BootState boot, long first, long last) {
         return rangeCount < MAX_RANGE_COUNT || boot.storedSequences.overlapsRange(first - 1, last + 1);
     }
 
-    ReportCounters getCounters() {
-        return counters;
-    }
-
-    void addBlock(BootState boot, long first, long last, ReportCounters blockCounters) {
-        if (blockCount == 0) {
-            counters = new ReportCounters();
-        }
-        counters.addCounters(blockCounters);
+    /** Adds a range to a result of {@link #useBoot}, and makes that boot's last range the tail. */
+    void addRange(BootState boot, long first, long last) {
+        boots.forEach(other -> mergeTail(other.id, other.storedSequences));
         rangeCount -= boot.storedSequences.getRangeCount();
         boot.storedSequences.addRange(first, last);
         rangeCount += boot.storedSequences.getRangeCount();
-        blockCount++;
+        rows.set(slot, Field.TAIL_BOOT_ID, boot.id);
+        rows.set(slot, Field.TAIL_NEXT_SEQUENCE, boot.storedSequences.getLastOrZero() + 1);
     }
 
-    /** Frames from different gateways can overtake each other, so the one that arrived last describes the connection. */
-    void recordFrame(SummaryBatch.Frame frame, BootState boot, long frameGatewayBootId, long arrivalMillis) {
-        if (frame.hasStatus()
-                && (boot.status == null || frame.getStatus().getSequence() >= boot.status.getSequence())) {
-            boot.status = frame.getStatus();
+    void setCurrentBoot(BootState boot) {
+        if (currentBoot != null) {
+            currentBoot.summarySequence = rows.get(slot, Field.SUMMARY_SEQUENCE);
         }
-        boolean sameGateway = frameGatewayBootId == gatewayBootId;
-        if (frame.getDisconnected()) {
-            connectionOpen &= !(sameGateway && boot.equals(currentBoot));
-        } else if (currentBoot == null || sameGateway || arrivalMillis >= lastSeenMillis) {
-            currentBoot = boot;
-            lastSeenMillis = arrivalMillis;
-            gatewayBootId = frameGatewayBootId;
-            connectionOpen = true;
-        }
+        currentBoot = boot;
+        rows.set(slot, Field.CONNECTION, RobotRows.CONNECTED);
+        rows.set(slot, Field.CURRENT_BOOT_ID, boot.id);
+        rows.set(slot, Field.SUMMARY_SEQUENCE, boot.summarySequence);
     }
 
     boolean isConnected(GatewayWatermarks gateways) {
-        return connectionOpen && gateways.isLive(gatewayBootId);
+        return rows.get(slot, Field.CONNECTION) == RobotRows.CONNECTED
+                && gateways.isLive(rows.get(slot, Field.GATEWAY_BOOT_ID));
     }
 
     @Nullable
@@ -124,30 +99,46 @@ final class RobotState {
     }
 
     OptionalLong getLastSeenMillis() {
-        return currentBoot == null ? OptionalLong.empty() : OptionalLong.of(lastSeenMillis);
+        return currentBoot == null ? OptionalLong.empty() : OptionalLong.of(rows.get(slot, Field.LAST_SEEN_MILLIS));
     }
 
-    List<RobotSnapshot.Boot> listBoots() {
-        return Stream.concat(
-                        IntStream.range(0, archive.getBootCount()).mapToObj(archive::getBoot),
-                        boots.stream().map(BootState::toSnapshot))
-                .toList();
+    PartitionTotals.Robot describeTotals() {
+        PartitionTotals.Robot.Builder totals = PartitionTotals.Robot.newBuilder()
+                .setRobotId(id)
+                .setRobotName(name)
+                .setCounts(rows.getCounts(slot));
+        IntStream.range(0, archive.getBootCount()).forEach(index -> describeRanges(archive.getBoot(index), totals));
+        boots.forEach(boot -> describeRanges(boot.toSnapshot(), totals));
+        return totals.build();
     }
 
-    RobotSnapshot toSnapshot() {
-        RobotSnapshot.Builder snapshot = RobotSnapshot.newBuilder()
-                .setName(name)
-                .setArchivedBoots(archive.records())
-                .setCounts(counters.toCounts())
-                .setBlockCount(blockCount)
-                .setLastSeenMillis(lastSeenMillis)
-                .setGatewayBootId(gatewayBootId)
-                .setConnectionOpen(connectionOpen);
-        boots.forEach(boot -> snapshot.addBoots(boot.toSnapshot()));
-        if (currentBoot != null) {
-            snapshot.setCurrentBootId(currentBoot.id);
+    /** The result is immutable, and is reused until the robot changes. */
+    RobotSnapshot getSnapshot() {
+        if (cachedSnapshot == null) {
+            RobotSnapshot.Builder snapshot =
+                    RobotSnapshot.newBuilder().setName(name).setArchivedBoots(archive.records());
+            boots.forEach(boot -> snapshot.addBoots(boot.toSnapshot()));
+            cachedSnapshot = snapshot.build();
         }
-        return snapshot.build();
+        return cachedSnapshot;
+    }
+
+    private void describeRanges(RobotSnapshot.Boot boot, PartitionTotals.Robot.Builder totals) {
+        RangeSet sequences = RangeSet.fromBounds(boot.getRangeBoundsList());
+        mergeTail(boot.getId(), sequences);
+        for (RangeSet.Range range : sequences.getRanges()) {
+            totals.addRangesBuilder()
+                    .setBootId(boot.getId())
+                    .setFirstSequence(range.first())
+                    .setLastSequence(range.last());
+        }
+    }
+
+    /** Adds the blocks that only the row records to the {@code sequences} of a boot. */
+    private void mergeTail(long bootId, RangeSet sequences) {
+        if (rows.isTailBoot(slot, bootId)) {
+            sequences.addRange(sequences.getLastOrZero(), rows.get(slot, Field.TAIL_NEXT_SEQUENCE) - 1);
+        }
     }
 
     private @Nullable BootState findOrAddBoot(long bootId) {
@@ -175,7 +166,7 @@ final class RobotState {
     private void archiveBoots() {
         for (int index = boots.size() - UNARCHIVED_BOOT_COUNT - 1; index >= 0; index--) {
             BootState boot = boots.get(index);
-            if (!boot.equals(currentBoot) && BootArchive.canArchive(boot)) {
+            if (!boot.equals(currentBoot) && !rows.isTailBoot(slot, boot.id) && BootArchive.canArchive(boot)) {
                 archive = archive.withBoot(boot);
                 rangeCount -= boot.storedSequences.getRangeCount();
                 boots.remove(index);

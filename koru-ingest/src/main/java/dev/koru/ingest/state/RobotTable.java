@@ -1,12 +1,11 @@
 package dev.koru.ingest.state;
 
 import dev.koru.ingest.proto.PartitionInventory;
+import dev.koru.ingest.proto.RobotSnapshot;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,28 +13,55 @@ import org.jspecify.annotations.Nullable;
  * robot another id.
  */
 final class RobotTable {
-    private final Map<String, RobotState> robotsByName = new LinkedHashMap<>();
-    private @Nullable RobotState[] robotsById = new RobotState[0];
-    private List<RobotState> identifiedRobots = List.of();
-    /** Keeps the compiler from removing the loads of {@link #prefetchRobots}. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchChecksum;
 
-    void addRobot(RobotState robot) {
-        robotsByName.put(robot.name, robot);
+    final RobotRows rows;
+
+    private final Map<String, RobotState> robotsByName = new HashMap<>();
+    private final List<RobotState> robotsBySlot = new ArrayList<>();
+    private @Nullable RobotState[] robotsById = {};
+    private int[] slotsById = {};
+    private List<RobotState> identifiedRobots = List.of();
+
+    RobotTable(RobotRows rows) {
+        this.rows = rows;
+    }
+
+    RobotState findOrAddRobot(String name) {
+        return robotsByName.computeIfAbsent(name, absent -> new RobotState(name, rows));
+    }
+
+    void allocateSlot(RobotState robot) {
+        robotsBySlot.add(robot);
+        robot.slot = robotsBySlot.size();
+        rows.reserveRow(robot.slot);
     }
 
     void assignIds(PartitionInventory inventory) {
         int robotCount = inventory.getRobotIdsCount();
-        robotsById = new RobotState[robotCount == 0 ? 0 : inventory.getRobotIds(robotCount - 1) + 1];
+        slotsById = new int[robotCount == 0 ? 0 : inventory.getRobotIds(robotCount - 1) + 1];
+        robotsById = new RobotState[slotsById.length];
         identifiedRobots = new ArrayList<>(robotCount);
         for (int index = 0; index < robotCount; index++) {
-            RobotState robot = robotsByName.computeIfAbsent(inventory.getRobotNames(index), RobotState::new);
+            RobotState robot = findOrAddRobot(inventory.getRobotNames(index));
             robot.id = inventory.getRobotIds(index);
             robot.cohortId = inventory.getRobotCohortIds(index);
+            slotsById[robot.id] = robot.slot;
             robotsById[robot.id] = robot;
             identifiedRobots.add(robot);
         }
+    }
+
+    /** Returns the slot for a frame of {@code robotId}, or {@link RobotRows#NO_SLOT} for an unknown id. */
+    int useSlot(int robotId) {
+        if (robotId < 0 || robotId >= slotsById.length) {
+            return RobotRows.NO_SLOT;
+        }
+        RobotState newRobot = slotsById[robotId] == RobotRows.NO_SLOT ? robotsById[robotId] : null;
+        if (newRobot != null) {
+            allocateSlot(newRobot);
+            slotsById[robotId] = newRobot.slot;
+        }
+        return slotsById[robotId];
     }
 
     @Nullable
@@ -43,17 +69,8 @@ final class RobotTable {
         return robotId >= 0 && robotId < robotsById.length ? robotsById[robotId] : null;
     }
 
-    /**
-     * Loads the state of a batch's robots into the CPU cache. A robot is visited once a second, so each access misses the
-     * cache. In this short loop the misses of different robots overlap.
-     */
-    void prefetchRobots(int frameCount, IntUnaryOperator robotIdOfFrame) {
-        long checksum = 0;
-        for (int index = 0; index < frameCount; index++) {
-            RobotState robot = findRobot(robotIdOfFrame.applyAsInt(index));
-            checksum += robot == null ? 0 : robot.touchState();
-        }
-        prefetchChecksum = checksum;
+    RobotState getRobot(int slot) {
+        return robotsBySlot.get(slot - 1);
     }
 
     boolean hasRobot(String name) {
@@ -65,7 +82,8 @@ final class RobotTable {
         return identifiedRobots;
     }
 
-    Collection<RobotState> getAllRobots() {
-        return robotsByName.values();
+    /** Returns a snapshot for each slot. */
+    List<RobotSnapshot> captureRobots() {
+        return robotsBySlot.stream().map(RobotState::getSnapshot).toList();
     }
 }

@@ -1,88 +1,167 @@
 package dev.koru.ingest.state;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.ingest.state.RobotRows.Field;
+import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.wire.Batch;
-import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.SummaryBatch;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one summary batch: deduplicates its summaries, passes them to the gate's monitor and advances the watermark. */
 final class SummaryApplier {
     private final PartitionState state;
-    private final Batch envelope;
+    private final RobotRows robotRows;
+    private final SummaryBatch batch;
+    private final int[] slots;
+    private final long sealMillis;
     private final Set<Integer> refusedRobotIds = new TreeSet<>();
+    private boolean gatewayFault;
     private long acceptedCount;
     private long lateCount;
     private long duplicateCount;
 
-    SummaryApplier(PartitionState state, Batch envelope) {
+    SummaryApplier(PartitionState state, Batch envelope, SummaryBatch batch) {
         this.state = state;
-        this.envelope = envelope;
+        this.batch = batch;
+        robotRows = state.robots.rows;
+        slots = state.useSlots(envelope, batch.getRobotIdsCount(), batch::getRobotIds);
+        sealMillis = state.clockMillis - Integer.toUnsignedLong(envelope.getAgeMillis());
+        gatewayFault = !state.hasGeneration(envelope);
     }
 
-    ApplyResult applyBatch(SummaryBatch batch) {
-        state.robots.prefetchRobots(
-                batch.getFramesCount(), index -> batch.getFrames(index).getRobotId());
-        long gatewayBootId = batch.getGatewayBootId();
-        long sealMillis = state.clockMillis - Integer.toUnsignedLong(envelope.getAgeMillis());
-        boolean gatewayFault = !state.hasGeneration(envelope);
-        int[] waitMillis = new int[batch.getFramesCount()];
-        int waitCount = 0;
-        // A full batch leaves later frames at the gateway, so only the arrival of its last frame is a safe watermark.
-        long arrivalMillis = sealMillis;
-        for (SummaryBatch.Frame frame : batch.getFramesList()) {
-            arrivalMillis = sealMillis - Integer.toUnsignedLong(frame.getWaitMillis());
-            gatewayFault |=
-                    frame.getGatewayFault() || state.clockMillis - arrivalMillis > PartitionState.MAX_DELAY_MILLIS;
-            applyFrame(frame, gatewayBootId, arrivalMillis);
-            if (frame.getSummariesCount() > 0) {
-                waitMillis[waitCount++] = frame.getWaitMillis();
-            }
-        }
+    ApplyResult applyBatch() throws InvalidProtocolBufferException {
+        BatchColumns.validateBatch(batch);
+        prefetchRobots();
+        int[] waitMillis = applyRows();
         if (gatewayFault) {
             state.maskSilence();
         }
-        state.gateways.recordBatch(gatewayBootId, arrivalMillis, state.clockMillis);
+        // A full batch leaves later frames at the gateway, so only the arrival of its last frame is a safe watermark.
+        state.gateways.recordBatch(
+                batch.getGatewayBootId(),
+                slots.length == 0 ? sealMillis : getArrivalMillis(slots.length - 1),
+                state.clockMillis);
         state.monitor.advanceWatermark(state.gateways.getWatermarkMillis());
-        return new ApplyResult(
-                "", refusedRobotIds, acceptedCount, lateCount, duplicateCount, Arrays.copyOf(waitMillis, waitCount));
+        return new ApplyResult("", refusedRobotIds, acceptedCount, lateCount, duplicateCount, waitMillis);
     }
 
-    private void applyFrame(SummaryBatch.Frame frame, long gatewayBootId, long arrivalMillis) {
-        RobotState robot = state.findRobot(envelope, frame.getRobotId());
-        BootState boot = robot == null ? null : robot.useBoot(frame.getBootId());
-        if (robot == null || boot == null) {
-            refusedRobotIds.add(frame.getRobotId());
-            return;
-        }
-
-        robot.recordFrame(frame, boot, gatewayBootId, arrivalMillis);
-        for (int index = 0; index < frame.getSummariesCount(); index++) {
-            Summary summary = frame.getSummaries(index);
-            if (summary.getSequence() <= boot.summarySequence) {
-                duplicateCount++;
-                continue;
-            }
-            boot.summarySequence = summary.getSequence();
-            acceptedCount++;
-            if (robot.cohortId != RobotState.NO_COHORT && !scoreSummary(robot, summary, arrivalMillis)) {
-                lateCount++;
+    /** As in {@link ReportApplier}, the cache misses of this loop overlap. */
+    private void prefetchRobots() {
+        long checksum = 0;
+        for (int row = 0; row < slots.length; row++) {
+            if (slots[row] != RobotRows.NO_SLOT) {
+                checksum += robotRows.touchSummaryFields(slots[row]) + state.monitor.touchRobot(batch.getRobotIds(row));
             }
         }
+        state.prefetchChecksum = checksum;
     }
 
-    private boolean scoreSummary(RobotState robot, Summary summary, long arrivalMillis) {
+    /** Returns the wait of each summary. */
+    private int[] applyRows() {
+        int[] waitMillis = new int[slots.length];
+        int summaryCount = 0;
+        int changeIndex = 0;
+        for (int row = 0; row < slots.length; row++) {
+            boolean hasChange = changeIndex < batch.getChangesCount()
+                    && batch.getChanges(changeIndex).getRowIndex() == row;
+            if (!applyRow(
+                    row,
+                    hasChange ? batch.getChanges(changeIndex++) : SummaryBatch.ConnectionChange.getDefaultInstance())) {
+                refusedRobotIds.add(batch.getRobotIds(row));
+            }
+            if (batch.getSequences(row) != 0) {
+                waitMillis[summaryCount++] = batch.getWaitMillis(row);
+            }
+        }
+        return Arrays.copyOf(waitMillis, summaryCount);
+    }
+
+    /** Returns false if the row is refused. */
+    private boolean applyRow(int row, SummaryBatch.ConnectionChange change) {
+        int slot = slots[row];
+        long bootId = batch.getBootIds(row);
+        long arrivalMillis = getArrivalMillis(row);
+        gatewayFault |= change.getGatewayFault() || state.clockMillis - arrivalMillis > PartitionState.MAX_DELAY_MILLIS;
+        if (slot == RobotRows.NO_SLOT) {
+            return false;
+        }
+        // Frames from different gateways can overtake each other, so the one that arrived last describes the
+        // connection.
+        boolean sameGateway = robotRows.get(slot, Field.GATEWAY_BOOT_ID) == batch.getGatewayBootId();
+        boolean isLatestFrame = !change.getDisconnected()
+                && (sameGateway
+                        || arrivalMillis >= robotRows.get(slot, Field.LAST_SEEN_MILLIS)
+                        || robotRows.get(slot, Field.CONNECTION) == RobotRows.NEVER_CONNECTED);
+        if (change.hasStatus() || !robotRows.isCurrentBoot(slot, bootId)) {
+            BootState boot = updateBoot(state.robots.getRobot(slot), bootId, change, isLatestFrame);
+            if (boot == null) {
+                return false;
+            }
+            if (!robotRows.isCurrentBoot(slot, bootId)) {
+                boot.summarySequence = applySummary(row, boot.summarySequence);
+                return true;
+            }
+        }
+        if (isLatestFrame) {
+            robotRows.set(slot, Field.CONNECTION, RobotRows.CONNECTED);
+            robotRows.set(slot, Field.LAST_SEEN_MILLIS, arrivalMillis);
+            robotRows.set(slot, Field.GATEWAY_BOOT_ID, batch.getGatewayBootId());
+        } else if (sameGateway) {
+            robotRows.set(slot, Field.CONNECTION, RobotRows.DISCONNECTED);
+        }
+        robotRows.set(slot, Field.SUMMARY_SEQUENCE, applySummary(row, robotRows.get(slot, Field.SUMMARY_SEQUENCE)));
+        return true;
+    }
+
+    private static @Nullable BootState updateBoot(
+            RobotState robot, long bootId, SummaryBatch.ConnectionChange change, boolean isLatestFrame) {
+        BootState boot = robot.useBoot(bootId);
+        if (boot == null) {
+            return null;
+        }
+        if (change.hasStatus()
+                && (boot.status == null || change.getStatus().getSequence() >= boot.status.getSequence())) {
+            boot.status = change.getStatus();
+        }
+        if (isLatestFrame) {
+            robot.setCurrentBoot(boot);
+        }
+        return boot;
+    }
+
+    /** Returns the new highest sequence number of the row's boot. */
+    private long applySummary(int row, long highestSequence) {
+        long sequence = batch.getSequences(row);
+        if (sequence <= highestSequence) {
+            duplicateCount += sequence == 0 ? 0 : 1;
+            return highestSequence;
+        }
+        acceptedCount++;
+        if (!scoreSummary(row) && state.robots.getRobot(slots[row]).cohortId != RobotState.NO_COHORT) {
+            lateCount++;
+        }
+        return sequence;
+    }
+
+    private boolean scoreSummary(int row) {
+        int flags = batch.getEventFlags(row);
         return state.monitor.addSummary(
-                robot.id,
-                arrivalMillis - Integer.toUnsignedLong(summary.getAgeMillis()),
-                summary.getWorkingMillis(),
-                summary.getModelId(),
-                summary.getTakeoverCount(),
-                summary.getStuckCount(),
-                summary.getSafetyStopCount(),
-                summary.getPickFailureCount(),
-                summary.getPickAttemptCount(),
-                summary.getCrashed() || summary.getSelfReverted());
+                batch.getRobotIds(row),
+                getArrivalMillis(row) - Integer.toUnsignedLong(batch.getAgeMillis(row)),
+                batch.getWorkingMillis(row),
+                batch.getModelIds(batch.getModelIndexes(row)),
+                Integer.bitCount(flags & SummaryBatchWriter.TAKEOVER_FLAG),
+                Integer.bitCount(flags & SummaryBatchWriter.STUCK_FLAG),
+                Integer.bitCount(flags & SummaryBatchWriter.SAFETY_STOP_FLAG),
+                Integer.bitCount(flags & SummaryBatchWriter.PICK_FAILURE_FLAG),
+                batch.getPickAttemptCounts(row),
+                (flags & SummaryBatchWriter.CRASH_FLAG) != 0);
+    }
+
+    private long getArrivalMillis(int row) {
+        return sealMillis - Integer.toUnsignedLong(batch.getWaitMillis(row));
     }
 }

@@ -17,18 +17,23 @@ class ProposalWindowTest {
     private final List<Integer> releasedSizes = new ArrayList<>();
 
     @Test
-    void delaysOnlyProposalsThatFollowRecentRelease() {
-        submitProposals(1, 2, 3);
-        assertThat(releasedSizes).containsExactly(1);
+    void collectsProposalsOfOneRoundAndSpacesRounds() {
+        submitProposals(1);
+        assertThat(releasedSizes).isEmpty();
+        submitProposals(2);
+        simulation.runFor(STEP);
+        submitProposals(3, 4, 5, 6);
+        assertThat(releasedSizes).containsExactly(1, 2);
 
         simulation.runFor(Duration.ofMillis(ProposalWindow.INTERVAL_MILLIS));
-        assertThat(releasedSizes).containsExactly(1, 2, 3);
+        assertThat(releasedSizes).containsExactly(1, 2, 3, 4, 5, 6);
     }
 
     @Test
     void releasesEarlyWhenFull() {
-        submitProposals(1, 2, ProposalWindow.MAX_HELD_BYTES, 3);
-        assertThat(releasedSizes).containsExactly(1, 2, ProposalWindow.MAX_HELD_BYTES);
+        submitProposals(1, ProposalWindow.MAX_HELD_BYTES, ProposalWindow.MAX_HELD_BYTES, 3);
+
+        assertThat(releasedSizes).containsExactly(1, ProposalWindow.MAX_HELD_BYTES, ProposalWindow.MAX_HELD_BYTES);
     }
 
     private void submitProposals(int... sizes) {

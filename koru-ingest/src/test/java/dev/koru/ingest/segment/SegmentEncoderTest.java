@@ -8,13 +8,14 @@ import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportCodec;
-import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.StoredReport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -26,17 +27,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SegmentEncoderTest {
     @Property(seed = "4", tries = 50)
     void restoresExtremeValuesInStreamOrder(@ForAll List<Long> values) throws IOException {
-        OpenSegment segment = new OpenSegment();
+        OpenSegment segment = new OpenSegment(0);
+        List<ReportStream> streams = IntStream.range(0, 4)
+                .mapToObj(index -> new ReportStream("róbot-" + index, "site", -index, Long.MIN_VALUE))
+                .toList();
+        streams.forEach(stream -> segment.addStream(streams.indexOf(stream), stream));
         List<StoredReport> expected = new ArrayList<>();
         for (long value : values) {
-            ReportStream stream = new ReportStream("róbot-" + (value & 3), "site", -(value & 3), Long.MIN_VALUE);
-            ReportBlock block = ReportBlock.newBuilder()
-                    .setFirstSequence(value >>> 2)
-                    .setReportCount(1)
-                    .setAgeMillis(value >>> 1)
-                    .setReports(ReportCodec.encode(List.of(new HealthReport(1, true, 2, 3, 4, 5, 100_000))))
-                    .build();
-            segment.appendBlock(segment.registerStream(stream), block, value, value < 0);
+            ReportStream stream = streams.get((int) (value & 3));
+            EncodedBlock block = new EncodedBlock(
+                    value >>> 2,
+                    1,
+                    value >>> 1,
+                    ReportCodec.encode(List.of(new HealthReport(1, true, 2, 3, 4, 5, 100_000))));
+            segment.appendBlock((int) (value & 3), block, value, value < 0);
             expected.add(StoredReport.newBuilder()
                     .setRobotName(stream.robotName())
                     .setSiteName("site")
@@ -87,10 +91,13 @@ class SegmentEncoderTest {
     /** One report per robot and second, with random jitter in the arrival time, the age and the interval. */
     static SegmentRows createJitteredRows(int robotCount, int sizeBytes) {
         SplittableRandom random = new SplittableRandom(5);
-        OpenSegment segment = new OpenSegment();
-        IntStream.range(0, robotCount)
-                .forEach(robot -> segment.registerStream(new ReportStream(
-                        "robot-" + robot, "site-" + robot / 135, random.nextLong(), TestFleet.KNOWN_GOOD_ID)));
+        OpenSegment segment = new OpenSegment(0);
+        List<Integer> robotIds =
+                new ArrayList<>(IntStream.range(0, robotCount).boxed().toList());
+        Collections.shuffle(robotIds, new Random(5));
+        robotIds.forEach(robot -> segment.addStream(
+                robot,
+                new ReportStream("robot-" + robot, "site-" + robot / 135, random.nextLong(), TestFleet.KNOWN_GOOD_ID)));
         for (int row = 0; segment.getSizeBytes() < sizeBytes; row++) {
             int robot = row % robotCount;
             HealthReport report = new HealthReport(
@@ -101,12 +108,11 @@ class SegmentEncoderTest {
                     random.nextInt(3600) == 0 ? 1 : 0,
                     0,
                     random.nextInt(6) == 0 ? 1 : 0);
-            ReportBlock block = ReportBlock.newBuilder()
-                    .setFirstSequence(100_000 + 31L * robot + row / robotCount)
-                    .setReportCount(1)
-                    .setAgeMillis(robot * 37L % 1000 + random.nextInt(5))
-                    .setReports(ReportCodec.encode(List.of(report)))
-                    .build();
+            EncodedBlock block = new EncodedBlock(
+                    100_000 + 31L * robotIds.get(robot) + row / robotCount,
+                    1,
+                    robotIds.get(robot) * 37L % 1000 + random.nextInt(5),
+                    ReportCodec.encode(List.of(report)));
             segment.appendBlock(robot, block, 1000L * row / robotCount + random.nextInt(50), false);
         }
         return segment.captureRows();

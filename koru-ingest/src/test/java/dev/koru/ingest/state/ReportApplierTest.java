@@ -4,22 +4,27 @@ import static dev.koru.ingest.TestFleet.createReportFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.wire.PartitionTotals;
-import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportCounts;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.TotalsQuery;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -59,7 +64,7 @@ class ReportApplierTest {
 
     @Test
     void flagsEachReportThatIsTooOldForTheGateOnEnteringTheLog() throws IOException {
-        ReportBatch.Frame.Builder frame = createReportFrame(0, 1, 4).setWaitMillis(2000);
+        ReportRow.Builder frame = createReportFrame(0, 1, 4).setWaitMillis(2000);
         frame.getBlockBuilder().setAgeMillis(4000);
         partition.applyEntry(PartitionEntry.newBuilder()
                 .setReportBatch(TestFleet.createReportBatch(frame).setAgeMillis(3000)));
@@ -73,7 +78,7 @@ class ReportApplierTest {
 
     @Test
     void countsOnlyUnstoredReportsAsGap() throws IOException {
-        ReportBatch.Frame.Builder gap = createReportFrame(0, 1, 0);
+        ReportRow.Builder gap = createReportFrame(0, 1, 0);
         gap.getBlockBuilder().setGap(true).setReportCount(1 << 30);
         partition.applyReports(createReportFrame(0, 5, 1), gap, gap);
 
@@ -89,16 +94,16 @@ class ReportApplierTest {
                 block -> block.setFirstSequence(Long.MAX_VALUE),
                 block -> block.setReportCount(3),
                 block -> block.setReportCount(1),
-                block -> block.setGap(true),
                 block -> block.setAgeMillis(-1),
-                block -> block.setSiteId(-1),
+                block -> block.setSiteId(-2),
+                block -> block.setSiteId(10),
                 block -> block.setReports(block.getReports().substring(0, 4)));
     }
 
     @ParameterizedTest
     @MethodSource("listDefects")
     void refusesInvalidBlockAndStoresTheOthers(Consumer<ReportBlock.Builder> defect) {
-        ReportBatch.Frame.Builder invalid = createReportFrame(0, 1, 2);
+        ReportRow.Builder invalid = createReportFrame(0, 1, 2);
         defect.accept(invalid.getBlockBuilder());
 
         assertThat(partition.applyReports(invalid, createReportFrame(1, 1, 5)).refusedRobotIds())
@@ -123,8 +128,8 @@ class ReportApplierTest {
 
     @Test
     void storesReportsOfSiteThatARestoreRemoved() throws IOException {
-        ReportBatch.Frame.Builder frame = createReportFrame(0, 1, 1);
-        frame.getBlockBuilder().setSiteId(10);
+        ReportRow.Builder frame = createReportFrame(0, 1, 1);
+        frame.getBlockBuilder().setSiteId(ReportBatchWriter.REMOVED_SITE_ID);
 
         assertThat(partition.applyReports(frame, frame).refusedRobotIds()).isEmpty();
         assertThat(partition.readReports())
@@ -153,12 +158,42 @@ class ReportApplierTest {
     void acceptsMissingReportsOfEarlierBoots() {
         partition.applyReports(createReportFrame(0, 2, 1), createFrameOfBoot(1));
         LongStream.range(10, 20).forEach(bootId -> partition.applyReports(createFrameOfBoot(bootId)));
-        ReportBatch.Frame.Builder archived = createReportFrame(0, 1, 5);
+        ReportRow.Builder archived = createReportFrame(0, 1, 5);
         archived.getBlockBuilder().setBootId(1);
 
         assertThat(partition.applyReports(createReportFrame(0, 1, 3)).acceptedCount())
                 .isEqualTo(2);
         assertThat(partition.applyReports(archived).acceptedCount()).isEqualTo(4);
+    }
+
+    @Property(seed = "5", tries = 30)
+    void storesEachReportOnceAcrossInterleavedBoots(@ForAll long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        TestPartition tested = new TestPartition();
+        long[] lastSequences = new long[6];
+        Set<List<Long>> expected = new HashSet<>();
+        int bootId = 0;
+        for (int step = 0; step < 400; step++) {
+            bootId = random.nextInt(4) == 0 ? random.nextInt(lastSequences.length) : bootId;
+            long first =
+                    random.nextInt(4) == 0 ? random.nextLong(1, lastSequences[bootId] + 5) : lastSequences[bootId] + 1;
+            ReportRow.Builder frame = createReportFrame(0, first, 3);
+            frame.getBlockBuilder().setBootId(bootId);
+            tested.applyReports(frame);
+            lastSequences[bootId] = Math.max(lastSequences[bootId], first + 2);
+            for (long sequence = first; sequence < first + 3; sequence++) {
+                expected.add(List.of((long) bootId, sequence));
+            }
+            if (random.nextInt(40) == 0) {
+                tested.restartFromSnapshot();
+            } else if (random.nextInt(10) == 0) {
+                tested.writeSnapshot();
+            }
+        }
+
+        assertThat(tested.readReports().stream().map(report -> List.of(report.getBootId(), report.getSequence())))
+                .hasSize(expected.size())
+                .containsAll(expected);
     }
 
     private List<PartitionTotals.Range> listRanges() {
@@ -169,8 +204,8 @@ class ReportApplierTest {
                 .getRangesList();
     }
 
-    private static ReportBatch.Frame.Builder createFrameOfBoot(long bootId) {
-        ReportBatch.Frame.Builder frame = createReportFrame(0, 1, 1);
+    private static ReportRow.Builder createFrameOfBoot(long bootId) {
+        ReportRow.Builder frame = createReportFrame(0, 1, 1);
         frame.getBlockBuilder().setBootId(bootId);
         return frame;
     }

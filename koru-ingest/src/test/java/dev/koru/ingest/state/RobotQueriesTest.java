@@ -2,13 +2,13 @@ package dev.koru.ingest.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.Stamp;
-import dev.koru.protocol.wire.SummaryBatch;
 import dev.koru.protocol.wire.TotalsQuery;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class RobotQueriesTest {
 
     @Test
     void filtersStatuses() {
-        SummaryBatch.Frame.Builder suspended = createStatusFrame(6, 1, 20);
+        SummaryRow.Builder suspended = createStatusFrame(6, 1, 20);
         suspended.getStatusBuilder().setCondition(RobotStatus.Condition.CONDITION_SUSPENDED);
         partition.applySummaries(1, createStatusFrame(0, 1, 10), createStatusFrame(5, 1, 10), suspended);
 
@@ -86,8 +86,8 @@ class RobotQueriesTest {
         assertThat(listRobotIds(query.setMinLastSeenAgeMillis(5000))).containsExactly(5, 9);
     }
 
-    private static SummaryBatch.Frame.Builder createConfirmation(int robotId, long modelId, long stampIndex) {
-        SummaryBatch.Frame.Builder frame = createStatusFrame(robotId, 1, modelId);
+    private static SummaryRow.Builder createConfirmation(int robotId, long modelId, long stampIndex) {
+        SummaryRow.Builder frame = createStatusFrame(robotId, 1, modelId);
         frame.getStatusBuilder().getConfirmedStampBuilder().setIndex(stampIndex);
         return frame;
     }
@@ -101,8 +101,8 @@ class RobotQueriesTest {
                 .toList();
     }
 
-    private static SummaryBatch.Frame.Builder createStatusFrame(int robotId, long sequence, long modelId) {
-        return SummaryBatch.Frame.newBuilder()
+    private static SummaryRow.Builder createStatusFrame(int robotId, long sequence, long modelId) {
+        return SummaryRow.newBuilder()
                 .setRobotId(robotId)
                 .setBootId(TestFleet.BOOT_ID)
                 .setStatus(RobotStatus.newBuilder().setSequence(sequence).setRunningModelId(modelId));

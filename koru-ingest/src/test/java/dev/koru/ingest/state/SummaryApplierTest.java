@@ -3,9 +3,9 @@ package dev.koru.ingest.state;
 import static dev.koru.ingest.TestFleet.createSummaryFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
-import dev.koru.protocol.wire.SummaryBatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,7 +95,7 @@ class SummaryApplierTest {
 
     @Test
     void doesNotScoreReplayedSummary() {
-        SummaryBatch.Frame.Builder frame = createSummaryFrame(CANARY, sequence + 1, 1);
+        SummaryRow.Builder frame = createSummaryFrame(CANARY, sequence + 1, 1);
         frame.getSummariesBuilder(0).setAgeMillis(200_000);
 
         assertThat(partition.applySummaries(CANARY_GATEWAY, frame).lateCount()).isEqualTo(1);
@@ -112,7 +112,7 @@ class SummaryApplierTest {
                     IntStream.range(0, TestFleet.ROBOT_COUNT)
                             .filter(robotId -> robotId != CANARY)
                             .mapToObj(robotId -> createSummaryFrame(robotId, sequence, 0))
-                            .toArray(SummaryBatch.Frame.Builder[]::new));
+                            .toArray(SummaryRow.Builder[]::new));
             canaryTraffic.run();
         }
     }

@@ -2,6 +2,8 @@ package dev.koru.ingest.state;
 
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
+import dev.koru.ingest.ReportRow;
+import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionConfiguration;
@@ -14,11 +16,9 @@ import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentReader;
 import dev.koru.ingest.segment.SegmentSink;
 import dev.koru.protocol.wire.FleetTable;
-import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportCounts;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.StoredReport;
-import dev.koru.protocol.wire.SummaryBatch;
 import dev.koru.protocol.wire.TotalsQuery;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -77,11 +77,11 @@ final class TestPartition implements SegmentSink {
                 new LogPosition(1, term, stateMachine.getPosition().index() + 1), stamped.toByteString());
     }
 
-    ApplyResult applyReports(ReportBatch.Frame.Builder... frames) {
+    ApplyResult applyReports(ReportRow.Builder... frames) {
         return applyEntry(PartitionEntry.newBuilder().setReportBatch(TestFleet.createReportBatch(frames)));
     }
 
-    ApplyResult applySummaries(long gatewayBootId, SummaryBatch.Frame.Builder... frames) {
+    ApplyResult applySummaries(long gatewayBootId, SummaryRow.Builder... frames) {
         return applyEntry(
                 PartitionEntry.newBuilder().setSummaryBatch(TestFleet.createSummaryBatch(gatewayBootId, frames)));
     }

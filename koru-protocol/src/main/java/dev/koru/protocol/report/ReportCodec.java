@@ -1,7 +1,6 @@
 package dev.koru.protocol.report;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
@@ -17,7 +16,7 @@ import java.util.function.Consumer;
  * concatenated.
  */
 public final class ReportCodec {
-    private static final int DEFAULT_INTERVAL_MILLIS = 1000;
+    static final int DEFAULT_INTERVAL_MILLIS = 1000;
 
     private ReportCodec() {}
 
@@ -59,41 +58,17 @@ public final class ReportCodec {
      * @throws IllegalArgumentException if {@code encoded} is malformed or a value is out of range
      */
     public static int decode(ByteString encoded, Consumer<HealthReport> consumer) {
-        CodedInputStream input = encoded.newCodedInput();
+        ReportCursor cursor = new ReportCursor(encoded.toByteArray());
         int reportCount = 0;
         try {
-            for (; input.getTotalBytesRead() < encoded.size(); reportCount++) {
-                consumer.accept(readReport(input));
+            for (; cursor.hasRemaining(); reportCount++) {
+                cursor.readReport();
+                consumer.accept(cursor.toReport());
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("report " + reportCount + " is invalid: " + e.getMessage(), e);
         }
         return reportCount;
-    }
-
-    /** Reads one report, and fails like {@link #decode}. */
-    public static HealthReport readReport(CodedInputStream input) {
-
-        try {
-            int flags = input.readRawByte();
-            if (flags < 0) {
-                throw new IllegalArgumentException("the reserved flag bit is set");
-            }
-            return new HealthReport(
-                    readField(input, flags, 0),
-                    (flags & 1) != 0,
-                    readField(input, flags, 1),
-                    readField(input, flags, 2),
-                    readField(input, flags, 3),
-                    readField(input, flags, 4),
-                    readField(input, flags, 5));
-        } catch (IOException e) {
-            throw new IllegalArgumentException("a field is truncated or malformed", e);
-        }
-    }
-
-    private static int readField(CodedInputStream input, int flags, int index) throws IOException {
-        return (flags & (2 << index)) == 0 ? getDefault(index) : input.readRawVarint32();
     }
 
     private static int getDefault(int fieldIndex) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The nodes of a cluster.
  *
- * @param partitionCount fixed for the life of the cluster; by default the number of ingest nodes
+ * @param partitionCount fixed for the life of the cluster; by default one per three ingest nodes, rounded up
  */
 public record ClusterSpec(List<NodeSpec> nodes, @Nullable Integer partitionCount) {
     private static final int MAX_PARTITION_COUNT = 256;
@@ -83,7 +83,7 @@ public record ClusterSpec(List<NodeSpec> nodes, @Nullable Integer partitionCount
     }
 
     private int countPartitions() {
-        return partitionCount == null ? listNodes(NodeRole.INGEST).size() : partitionCount;
+        return partitionCount == null ? (listNodes(NodeRole.INGEST).size() + 2) / 3 : partitionCount;
     }
 
     private static void requireDistinct(NodeSpec first, NodeSpec second) {

@@ -23,7 +23,7 @@ public final class IngestBenchmark implements Callable<Integer> {
     private enum Variant {
         KORU,
         KORU_WITH_SUMMARIES,
-        KAFKA_REPORT_RECORDS,
+        
         KAFKA_BLOCK_RECORDS,
         KAFKA_BATCH_RECORDS
     }
@@ -45,7 +45,7 @@ public final class IngestBenchmark implements Callable<Integer> {
     private int reportsPerSecond = 420_000;
 
     @Option(names = "--partitions", description = "The number of partitions, each with three replicas.")
-    private int partitionCount = 3;
+    private int partitionCount = 1;
 
     @Option(names = "--warmup-seconds", description = "The unmeasured time before each measurement.")
     private int warmupSeconds = 90;
@@ -62,8 +62,8 @@ public final class IngestBenchmark implements Callable<Integer> {
     @Option(names = "--kafka-compression", description = "The producers' compression.type.")
     private String kafkaCompression = "lz4";
 
-    @Option(names = "--kafka-linger-ms", description = "The producers' linger.ms. Above 40, it merges gateway batches.")
-    private int kafkaLingerMillis = 50;
+    @Option(names = "--kafka-linger-ms", description = "The producers' linger.ms. Above 100, it merges gateway batches.")
+    private int kafkaLingerMillis = 10;
 
     @Option(
             names = "--server-jvm-option",
@@ -120,9 +120,6 @@ public final class IngestBenchmark implements Callable<Integer> {
         return switch (variant) {
             case KORU -> new KoruSystem(processes, workload, false);
             case KORU_WITH_SUMMARIES -> new KoruSystem(processes, workload, true);
-            case KAFKA_REPORT_RECORDS ->
-                new KafkaSystem(
-                        processes, workload, KafkaSystem.RecordSize.REPORT, kafkaCompression, kafkaLingerMillis);
             case KAFKA_BLOCK_RECORDS ->
                 new KafkaSystem(processes, workload, KafkaSystem.RecordSize.BLOCK, kafkaCompression, kafkaLingerMillis);
             case KAFKA_BATCH_RECORDS ->

@@ -1,4 +1,6 @@
 package dev.koru.benchmark.ingest;
+import java.util.Arrays;
+import dev.koru.protocol.report.ReportCursor;
 
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.protocol.report.ReportCodec;
@@ -24,10 +26,10 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * the partition count and the file that receives the totals once a second.
  */
 final class KafkaConsumerProcess {
-    private record Boot(int robotId, long bootId) {}
+    /** Indexed by robot id. The workload has one boot per robot and no reordering, so it needs no range set. */
+private long[] lastSequences = {};
 
-    private final Map<Boot, RangeSet> storedSequences = new HashMap<>();
-    private long reportCount;
+private long reportCount;
     private long pickAttemptCount;
 
     private KafkaConsumerProcess() {}
@@ -52,7 +54,7 @@ final class KafkaConsumerProcess {
                 long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
                 while (System.nanoTime() - deadlineNanos < 0) {
                     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
-                        ReportBatch.parseFrom(record.value()).getFramesList().forEach(counter::countFrame);
+                        counter.countBatch(ReportBatch.parseFrom(record.value()));
                     }
                 }
                 writeTotals(Path.of(arguments[2]), new Workload.Totals(counter.reportCount, counter.pickAttemptCount));
@@ -72,15 +74,25 @@ final class KafkaConsumerProcess {
     }
 
     /** The workload repeats whole blocks only, so a block that overlaps a stored range is a duplicate. */
-    private void countFrame(ReportBatch.Frame frame) {
-        ReportBlock block = frame.getBlock();
-        long lastSequence = block.getFirstSequence() + block.getReportCount() - 1;
-        RangeSet stored = storedSequences.computeIfAbsent(
-                new Boot(frame.getRobotId(), block.getBootId()), boot -> new RangeSet());
-        if (!stored.overlapsRange(block.getFirstSequence(), lastSequence)) {
-            stored.addRange(block.getFirstSequence(), lastSequence);
-            reportCount +=
-                    ReportCodec.decode(block.getReports(), report -> pickAttemptCount += report.pickAttemptCount());
-        }
-    }
+    private void countBatch(ReportBatch batch) {
+ReportCursor cursor = new ReportCursor(batch.getReports().toByteArray());
+int offset = 0;
+for (int row = 0; row < batch.getRobotIdsCount(); row++) {
+cursor.selectRange(offset, batch.getSizeBytes(row));
+offset += batch.getSizeBytes(row);
+long firstSequence = batch.getFirstSequences(row);
+long lastSequence = firstSequence + batch.getReportCounts(row) - 1;
+int robotId = batch.getRobotIds(row);
+if (robotId >= lastSequences.length) {
+lastSequences = Arrays.copyOf(lastSequences, 2 * robotId + 1);
+}
+if (firstSequence > lastSequences[robotId]) {
+lastSequences[robotId] = lastSequence;
+for (; cursor.hasRemaining(); reportCount++) {
+cursor.readReport();
+pickAttemptCount += cursor.getPickAttemptCount();
+}
+}
+}
+}
 }

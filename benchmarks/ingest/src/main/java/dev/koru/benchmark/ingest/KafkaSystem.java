@@ -43,7 +43,7 @@ final class KafkaSystem implements IngestSystem {
 
     /** What one Kafka record holds. Each value is a serialized {@link ReportBatch}. */
     enum RecordSize {
-        REPORT,
+        
         BLOCK,
         BATCH
     }
@@ -106,13 +106,13 @@ final class KafkaSystem implements IngestSystem {
     @Override
     public Acknowledgements sendBatch(Workload.GatewayBatch batch) {
         List<CompletableFuture<?>> acknowledgements = new ArrayList<>();
-        for (ReportBatch value : splitBatch(batch.reports())) {
+        for (List<Workload.Frame> frames : splitBatch(batch.frames())) {
             CompletableFuture<Object> acknowledgement = new CompletableFuture<>();
             acknowledgements.add(acknowledgement);
             producers
                     .get(batch.gateway())
                     .send(
-                            new ProducerRecord<>(TOPIC, batch.partition(), null, value.toByteArray()),
+                            new ProducerRecord<>(TOPIC, batch.partition(), null, Workload.encodeFrames(frames).toByteArray()),
                             (metadata, failure) -> {
                                 if (failure == null) {
                                     acknowledgement.complete(metadata);
@@ -135,31 +135,11 @@ final class KafkaSystem implements IngestSystem {
         producers.forEach(producer -> producer.close(Duration.ZERO));
     }
 
-    private List<ReportBatch> splitBatch(ReportBatch batch) {
-        if (recordSize == RecordSize.BATCH) {
-            return List.of(batch);
-        }
-        return batch.getFramesList().stream()
-                .flatMap(frame -> recordSize == RecordSize.BLOCK ? Stream.of(frame) : splitFrame(frame).stream())
-                .map(frame -> ReportBatch.newBuilder().addFrames(frame).build())
-                .toList();
-    }
+    private List<List<Workload.Frame>> splitBatch(List<Workload.Frame> frames) {
+return recordSize == RecordSize.BATCH ? List.of(frames) : frames.stream().map(List::of).toList();
+}
 
-    private static List<ReportBatch.Frame> splitFrame(ReportBatch.Frame frame) {
-        ReportBlock block = frame.getBlock();
-        List<ReportBatch.Frame> frames = new ArrayList<>();
-        ReportCodec.decode(
-                block.getReports(),
-                report -> frames.add(frame.toBuilder()
-                        .setBlock(block.toBuilder()
-                                .setFirstSequence(block.getFirstSequence() + frames.size())
-                                .setReportCount(1)
-                                .setReports(ReportCodec.encode(List.of(report))))
-                        .build()));
-        return frames;
-    }
-
-    private static String startBrokers(ServerProcesses processes) throws IOException {
+private static String startBrokers(ServerProcesses processes) throws IOException {
         List<Integer> ports = FreePorts.findBasePorts(BROKER_COUNT);
         String voters = IntStream.range(0, BROKER_COUNT)
                 .mapToObj(id -> id + "@127.0.0.1:" + (ports.get(id) + 1))

@@ -1,4 +1,7 @@
 package dev.koru.benchmark.ingest;
+import dev.koru.protocol.wire.ReportFrame;
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.report.SummaryBatchWriter;
 
 import com.google.protobuf.MessageLite;
 import dev.koru.controller.state.PartitionPlacement;
@@ -112,7 +115,7 @@ final class KoruSystem implements IngestSystem {
     @Override
     public Acknowledgements sendBatch(Workload.GatewayBatch batch) {
         Lanes lanes = lanesByPartition[batch.partition()][batch.gateway()];
-        IngestRequest.Builder reportRequest = IngestRequest.newBuilder().setReportBatch(wrapBatch(batch.reports()));
+        IngestRequest.Builder reportRequest = IngestRequest.newBuilder().setReportBatch(wrapBatch(Workload.encodeFrames(batch.frames())));
         Optional<IngestRequest.Builder> summaryRequest = sendsSummaries
                 ? Optional.of(IngestRequest.newBuilder().setSummaryBatch(wrapBatch(summarizeBatch(batch))))
                 : Optional.empty();
@@ -150,15 +153,15 @@ final class KoruSystem implements IngestSystem {
         return response;
     }
 
-    private static Batch wrapBatch(MessageLite body) {
-        return Batch.newBuilder().setGeneration(1).setBody(body.toByteString()).build();
+    private static Batch wrapBatch(ByteString body) {
+        return Batch.newBuilder().setGeneration(1).setBody(body).build();
     }
 
-    private static SummaryBatch summarizeBatch(Workload.GatewayBatch batch) {
-        SummaryBatch.Builder summaries = SummaryBatch.newBuilder().setGatewayBootId(batch.gateway());
-        for (ReportBatch.Frame frame : batch.reports().getFramesList()) {
-            ReportBlock block = frame.getBlock();
-            Summary.Builder summary = Summary.newBuilder()
+    private static ByteString summarizeBatch(Workload.GatewayBatch batch) {
+SummaryBatchWriter summaries = new SummaryBatchWriter(batch.gateway());
+for (Workload.Frame frame : batch.frames()) {
+ReportBlock block = frame.block();
+Summary.Builder summary = Summary.newBuilder()
                     .setSequence(block.getFirstSequence())
                     .setSiteId(block.getSiteId())
                     .setModelId(block.getModelId())
@@ -170,16 +173,12 @@ final class KoruSystem implements IngestSystem {
                     report -> summary.setStuckCount(summary.getStuckCount() + report.stuckCount())
                             .setTakeoverCount(summary.getTakeoverCount() + report.takeoverCount())
                             .setPickAttemptCount(summary.getPickAttemptCount() + report.pickAttemptCount()));
-            summaries.addFrames(SummaryBatch.Frame.newBuilder()
-                    .setRobotId(frame.getRobotId())
-                    .setBootId(frame.getBootId())
-                    .setWaitMillis(frame.getWaitMillis())
-                    .addSummaries(summary));
-        }
-        return summaries.build();
-    }
+            summaries.addFrame(frame.robotId(), block.getBootId(), frame.waitMillis(), ReportFrame.newBuilder().addSummaries(summary).build());
+}
+return summaries.finishBatch();
+}
 
-    private static Topology createTopology(int partitionCount) {
+private static Topology createTopology(int partitionCount) {
         List<Topology.Node> nodes = new ArrayList<>();
         for (int basePort : FreePorts.findBasePorts(REPLICA_COUNT + 1)) {
             boolean isDriver = nodes.isEmpty();

@@ -1,4 +1,6 @@
 package dev.koru.benchmark.ingest;
+import java.util.stream.IntStream;
+import java.util.List;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -7,16 +9,16 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
-/** Sends batches on a fixed schedule, with the gateways out of phase. Latency counts from a batch's scheduled time. */
+/** Sends batches on a fixed schedule, with the gateways in phase. Latency counts from a batch's scheduled time. */
 final class LoadGenerator {
-    private static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(Workload.TICK_MILLIS) / Workload.GATEWAY_COUNT;
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Workload.TICK_MILLIS);
 
     private final IngestSystem system;
     private final Workload workload;
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final Recorder latencyMillis = new Recorder(3);
     private final long startNanos = System.nanoTime();
-    private long slot;
+    private long tick;
 
     LoadGenerator(IngestSystem system, Workload workload) {
         this.system = system;
@@ -24,16 +26,13 @@ final class LoadGenerator {
     }
 
     void offerLoad(int seconds) {
-        for (long endSlot = slot + (long) seconds * Workload.TICKS_PER_SECOND * Workload.GATEWAY_COUNT;
-                slot < endSlot;
-                slot++) {
-            Workload.GatewayBatch[] batches =
-                    workload.createBatches(slot / Workload.GATEWAY_COUNT, (int) (slot % Workload.GATEWAY_COUNT));
-            long dueNanos = startNanos + (slot + 1) * SLOT_NANOS;
-            while (System.nanoTime() - dueNanos < 0) {
+        for (long endTick = tick + (long) seconds * Workload.TICKS_PER_SECOND; tick < endTick; tick++) {
+List<Workload.GatewayBatch> batches = IntStream.range(0, Workload.GATEWAY_COUNT).mapToObj(gateway -> workload.createBatches(tick, gateway)).flatMap(Arrays::stream).toList();
+long dueNanos = startNanos + (tick + 1) * TICK_NANOS;
+while (System.nanoTime() - dueNanos < 0) {
                 LockSupport.parkNanos(dueNanos - System.nanoTime());
             }
-            Arrays.stream(batches).forEach(batch -> sendBatch(batch, dueNanos));
+            batches.forEach(batch -> sendBatch(batch, dueNanos));
         }
     }
 

@@ -1,4 +1,8 @@
 package dev.koru.benchmark.ingest;
+import java.util.Collections;
+import java.util.ArrayList;
+import dev.koru.protocol.report.ReportBatchWriter;
+import java.util.Comparator;
 
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.report.HealthReport;
@@ -13,34 +17,37 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A seeded report stream as gateways would batch it. Each robot sends one frame per second. Site sizes are skewed, every
+ * A seeded report stream as gateways would batch it. Each robot sends one frame per second, at a random phase.
+ * Site sizes are skewed, every
  * tenth site reports five times as often as the others, and 1% of the blocks are sent twice.
  */
 final class Workload {
     static final int GATEWAY_COUNT = 3;
     static final int SITE_COUNT = 310;
-    static final int TICK_MILLIS = 40;
+    static final int TICK_MILLIS = 100;
     static final int TICKS_PER_SECOND = 1000 / TICK_MILLIS;
 
     private static final int COHORTS_PER_SITE = 8;
     private static final long MODEL_ID = 0x5EED_0F_A1L;
 
     /** The frames of one gateway for one partition in one tick. */
-    record GatewayBatch(int gateway, int partition, ReportBatch reports) {
-        int countReports() {
-            return reports.getFramesList().stream()
-                    .mapToInt(frame -> frame.getBlock().getReportCount())
-                    .sum();
-        }
-    }
+    record GatewayBatch(int gateway, int partition, List<Frame> frames) {
+int countReports() {
+return frames.stream().mapToInt(frame -> frame.block().getReportCount()).sum();
+}
+}
 
-    /** Sums over distinct reports. */
+/** One block of a robot, and how long it waited at the gateway. */
+record Frame(int robotId, int waitMillis, ReportBlock block) {}
+
+/** Sums over distinct reports. */
     record Totals(long reportCount, long pickAttemptCount) {}
 
     private final SplittableRandom random;
     private final int partitionCount;
     private final FleetTable fleet;
-    private final long[] bootIds;
+    private final int[] arrivalOrder;
+private final long[] bootIds;
     private final long[] lastSequences;
     private final double reportsPerWeight;
     private long reportCount;
@@ -65,12 +72,20 @@ final class Workload {
         }
         fleet = builder.build();
         bootIds = random.longs(robotCount).toArray();
-        lastSequences = new long[robotCount];
+        arrivalOrder = IntStream.range(0, robotCount).boxed().sorted(Comparator.comparingLong(robot -> bootIds[robot])).mapToInt(Integer::intValue).toArray();
+lastSequences = new long[robotCount];
         reportsPerWeight = (double) reportsPerSecond
                 / IntStream.range(0, robotCount).map(this::getWeight).sum();
     }
 
-    FleetTable getFleet() {
+    /** Returns a serialized {@link ReportBatch}, which is the input of both systems. */
+static ByteString encodeFrames(List<Frame> frames) {
+ReportBatchWriter writer = new ReportBatchWriter();
+frames.forEach(frame -> writer.addBlock(frame.robotId(), frame.block().getBootId(), frame.waitMillis(), frame.block()));
+return writer.finishBatch();
+}
+
+FleetTable getFleet() {
         return fleet;
     }
 
@@ -83,30 +98,16 @@ final class Workload {
     }
 
     GatewayBatch[] createBatches(long tick, int gateway) {
-        List<ReportBatch.Builder> batches =
-                Stream.generate(ReportBatch::newBuilder).limit(partitionCount).toList();
-        for (int robot = (int) (tick % TICKS_PER_SECOND) * GATEWAY_COUNT + gateway;
-                robot < bootIds.length;
-                robot += TICKS_PER_SECOND * GATEWAY_COUNT) {
-            ReportBatch.Builder batch = batches.get(getSite(robot) % partitionCount);
-            ReportBatch.Frame frame = ReportBatch.Frame.newBuilder()
-                    .setRobotId(robot)
-                    .setBootId(bootIds[robot])
-                    .setWaitMillis(random.nextInt(TICK_MILLIS))
-                    .setBlock(createBlock(robot))
-                    .build();
-            batch.addFrames(frame);
-            if (random.nextInt(100) == 0) {
-                batch.addFrames(frame);
-            }
-        }
-        return IntStream.range(0, partitionCount)
-                .mapToObj(partition -> new GatewayBatch(
-                        gateway, partition, batches.get(partition).build()))
-                .toArray(GatewayBatch[]::new);
-    }
+        GatewayBatch[] batches = IntStream.range(0, partitionCount).mapToObj(partition -> new GatewayBatch(gateway, partition, new ArrayList<>())).toArray(GatewayBatch[]::new);
+for (int index = (int) (tick % TICKS_PER_SECOND) * GATEWAY_COUNT + gateway; index < arrivalOrder.length; index += TICKS_PER_SECOND * GATEWAY_COUNT) {
+int robot = arrivalOrder[index];
+Frame frame = new Frame(robot, random.nextInt(TICK_MILLIS), createBlock(robot));
+batches[getSite(robot) % partitionCount].frames().addAll(Collections.nCopies(random.nextInt(100) == 0 ? 2 : 1, frame));
+}
+return batches;
+}
 
-    private ReportBlock createBlock(int robot) {
+private ReportBlock createBlock(int robot) {
         int blockCount = Math.max(1, (int) (reportsPerWeight * getWeight(robot) + random.nextDouble()));
         ByteArrayOutputStream encoded = new ByteArrayOutputStream();
         for (int index = 0; index < blockCount; index++) {

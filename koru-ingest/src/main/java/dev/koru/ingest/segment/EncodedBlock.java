@@ -1,0 +1,24 @@
+package dev.koru.ingest.segment;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * Consecutive reports, encoded in {@code sizeBytes} of {@code bytes} from {@code offset}. A gap has no bytes.
+ *
+ * @param ageMillis the age of the end of the last report on arrival at the gateway
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record EncodedBlock(
+        long firstSequence, int reportCount, long ageMillis, byte[] bytes, int offset, int sizeBytes) {
+    public EncodedBlock(long firstSequence, int reportCount, long ageMillis, ByteString reports) {
+        this(firstSequence, reportCount, ageMillis, reports.toByteArray(), 0, reports.size());
+    }
+
+    public long getLastSequence() {
+        return firstSequence + reportCount - 1;
+    }
+
+    public boolean isGap() {
+        return sizeBytes == 0;
+    }
+}

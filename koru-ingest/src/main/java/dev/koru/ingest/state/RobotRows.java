@@ -1,0 +1,117 @@
+package dev.koru.ingest.state;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import dev.koru.protocol.wire.ReportCounts;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * The robot state that every frame updates, as one row of an array per robot. An ordinary frame thus reads no object, and
+ * a snapshot is one array copy. {@link RobotState} has the rest. A robot's slot is the index of its row.
+ */
+final class RobotRows {
+    /** The order is part of the snapshot format. The fields of each lane are adjacent, and the report counters follow. */
+    enum Field {
+        /** {@link #NEVER_CONNECTED}, {@link #CONNECTED} or {@link #DISCONNECTED}. */
+        CONNECTION,
+        CURRENT_BOOT_ID,
+        /** The highest summary sequence number of the current boot. */
+        SUMMARY_SEQUENCE,
+        LAST_SEEN_MILLIS,
+        GATEWAY_BOOT_ID,
+        /** The boot of the last block. */
+        TAIL_BOOT_ID,
+        /** The last stored range of that boot ends before this sequence number. 0 until the first block. */
+        TAIL_NEXT_SEQUENCE,
+        /** The number of the segment that has the last block, plus 1, in the high half, and its stream index in the low. */
+        STREAM_POSITION,
+        STREAM_BOOT_ID,
+        STREAM_SITE_ID,
+        STREAM_MODEL_ID
+    }
+
+    /** The slot of every robot that has sent no frame yet. Its row stays empty. */
+    static final int NO_SLOT = 0;
+
+    static final long NEVER_CONNECTED = 0;
+    static final long CONNECTED = 1;
+    static final long DISCONNECTED = 2;
+
+    private static final int COUNTERS_OFFSET = Field.values().length;
+    private static final int ROW_LENGTH = COUNTERS_OFFSET + ReportCounters.FIELD_COUNT;
+    private static final int FIELDS_PER_CACHE_LINE = 8;
+
+    private long[] values;
+
+    RobotRows(int lastSlot) {
+        this(new long[(lastSlot + 1) * ROW_LENGTH]);
+    }
+
+    private RobotRows(long[] values) {
+        this.values = values;
+    }
+
+    static RobotRows readFrom(CodedInputStream input, int lastSlot) throws IOException {
+        RobotRows rows = new RobotRows(lastSlot);
+        for (int index = 0; index < rows.values.length; index++) {
+            rows.values[index] = input.readInt64();
+        }
+        return rows;
+    }
+
+    void writeTo(CodedOutputStream output) throws IOException {
+        for (long value : values) {
+            output.writeInt64NoTag(value);
+        }
+    }
+
+    RobotRows copyRows(int lastSlot) {
+        return new RobotRows(Arrays.copyOf(values, (lastSlot + 1) * ROW_LENGTH));
+    }
+
+    void reserveRow(int slot) {
+        if (slot * ROW_LENGTH >= values.length) {
+            values = Arrays.copyOf(values, (slot + 1 + slot / 4) * ROW_LENGTH);
+        }
+    }
+
+    long get(int slot, Field field) {
+        return values[getIndex(slot, field)];
+    }
+
+    void set(int slot, Field field, long value) {
+        values[getIndex(slot, field)] = value;
+    }
+
+    boolean isCurrentBoot(int slot, long bootId) {
+        return get(slot, Field.CURRENT_BOOT_ID) == bootId && get(slot, Field.CONNECTION) != NEVER_CONNECTED;
+    }
+
+    boolean isTailBoot(int slot, long bootId) {
+        return get(slot, Field.TAIL_BOOT_ID) == bootId && get(slot, Field.TAIL_NEXT_SEQUENCE) != 0;
+    }
+
+    void addCounters(int slot, ReportCounters counters) {
+        counters.addTo(values, slot * ROW_LENGTH + COUNTERS_OFFSET);
+    }
+
+    ReportCounts getCounts(int slot) {
+        return ReportCounters.toCounts(values, slot * ROW_LENGTH + COUNTERS_OFFSET);
+    }
+
+    /** Reads each cache line that a summary updates. The result has no meaning. */
+    long touchSummaryFields(int slot) {
+        return get(slot, Field.CONNECTION) + get(slot, Field.GATEWAY_BOOT_ID);
+    }
+
+    /** Reads each cache line that a block updates. The result has no meaning. */
+    long touchBlockFields(int slot) {
+        int index = getIndex(slot, Field.TAIL_BOOT_ID);
+        return values[index] + values[index + FIELDS_PER_CACHE_LINE] + values[(slot + 1) * ROW_LENGTH - 1];
+    }
+
+    private static int getIndex(int slot, Field field) {
+        return slot * ROW_LENGTH + field.ordinal();
+    }
+}
