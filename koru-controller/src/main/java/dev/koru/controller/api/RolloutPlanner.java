@@ -65,9 +65,7 @@ final class RolloutPlanner {
     RolloutRecord createRollout(FleetHistory history, long rolloutId, long seed) {
         GatePlan plan;
         try {
-            plan = GatePlanner.createPlan(
-                    listProfiles(),
-                    history,
+            plan = new GatePlanner(listProfiles(), history).drawPlan(
                     GateConversions.toGateStages(spec.stages()),
                     GateConversions.toGatedMetrics(spec.metrics()),
                     spec.allowUnwatched(),

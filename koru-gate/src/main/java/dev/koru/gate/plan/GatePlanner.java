@@ -14,39 +14,20 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Creates the plan of a rollout. The result depends only on the arguments. */
+/** Creates the plans of rollouts on one fleet and history. Immutable; a plan depends only on the arguments. */
 public final class GatePlanner {
     private static final int MAX_STAGE_COUNT = 32;
     private static final int MAX_CLASS_COUNT = 1000;
 
-    private GatePlanner() {}
-
-    /** Creates a plan that tests every metric. */
-    public static GatePlan createPlan(
-            List<CohortProfile> cohorts,
-            FleetHistory history,
-            List<StageSpec> stages,
-            boolean allowUnwatched,
-            long seed) {
-        return createPlan(cohorts, history, stages, EnumSet.allOf(Metric.class), allowUnwatched, seed);
-    }
+    /** The parts of a plan that depend on neither the stages nor the seed. */
+    private final Plan baselines;
 
     /**
-     * Estimates baselines, calibrates the tests and draws the canaries.
+     * Estimates baselines and calibrates the tests.
      *
-     * @param gatedMetrics the behavioral metrics that decide; silence and crashes always do
-     * @param allowUnwatched whether cohorts without history or controls take part
-     * @throws IllegalArgumentException with a message for the operator, if {@code stages} are invalid or no cohort can
-     *     be a canary
+     * @throws IllegalArgumentException with a message for the operator, if {@code cohorts} have too many classes
      */
-    public static GatePlan createPlan(
-            List<CohortProfile> cohorts,
-            FleetHistory history,
-            List<StageSpec> stages,
-            Set<Metric> gatedMetrics,
-            boolean allowUnwatched,
-            long seed) {
-        checkStages(stages);
+    public GatePlanner(List<CohortProfile> cohorts, FleetHistory history) {
         List<String> revisions = listTargetedNames(cohorts, CohortProfile::hardwareRevision);
         List<String> tasks = listTargetedNames(cohorts, CohortProfile::task);
         if (revisions.size() + tasks.size() > MAX_CLASS_COUNT) {
@@ -57,11 +38,39 @@ public final class GatePlanner {
         BaselineEstimator estimator = new BaselineEstimator(planned, history);
         Plan.Builder plan = Plan.newBuilder()
                 .setFormatVersion(StoredFormat.VERSION)
-                .setSeed(seed)
                 .addAllHardwareRevisions(revisions)
                 .addAllTasks(tasks)
                 .setHistoryDays(estimator.countHistoryDays())
                 .addAllCalibrations(estimator.estimateBaselines());
+        planned.forEach(plan::addCohorts);
+        baselines = plan.build();
+    }
+
+    /** Creates a plan that tests every metric. */
+    public static GatePlan createPlan(
+            List<CohortProfile> cohorts,
+            FleetHistory history,
+            List<StageSpec> stages,
+            boolean allowUnwatched,
+            long seed) {
+        return new GatePlanner(cohorts, history).drawPlan(stages, EnumSet.allOf(Metric.class), allowUnwatched, seed);
+    }
+
+    /**
+     * Draws the holdback and the canaries of each stage.
+     *
+     * @param gatedMetrics the behavioral metrics that decide; silence and crashes always do
+     * @param allowUnwatched whether cohorts without history or controls take part
+     * @throws IllegalArgumentException with a message for the operator, if {@code stages} are invalid or no cohort can
+     *     be a canary
+     */
+    public GatePlan drawPlan(List<StageSpec> stages, Set<Metric> gatedMetrics,
+            boolean allowUnwatched,
+            long seed) {
+        checkStages(stages);
+        List<PlannedCohort.Builder> planned =
+                baselines.getCohortsList().stream().map(PlannedCohort::toBuilder).toList();
+        Plan.Builder plan = baselines.toBuilder().clearCohorts().setSeed(seed);
         new CanarySelector(planned, allowUnwatched, seed).assignStages(stages);
         checkHasCanary(planned);
         planned.forEach(plan::addCohorts);

@@ -49,9 +49,11 @@ public final class GateTrial {
         stageCount = setup.countStages();
         sites = setup.selectSites(stageCount - 1);
         sink.configureMonitor(sites, new BitSet(), List.of());
-        startMillis = scenario.history().duration().toMillis();
-        monitor.advanceTime(startMillis);
+        monitor.advanceTime(scenario.history().duration().toMillis());
         monitor.importHistory(setup.history());
+        startMillis = scenario.history().duration().plus(settings.warmUp()).toMillis();
+        feeds.add(setup.warmUpSites(startMillis, sink));
+        setup.selectSites(0).forEach(site -> startedSites.set(site.index()));
     }
 
     public static TrialResult runTrial(TrialSetup setup) {

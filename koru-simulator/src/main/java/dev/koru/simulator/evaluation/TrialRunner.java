@@ -1,5 +1,6 @@
 package dev.koru.simulator.evaluation;
 
+import dev.koru.gate.plan.GatePlanner;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.Sampling;
@@ -46,10 +47,15 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
                 .toList();
     }
 
+    private static Function<FleetModel, TrialSetup> createSetupFactory(FleetModel fleet) {
+        FleetHistory history = Histories.createHistory(fleet);
+        GatePlanner planner = TrialSetup.createPlanner(fleet, history);
+        return run -> TrialSetup.create(run, history, planner);
+    }
+
     private <T> List<List<T>> runFleet(
             int fleetIndex, List<Scenario> scenarios, Function<FleetModel, Function<TrialSetup, T>> trialFactory) {
-        Map<List<Object>, FleetHistory> histories = new HashMap<>();
-        Map<List<Object>, Function<TrialSetup, T>> trials = new HashMap<>();
+        Map<List<Object>, Function<FleetModel, T>> trials = new HashMap<>();
         List<List<T>> results = new ArrayList<>();
         for (Scenario scenario : scenarios) {
             FleetModel fleet = FleetModel.create(scenario, Sampling.deriveSeed(seed, "fleet", fleetIndex));
@@ -59,13 +65,12 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
                     scenario.nuisance(),
                     scenario.history(),
                     scenario.evaluation().historySource());
-            FleetHistory history = histories.computeIfAbsent(historyKey, key -> Histories.createHistory(fleet));
-            Function<TrialSetup, T> trial = trials.computeIfAbsent(historyKey, key -> trialFactory.apply(fleet));
+            Function<FleetModel, T> trial = trials.computeIfAbsent(historyKey, key -> createSetupFactory(fleet).andThen(trialFactory.apply(fleet)));
             results.add(IntStream.range(
                             fleetIndex * trialsPerFleet, Math.min(trialCount, (fleetIndex + 1) * trialsPerFleet))
                     .parallel()
                     .mapToObj(trialIndex -> {
-                        T result = trial.apply(TrialSetup.create(fleet.deriveRun("trial", trialIndex), history));
+                        T result = trial.apply(fleet.deriveRun("trial", trialIndex));
                         progress.run();
                         return result;
                     })

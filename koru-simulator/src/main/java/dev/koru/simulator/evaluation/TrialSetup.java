@@ -1,5 +1,10 @@
 package dev.koru.simulator.evaluation;
 
+import dev.koru.simulator.fleet.HealthSink;
+import dev.koru.simulator.fleet.ReportFeed;
+import dev.koru.gate.Metric;
+import java.time.Duration;
+import java.util.EnumSet;
 import dev.koru.controller.gate.GateConversions;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.plan.CohortProfile;
@@ -16,7 +21,7 @@ import java.util.stream.Stream;
 /** One run of a fleet, with the plan that the production planner made from the fleet's history. */
 public record TrialSetup(FleetModel model, FleetHistory history, GatePlan plan) {
 
-    static TrialSetup create(FleetModel model, FleetHistory history) {
+    static GatePlanner createPlanner(FleetModel model, FleetHistory history) {
         List<CohortProfile> cohorts = model.getLayout().getCohorts().stream()
                 .map(cohort -> new CohortProfile(
                         cohort.index(),
@@ -27,12 +32,26 @@ public record TrialSetup(FleetModel model, FleetHistory history, GatePlan plan) 
                         true,
                         true))
                 .toList();
+        return new GatePlanner(cohorts, history);
+    }
+
+    static TrialSetup create(FleetModel model, FleetHistory history, GatePlanner planner) {
         Scenario.Rollout rollout = model.getScenario().rollout();
         List<StageSpec> stages = GateConversions.toGateStages(rollout.stages());
         return new TrialSetup(
                 model,
                 history,
-                GatePlanner.createPlan(cohorts, history, stages, rollout.allowUnwatched(), model.getRunSeed()));
+                planner.drawPlan(stages, EnumSet.allOf(Metric.class), rollout.allowUnwatched(), model.getRunSeed()));
+    }
+
+    /** Starts the sites of the first stage and runs their warm-up, which ends at {@code stageStartMillis}. */
+    public ReportFeed warmUpSites(long stageStartMillis, HealthSink sink) {
+        Duration warmUp = model.getScenario().evaluation().warmUp();
+        ReportFeed feed = new ReportFeed(model, selectSites(0), stageStartMillis - warmUp.toMillis(), sink);
+        while (feed.getElapsedSeconds() < warmUp.toSeconds()) {
+            feed.advanceOneSecond();
+        }
+        return feed;
     }
 
     /** Returns the number of stages that the trial runs. */

@@ -20,10 +20,10 @@ record PeerTrial(SeriesRecorder recorder, double harmOnsetSeconds) {
         BitSet canaryCohorts = setup.getCanaryCohorts(0);
         SeriesRecorder recorder =
                 new SeriesRecorder(setup.model().getLayout(), canaryCohorts, baselineRates, durationSeconds);
-        ReportFeed feed = new ReportFeed(setup.model(), setup.selectSites(0), 0, recorder);
+        ReportFeed feed = setup.warmUpSites(0, recorder);
         StageScript script = setup.model().createStageScript(1, canaryCohorts);
         feed.startStage(script, canaryCohorts);
-        while (feed.getElapsedSeconds() < durationSeconds) {
+        for (int second = 0; second < durationSeconds; second++) {
             feed.advanceOneSecond();
         }
         return new PeerTrial(

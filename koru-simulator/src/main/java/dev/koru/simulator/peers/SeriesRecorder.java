@@ -12,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Records the takeovers and working time of one stage as the {@link CountSeries} that peer rules read. */
+/** Records the takeovers and working time of a stage that starts at time 0, as the {@link CountSeries} that peer rules read. */
 final class SeriesRecorder implements HealthSink {
     static final List<Integer> DEBOUNCE_SECONDS = List.of(0, 120, 900);
     /** Rates are summed as integers, so that a group with no working robot expects exactly zero. */
@@ -116,7 +116,7 @@ final class SeriesRecorder implements HealthSink {
 
     @Override
     public void addIncident(int robotIndex, Metric metric) {
-        if (metric != Metric.TAKEOVER) {
+        if (metric != Metric.TAKEOVER || nowSeconds <= 0) {
             return;
         }
         for (int debounceIndex = 0; debounceIndex < nextCountableSeconds.length; debounceIndex++) {

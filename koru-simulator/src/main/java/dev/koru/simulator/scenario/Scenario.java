@@ -56,19 +56,21 @@ public record Scenario(
     /**
      * Settings of virtual-time trials.
      *
+     * @param warmUp the time for which the monitor observes the sites of the first stage before it starts
      * @param stageHolds fixed lengths of the first stages; later stages follow the advance verdicts
      * @param stageTimeout the time after which a stage without a verdict ends the trial as held
      * @param lastStage the stage whose advance ends the trial, or null to run every stage
      * @param canarySitesOnly whether a site is simulated only from the stage in which it gets a canary, for speed
      */
     public record Evaluation(
-            List<Duration> stageHolds,
+            Duration warmUp, List<Duration> stageHolds,
             Duration stageTimeout,
             @Nullable Integer lastStage,
             boolean canarySitesOnly,
             HistorySource historySource) {
         public Evaluation {
             Checks.requirePositive("stage_timeout", stageTimeout);
+ Checks.require(warmUp.toMillis() % 60_000 == 0 && warmUp.toHours() < 24, "warm_up must be whole minutes, below 24h");
             if (lastStage != null) {
                 Checks.requireRange("last_stage", lastStage, 1, 100);
             }

@@ -49,6 +49,7 @@ rollout:
   allow_unwatched: false
 
 evaluation:
+  warm_up: 2h
   stage_holds: []
   stage_timeout: 24h
   last_stage: null
