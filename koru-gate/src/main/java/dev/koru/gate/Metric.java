@@ -19,6 +19,9 @@ public enum Metric {
 
     public static final int COUNT = ALL.size();
 
+    /** The metrics for which {@link #isBehavioral} holds, indexed by ordinal. */
+    public static final List<Metric> BEHAVIORAL = List.of(TAKEOVER, STUCK, SAFETY_STOP, PICK_FAILURE);
+
     /** Returns whether the metric describes how a working robot behaves. Only these have advance tests. */
     public boolean isBehavioral() {
         return this != SILENCE && this != CRASH;

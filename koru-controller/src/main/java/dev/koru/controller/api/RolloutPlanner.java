@@ -65,11 +65,12 @@ final class RolloutPlanner {
     RolloutRecord createRollout(FleetHistory history, long rolloutId, long seed) {
         GatePlan plan;
         try {
-            plan = new GatePlanner(listProfiles(), history).drawPlan(
-                    GateConversions.toGateStages(spec.stages()),
-                    GateConversions.toGatedMetrics(spec.metrics()),
-                    spec.allowUnwatched(),
-                    seed);
+            plan = new GatePlanner(listProfiles(), history)
+                    .drawPlan(
+                            GateConversions.toGateStages(spec.stages()),
+                            GateConversions.toGatedMetrics(spec.metrics()),
+                            spec.allowUnwatched(),
+                            seed);
         } catch (IllegalArgumentException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()));
         }

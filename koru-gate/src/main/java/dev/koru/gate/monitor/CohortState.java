@@ -137,6 +137,11 @@ final class CohortState {
                 : 0;
     }
 
+    /** Returns the rate of the cohort's own history, per at-risk robot-second. */
+    double getBaselineRate(Metric metric) {
+        return history.getBaselineRate(metric);
+    }
+
     void scoreHistoryTest(Metric metric, boolean onCohort, double share, long nowMillis) {
         history.excursions.addEvent(metric, onCohort, share, filters[metric.ordinal()].countResting(nowMillis));
     }

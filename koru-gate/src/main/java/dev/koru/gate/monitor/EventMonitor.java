@@ -7,7 +7,6 @@ import dev.koru.gate.monitor.RobotState.Activity;
 import dev.koru.gate.proto.CohortDay;
 import dev.koru.gate.proto.CohortSnapshot;
 import dev.koru.gate.proto.MonitorSnapshot;
-import dev.koru.gate.proto.SamplerState;
 import dev.koru.gate.proto.Scores;
 import java.util.Iterator;
 import java.util.List;
@@ -21,7 +20,10 @@ import java.util.TreeMap;
  * the calls that return nothing; queries do not affect it. Calls for unknown robots are ignored. Not thread-safe.
  */
 public final class EventMonitor {
+    private static final long FORECAST_STEP_MILLIS = 50;
+
     private final Inventory inventory = new Inventory();
+    private final RateTracker tracker = RateTracker.createForPartition();
     private final Map<Long, RolloutMonitor> rollouts = new TreeMap<>();
     private long nowMillis;
     private long evidenceVersion;
@@ -51,12 +53,19 @@ public final class EventMonitor {
         if (newNowMillis <= nowMillis) {
             return;
         }
+        long stepCount = newNowMillis / FORECAST_STEP_MILLIS - nowMillis / FORECAST_STEP_MILLIS;
+        if (stepCount > 0) {
+            for (RolloutMonitor rollout : rollouts.values()) {
+                rollout.addForecasts(stepCount * FORECAST_STEP_MILLIS / 1000.0, nowMillis);
+            }
+        }
         long elapsedDays = newNowMillis / FleetHistory.DAY_MILLIS - nowMillis / FleetHistory.DAY_MILLIS;
         if (elapsedDays > 0) {
             long dayStartMillis = newNowMillis - newNowMillis % FleetHistory.DAY_MILLIS;
             for (CohortState cohort : inventory.getCohorts()) {
                 cohort.startHistoryDay(cohort.listHistoryDays(dayStartMillis), elapsedDays, dayStartMillis);
             }
+            attachScorers();
         }
         nowMillis = newNowMillis;
     }
@@ -89,7 +98,7 @@ public final class EventMonitor {
         }
         CohortState cohort = robot.cohort;
         boolean counts = cohort.isAtRisk(robot, metric, nowMillis);
-        if (counts && cohort.site.scoreEvent(cohort, metric, nowMillis)) {
+        if (counts && cohort.site.scoreEvent(cohort, metric, tracker, nowMillis)) {
             evidenceVersion++;
         }
         cohort.addRawEvent(robot, metric, counts, nowMillis);
@@ -136,8 +145,10 @@ public final class EventMonitor {
             List<CohortDay> days = history.getDays(cohort.id);
             if (!days.isEmpty()) {
                 cohort.startHistoryDay(days, 1, nowMillis);
+                cohort.site.tracker.clear();
             }
         }
+        attachScorers();
     }
 
     Inventory getInventory() {
@@ -155,8 +166,10 @@ public final class EventMonitor {
                 .setNowMillis(nowMillis);
         inventory.getCohorts().forEach(cohort -> state.addCohorts(cohort.saveState(nowMillis)));
         rollouts.values().forEach(rollout -> state.addRollouts(rollout.saveState()));
-        inventory.getSites().forEach(site -> state.addSamplers(site.sampler.saveState()));
-        return state;
+        inventory
+                .getSites()
+                .forEach(site -> state.addSamplers(site.sampler.saveState()).addSiteTrackers(site.tracker.saveState()));
+        return state.setPartitionTracker(tracker.saveState());
     }
 
     /** Restores a new monitor. */
@@ -169,8 +182,12 @@ public final class EventMonitor {
         for (CohortState cohort : inventory.getCohorts()) {
             cohort.restoreState(savedCohorts.next(), id -> Objects.requireNonNull(inventory.findRobot(id)), nowMillis);
         }
-        Iterator<SamplerState> savedSamplers = state.getSamplersList().iterator();
-        inventory.getSites().forEach(site -> site.sampler.restoreState(savedSamplers.next()));
+        int siteIndex = 0;
+        for (SiteState site : inventory.getSites()) {
+            site.sampler.restoreState(state.getSamplers(siteIndex));
+            site.tracker.restoreState(state.getSiteTrackers(siteIndex++));
+        }
+        tracker.restoreState(state.getPartitionTracker());
         state.getRolloutsList().forEach(rollout -> getRollout(rollout.getId()).restoreState(rollout));
         attachScorers();
     }
@@ -183,7 +200,7 @@ public final class EventMonitor {
 
     private void attachScorers() {
         inventory.getSites().forEach(site -> site.scorers.clear());
-        rollouts.values().forEach(rollout -> rollout.attachScorers(inventory.getSites()));
+        rollouts.values().forEach(rollout -> rollout.attachScorers(inventory.getSites(), tracker));
     }
 
     private RolloutMonitor getRollout(long rolloutId) {

@@ -3,7 +3,6 @@ package dev.koru.gate.monitor;
 import dev.koru.gate.Metric;
 import dev.koru.gate.proto.CohortSnapshot;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.function.IntFunction;
 
@@ -14,7 +13,8 @@ import java.util.function.IntFunction;
  */
 final class IncidentFilter {
     private static final int MIN_RESTING_LIMIT = 5;
-    private static final int QUARANTINE_INCIDENT_COUNT = 4;
+    private static final int QUARANTINE_INCIDENT_COUNT = 6;
+    private static final int MIN_QUARANTINED_COUNT = 6;
     private static final int REMEMBERED_INCIDENTS_PER_ROBOT = 2;
     /** An event this long after the last is a new incident for the quarantine, even during a rest. */
     private static final long REPEAT_MILLIS = 30_000;
@@ -148,7 +148,12 @@ final class IncidentFilter {
     }
 
     private void updateQuarantine(RobotState robot) {
-        setBit(robot, quarantinedBit, Collections.frequency(incidents, robot) >= QUARANTINE_INCIDENT_COUNT);
+        int count = 0;
+        for (RobotState source : incidents) {
+            count += source.equals(robot) ? 1 : 0;
+        }
+        boolean quarantined = (robot.blockedBits & quarantinedBit) != 0;
+        setBit(robot, quarantinedBit, count >= (quarantined ? MIN_QUARANTINED_COUNT : QUARANTINE_INCIDENT_COUNT));
     }
 
     private void startRest(RobotState robot, long endMillis) {

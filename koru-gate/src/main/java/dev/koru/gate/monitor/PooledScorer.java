@@ -13,15 +13,25 @@ final class PooledScorer {
     private final BetProducts advance;
     private @Nullable PooledScore cachedScore = PooledScore.getDefaultInstance();
 
+    /** Applied with the next event, because the score changes only together with the event count. */
+    private double pendingForecastCount;
+
     PooledScorer(PooledDesign design) {
         rollback = new BetProducts(design.rollbackBets());
         advance = new BetProducts(design.advanceBets());
+    }
+
+    /** Adds events that a good model is forecast to have on the canaries of the rollback test. */
+    void addForecast(double eventCount) {
+        pendingForecastCount += eventCount;
     }
 
     /** Adds an event to the counts and to the advance test. */
     void addEvent(boolean onCanary, double canaryShare) {
         histogram.addEvent(onCanary, canaryShare);
         advance.addEvent(onCanary, canaryShare);
+        rollback.addForecast(pendingForecastCount);
+        pendingForecastCount = 0;
         cachedScore = null;
     }
 
@@ -46,10 +56,12 @@ final class PooledScorer {
                 .setCounts(histogram.toCounts())
                 .setRollback(rollback.saveState())
                 .setAdvance(advance.saveState())
+                .setPendingForecastCount(pendingForecastCount)
                 .build();
     }
 
     void restoreState(RolloutSnapshot.Pooled state) {
+        pendingForecastCount = state.getPendingForecastCount();
         if (state.getCounts().getEventCount() > 0) {
             histogram.addCounts(state.getCounts());
             rollback.restoreState(state.getRollback());

@@ -11,6 +11,7 @@ import dev.koru.gate.stats.Bets;
 import dev.koru.gate.stats.ChangeDetector;
 import dev.koru.gate.stats.EventHistogram;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -56,6 +57,15 @@ final class RolloutMember {
         rates = baseline.getRatesList().stream().mapToDouble(Float::doubleValue).toArray();
         pickAttemptRate = baseline.getPickAttemptRate();
         initialModelId = cohort.getDesiredModelId();
+    }
+
+    /** Returns the planned events per second of those of {@code members} that have {@code role}. */
+    static double sumPlannedRates(Collection<RolloutMember> members, Role role, Metric metric) {
+        double rate = 0;
+        for (RolloutMember member : members) {
+            rate += member.role == role ? member.rates[metric.ordinal()] * member.cohort.robots.size() : 0;
+        }
+        return rate;
     }
 
     Role getRole() {

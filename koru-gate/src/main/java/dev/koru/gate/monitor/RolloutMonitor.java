@@ -26,7 +26,11 @@ final class RolloutMonitor {
     /** Further cohorts are listed once the first ones have been rolled back or have recovered. */
     private static final int MAX_LISTED_COHORTS = 32;
 
+    /** A partition needs this many times the events of all canaries to notice a fleet-wide surge before they alarm. */
+    private static final double MIN_PARTITION_RATE_RATIO = 3;
+
     private final Map<Integer, SiteScorer> scorersBySite = new TreeMap<>();
+    private final List<SiteScorer> forecastScorers = new ArrayList<>();
     /** A superset of the sites that have a cohort to list in the scores. */
     private final Set<Integer> flaggedSiteIds = new TreeSet<>();
 
@@ -73,21 +77,34 @@ final class RolloutMonitor {
     }
 
     /** Adds a scorer to each of {@code sites} that has a canary or a rolled-back cohort. */
-    void attachScorers(Collection<SiteState> sites) {
+    void attachScorers(Collection<SiteState> sites, RateTracker partitionTracker) {
         scorersBySite.clear();
+        forecastScorers.clear();
         flaggedSiteIds.clear();
+        List<Metric> forecastMetrics =
+                Metric.BEHAVIORAL.stream().filter(this::canForecast).toList();
         for (SiteState site : sites) {
-            SiteScorer scorer = new SiteScorer(
-                    this,
-                    site.cohorts.stream()
-                            .map(cohort -> members.get(cohort.id))
-                            .filter(Objects::nonNull)
-                            .toList());
+            List<RolloutMember> siteMembers = site.cohorts.stream()
+                    .map(cohort -> members.get(cohort.id))
+                    .filter(Objects::nonNull)
+                    .toList();
+            SiteForecast forecast = new SiteForecast(site.tracker, partitionTracker, siteMembers, forecastMetrics);
+            SiteScorer scorer = new SiteScorer(this, siteMembers, forecast);
             if (!scorer.tested.isEmpty()) {
+                if (!forecastMetrics.isEmpty()) {
+                    forecastScorers.add(scorer);
+                }
                 site.scorers.add(scorer);
                 scorersBySite.put(site.id, scorer);
                 flagSite(site.id);
             }
+        }
+    }
+
+    /** Adds the canaries' forecast events of the {@code seconds} that follow {@code nowMillis} to the tests. */
+    void addForecasts(double seconds, long nowMillis) {
+        for (int i = 0; i < forecastScorers.size(); i++) {
+            forecastScorers.get(i).addForecasts(seconds, nowMillis);
         }
     }
 
@@ -179,6 +196,16 @@ final class RolloutMonitor {
                     .restoreState(member, spec.plan().getDesign(spec.stage()));
         }
     }
+
+    private boolean canForecast(Metric metric) {
+        return metric.ordinal() < FORECAST_METRIC_COUNT
+                && RolloutMember.sumPlannedRates(members.values(), Role.CONTROL, metric)
+                        >= MIN_PARTITION_RATE_RATIO
+                                * spec.plan().getDesign(spec.stage()).computeCanaryRate(metric)
+                && spec.stage() == 0;
+    }
+
+    private static final int FORECAST_METRIC_COUNT = 4;
 
     private void checkFailures(RolloutMember member, Arm controls, Totals.Builder builder, long nowMillis) {
         member.updateLoss(controls.isMostlyReachable(), nowMillis);

@@ -22,6 +22,7 @@ final class SiteScorer {
     final List<RolloutMember> tested;
 
     private final RolloutMonitor rollout;
+    private final SiteForecast forecast;
     /** The pooled scopes that have a canary at this site, sorted. */
     private final int[] scopes;
     /** For each tested cohort, its indexes into {@link #scopes}. */
@@ -31,8 +32,9 @@ final class SiteScorer {
     private final double[] scopeRates;
     private final double[] unsaturatedRates;
 
-    SiteScorer(RolloutMonitor rollout, List<RolloutMember> members) {
+    SiteScorer(RolloutMonitor rollout, List<RolloutMember> members, SiteForecast forecast) {
         this.rollout = rollout;
+        this.forecast = forecast;
         controls = members.stream()
                 .filter(member -> member.getRole() == Role.CONTROL)
                 .toList();
@@ -78,6 +80,25 @@ final class SiteScorer {
         return false;
     }
 
+    /** Adds the canaries' forecast events of an interval to the pooled rollback tests. */
+    void addForecasts(double seconds, long nowMillis) {
+        for (Metric metric : Metric.BEHAVIORAL) {
+            double factor = forecast.computeFactor(metric);
+            if (factor > 0) {
+                computeCanaryRates(metric, nowMillis);
+                for (int slot = 0; slot < scopes.length; slot++) {
+                    rollout.getPooledScorer(scopes[slot], metric)
+                            .addForecast(factor * unsaturatedRates[slot] * seconds);
+                }
+                if (COHORT_FORECAST_MODE > 0)
+                    for (int i = 0; i < tested.size(); i++)
+                        tested.get(i).getDetector(metric).pending += factor * testedRates[i] * seconds;
+            }
+        }
+    }
+
+    private static final int COHORT_FORECAST_MODE = 0;
+
     private static List<Integer> listScopes(RolloutMember member) {
         return member.getRole() == Role.CANARY ? member.baseline.getScopesList() : List.of();
     }
@@ -122,8 +143,11 @@ final class SiteScorer {
         if (scopeRates[slot] > 0) {
             scorer.addEvent(onCanary, scopeRates[slot] / (scopeRates[slot] + controlRate));
         }
-        if (rollbackRate > 0) {
+        if (rollbackRate > 0 && forecast.computeFactor(metric) == 0) {
             scorer.addRollbackEvent(onCanary, rollbackRate / (rollbackRate + controlRate));
+        } else if (rollbackRate > 0 && onCanary) {
+            // The Poisson likelihood ratio is the limit of the conditional one as the share tends to 0.
+            scorer.addRollbackEvent(true, 0);
         }
     }
 
@@ -132,6 +156,8 @@ final class SiteScorer {
         if (rate > 0) {
             RolloutMember member = tested.get(index);
             long elapsedMillis = rollout.getElapsedMillis(nowMillis);
+            member.getDetector(metric).forecast =
+                    COHORT_FORECAST_MODE > 0 && forecast.computeFactor(metric) > 0 ? COHORT_FORECAST_MODE : 0;
             member.addEvent(metric, elapsedMillis, onCohort, rate / (rate + controlRate));
             if (member.getDetector(metric).hasWarning(elapsedMillis)) {
                 rollout.flagSite(member.cohort.site.id);

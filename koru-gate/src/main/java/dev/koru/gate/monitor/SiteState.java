@@ -12,6 +12,7 @@ final class SiteState {
 
     final List<SiteScorer> scorers = new ArrayList<>();
     final EventSampler sampler = new EventSampler();
+    final RateTracker tracker = RateTracker.createForSite();
 
     private double[] rates = new double[0];
 
@@ -20,7 +21,7 @@ final class SiteState {
     }
 
     /** Scores a counted event on {@code source}, and returns whether any rollout used it. */
-    boolean scoreEvent(CohortState source, Metric metric, long nowMillis) {
+    boolean scoreEvent(CohortState source, Metric metric, RateTracker partitionTracker, long nowMillis) {
         if (!sampler.sampleEvent(metric, nowMillis)) {
             return false;
         }
@@ -29,13 +30,18 @@ final class SiteState {
             used |= scorers.get(i).scoreEvent(source, metric, nowMillis);
         }
         if (source.computeHistoricalRate(metric, nowMillis) > 0) {
-            scoreHistoryTests(source, metric, nowMillis);
+            double totalRate = scoreHistoryTests(source, metric, nowMillis);
+            if (metric.isBehavioral()) {
+                tracker.addEvent(metric, totalRate, nowMillis);
+                // A constant baseline suffices, because only the steadiness of the partition is used.
+                partitionTracker.addEvent(metric, 1, nowMillis);
+            }
         }
         return used;
     }
 
-    /** Updates the A/A test of each cohort against the others. */
-    private void scoreHistoryTests(CohortState source, Metric metric, long nowMillis) {
+    /** Updates the A/A test of each cohort against the others, and returns their total rate per second. */
+    private double scoreHistoryTests(CohortState source, Metric metric, long nowMillis) {
         if (rates.length != cohorts.size()) {
             rates = new double[cohorts.size()];
         }
@@ -50,5 +56,6 @@ final class SiteState {
                         .scoreHistoryTest(metric, cohorts.get(i).id == source.id, rates[i] / totalRate, nowMillis);
             }
         }
+        return totalRate;
     }
 }

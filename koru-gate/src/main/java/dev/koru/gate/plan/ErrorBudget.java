@@ -11,14 +11,14 @@ final class ErrorBudget {
     static final double TOTAL = 0.005;
 
     /** The first stage has the fewest events per second, so budget shortens its delay the most. Others weigh 1. */
-    private static final double FIRST_STAGE_WEIGHT = 5;
+    private static final double FIRST_STAGE_WEIGHT = 10;
 
     private static final double FINAL_STAGE_WEIGHT = 0.05;
     private static final double FLEET_SHARE = 0.3;
     private static final double COHORT_SHARE = 0.45;
 
-    private static final double[] ROLLBACK_LOG_EFFECTS = {0.2, 0.55, 1.1, 2.2};
-    private static final double[] ROLLBACK_PRIORS = {0.05, 0.15, 0.35, 0.45};
+    private static final double[] ROLLBACK_LOG_EFFECTS = {0.22, 0.65, 1.15, 2.25};
+    private static final double[] ROLLBACK_PRIORS = {0.03, 0.3, 0.3, 0.37};
 
     /** The probability that a model at the limit passes an advance test. */
     private static final double FLEET_ADVANCE_LEVEL = 0.003;
@@ -32,6 +32,9 @@ final class ErrorBudget {
     private static final double[] HISTORY_LOG_EFFECTS = {0.3, 0.9, 2};
     private static final double[] HISTORY_PRIORS = {0.3, 0.4, 0.3};
 
+    private static final double POOLED_MARGIN_SCALE = 1;
+    private static final double TAKEOVER_SHARE = 0.7;
+
     private ErrorBudget() {}
 
     /** Returns the error probability of one test, given that {@code scopeCount} scopes share its kind's budget. */
@@ -40,7 +43,9 @@ final class ErrorBudget {
         for (int i = 0; i < stages.size(); i++) {
             totalWeight += getStageWeight(stages, i);
         }
-        double metricShare = metric == Metric.TAKEOVER ? 0.5 : metric.isBehavioral() ? 0.125 : 0.0625;
+        double metricShare = metric == Metric.TAKEOVER
+                ? TAKEOVER_SHARE
+                : (1 - TAKEOVER_SHARE) * (metric.isBehavioral() ? 0.25 : 0.125);
         double kindShare = switch (kind) {
             case FLEET -> FLEET_SHARE;
             case HARDWARE_REVISION, TASK -> 1 - FLEET_SHARE - COHORT_SHARE;
@@ -50,7 +55,7 @@ final class ErrorBudget {
     }
 
     static Bets createRollbackBets(double level, double variance) {
-        return Bets.create(1, ROLLBACK_LOG_EFFECTS, ROLLBACK_PRIORS, level, variance);
+        return Bets.create(1, ROLLBACK_LOG_EFFECTS, ROLLBACK_PRIORS, level, variance * POOLED_MARGIN_SCALE);
     }
 
     static Bets createAdvanceBets(double limit, double variance, boolean fleet) {

@@ -64,12 +64,11 @@ public final class GatePlanner {
      * @throws IllegalArgumentException with a message for the operator, if {@code stages} are invalid or no cohort can
      *     be a canary
      */
-    public GatePlan drawPlan(List<StageSpec> stages, Set<Metric> gatedMetrics,
-            boolean allowUnwatched,
-            long seed) {
+    public GatePlan drawPlan(List<StageSpec> stages, Set<Metric> gatedMetrics, boolean allowUnwatched, long seed) {
         checkStages(stages);
-        List<PlannedCohort.Builder> planned =
-                baselines.getCohortsList().stream().map(PlannedCohort::toBuilder).toList();
+        List<PlannedCohort.Builder> planned = baselines.getCohortsList().stream()
+                .map(PlannedCohort::toBuilder)
+                .toList();
         Plan.Builder plan = baselines.toBuilder().clearCohorts().setSeed(seed);
         new CanarySelector(planned, allowUnwatched, seed).assignStages(stages);
         checkHasCanary(planned);

@@ -43,6 +43,7 @@ public final class StageDesign {
             Bets grossHarmBets,
             Bets elevatedRateBets) {}
 
+    private static final double COHORT_CLASS_VARIANCE_SHARE = 0;
     private final GatePlan plan;
     private final int stage;
     private final List<PlannedCohort> canaries = new ArrayList<>();
@@ -97,6 +98,11 @@ public final class StageDesign {
     /** Returns the variance of the log baseline ratio between {@code cohort} and its controls. */
     public double computeCohortVariance(PlannedCohort cohort, Metric metric) {
         return compareCohort(cohort, metric).computeVariance() + computeClassVariance(Scope.Kind.COHORT, metric);
+    }
+
+    /** Returns the events per second of all canaries, if every robot is at risk. */
+    public double computeCanaryRate(Metric metric) {
+        return ArmRate.sumCohorts(canaries, metric).rate();
     }
 
     List<PlannedCohort> getCanaries() {
@@ -181,6 +187,10 @@ public final class StageDesign {
     /** Returns the variance from drift that the cohorts of a class share. */
     private double computeClassVariance(Scope.Kind kind, Metric metric) {
         double drift = plan.getCalibration(metric).getClassDrift();
-        return drift * drift * (kind == Scope.Kind.FLEET ? imbalance.computeVarianceShare() : 1);
+        return drift
+                * drift
+                * (kind == Scope.Kind.FLEET
+                        ? imbalance.computeVarianceShare()
+                        : kind == Scope.Kind.COHORT ? COHORT_CLASS_VARIANCE_SHARE : 1);
     }
 }

@@ -97,7 +97,12 @@ public final class Bets {
 
     /** Returns the log likelihood ratio of a Poisson count, for a test that has no controls. */
     public double computePoissonScore(int bet, double eventCount, double expectedCount) {
-        return eventCount * Math.log(effects[bet]) - nullRatios[bet] * expectedCount * (effects[bet] - 1);
+        return eventCount * Math.log(effects[bet]) - expectedCount * computeExcessRatio(bet);
+    }
+
+    /** Returns the alternative rate ratio of {@code bet} minus its null ratio. */
+    public double computeExcessRatio(int bet) {
+        return nullRatios[bet] * (effects[bet] - 1);
     }
 
     /** Maps a total wealth to [0, 1] on a logarithmic scale: 0 at the initial wealth, 1 at the threshold. */

@@ -1,7 +1,7 @@
 package dev.koru.simulator.evaluation;
 
-import dev.koru.gate.plan.GatePlanner;
 import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.plan.GatePlanner;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.Sampling;
 import dev.koru.simulator.scenario.Checks;
@@ -65,7 +65,8 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
                     scenario.nuisance(),
                     scenario.history(),
                     scenario.evaluation().historySource());
-            Function<FleetModel, T> trial = trials.computeIfAbsent(historyKey, key -> createSetupFactory(fleet).andThen(trialFactory.apply(fleet)));
+            Function<FleetModel, T> trial = trials.computeIfAbsent(
+                    historyKey, key -> createSetupFactory(fleet).andThen(trialFactory.apply(fleet)));
             results.add(IntStream.range(
                             fleetIndex * trialsPerFleet, Math.min(trialCount, (fleetIndex + 1) * trialsPerFleet))
                     .parallel()

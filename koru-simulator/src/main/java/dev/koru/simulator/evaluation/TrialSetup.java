@@ -1,11 +1,7 @@
 package dev.koru.simulator.evaluation;
 
-import dev.koru.simulator.fleet.HealthSink;
-import dev.koru.simulator.fleet.ReportFeed;
-import dev.koru.gate.Metric;
-import java.time.Duration;
-import java.util.EnumSet;
 import dev.koru.controller.gate.GateConversions;
+import dev.koru.gate.Metric;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.plan.CohortProfile;
 import dev.koru.gate.plan.GatePlan;
@@ -13,8 +9,12 @@ import dev.koru.gate.plan.GatePlanner;
 import dev.koru.gate.plan.StageSpec;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetModel;
+import dev.koru.simulator.fleet.HealthSink;
+import dev.koru.simulator.fleet.ReportFeed;
 import dev.koru.simulator.scenario.Scenario;
+import java.time.Duration;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -143,7 +143,8 @@ final class NuisanceProcesses {
     private void startShocks(Nuisance.Shocks shocks, BitSet affectedRobots) {
         startEpisodes(shocks.perDay(), shocks.minDuration(), shocks.maxDuration(), seconds -> {
             double factor = Sampling.drawUniform(random, shocks.minFactor(), shocks.maxFactor());
-            applyModifier(Modifier.multiplyIncidents(affectedRobots, factor), seconds);
+            applyModifier(
+                    new Modifier(affectedRobots, RateTable.toChannelMask(shocks.metrics()), factor, 0, false), seconds);
         });
     }
 

@@ -38,6 +38,13 @@ final class RateTable {
         firstCellByRange = new int[baseRates.length];
     }
 
+    static int toChannelMask(List<Metric> metrics) {
+        return metrics.stream()
+                .distinct()
+                .mapToInt(metric -> 1 << metric.ordinal())
+                .sum();
+    }
+
     void setBaseRate(int robot, Metric metric, double rate) {
         baseRates[robot * CHANNEL_COUNT + metric.ordinal()] = rate;
         stale = true;

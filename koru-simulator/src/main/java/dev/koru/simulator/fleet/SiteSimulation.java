@@ -212,10 +212,7 @@ public final class SiteSimulation {
         double failureRate = 1 / Sampling.toSeconds(disturbance.meanInterval());
         switch (disturbance.kind()) {
             case RATE -> {
-                int channelMask = disturbance.metrics().stream()
-                        .distinct()
-                        .mapToInt(metric -> 1 << metric.ordinal())
-                        .sum();
+                int channelMask = RateTable.toChannelMask(disturbance.metrics());
                 processes.applyModifier(
                         new Modifier(affectedRobots, channelMask, disturbance.factor(), 0, entry.candidateOnly()),
                         seconds);

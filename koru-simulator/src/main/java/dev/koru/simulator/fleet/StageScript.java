@@ -83,8 +83,14 @@ public final class StageScript {
                             name,
                             getScopeName(disturbance.scope(), defaultCohort)));
         }
+        BitSet sites = new BitSet();
+        layout.getSites()
+                .forEach(site -> sites.set(
+                        site.index(),
+                        disturbance.siteFraction() == 1 || random.nextDouble() < disturbance.siteFraction()));
         BitSet robots = new BitSet();
         cohorts.stream()
+                .filter(cohort -> sites.get(cohort.siteIndex()))
                 .flatMapToInt(cohort -> IntStream.range(cohort.firstRobot(), cohort.firstRobot() + cohort.robotCount()))
                 .filter(robot -> random.nextDouble() < disturbance.robotFraction())
                 .limit(Objects.requireNonNullElse(disturbance.maxRobots(), Integer.MAX_VALUE))

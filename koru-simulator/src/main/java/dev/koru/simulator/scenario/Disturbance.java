@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A scripted change in the behavior of a set of robots.
  *
  * @param name the site, hardware revision, task or cohort of the scope, or null to draw one that has canaries
- * @param robotFraction the probability that a robot of the scope is affected
+ * @param siteFraction the probability that a site of the scope is affected
+ * @param robotFraction the probability that a robot of the scope at such a site is affected
  * @param maxRobots the maximum number of affected robots, or null for no limit
  * @param stage the 1-based number of the stage in which the disturbance starts
  * @param onset the time from the start of that stage to the start of the disturbance
@@ -23,6 +24,7 @@ public record Disturbance(
         double probability,
         Scope scope,
         @Nullable String name,
+        double siteFraction,
         double robotFraction,
         @Nullable Integer maxRobots,
         int stage,
@@ -33,6 +35,7 @@ public record Disturbance(
         Checks.requireRange("factor", factor, 0, 10_000);
         Checks.requirePositive("mean_interval", meanInterval);
         Checks.requireRange("probability", probability, 0, 1);
+        Checks.requireRange("site_fraction", siteFraction, 0, 1);
         Checks.requireRange("robot_fraction", robotFraction, 0, 1);
         Checks.requireRange("stage", stage, 1, 100);
         Checks.require(maxRobots == null || maxRobots > 0, "max_robots must be positive");

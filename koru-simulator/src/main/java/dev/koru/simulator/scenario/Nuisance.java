@@ -1,5 +1,6 @@
 package dev.koru.simulator.scenario;
 
+import dev.koru.api.Metric;
 import java.time.Duration;
 import java.util.List;
 
@@ -55,9 +56,14 @@ public record Nuisance(
         }
     }
 
-    /** Temporary increases of all rates of a site or cohort; {@code perDay} is per site or per cohort. */
+    /** Temporary increases of {@code metrics} at a site or cohort; {@code perDay} is per site or per cohort. */
     public record Shocks(
-            double perDay, double minFactor, double maxFactor, Duration minDuration, Duration maxDuration) {
+            List<Metric> metrics,
+            double perDay,
+            double minFactor,
+            double maxFactor,
+            Duration minDuration,
+            Duration maxDuration) {
         public Shocks {
             Checks.requireRange("per_day", perDay, 0, 100);
             requireFactors(minFactor, maxFactor);

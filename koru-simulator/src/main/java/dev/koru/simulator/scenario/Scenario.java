@@ -63,14 +63,17 @@ public record Scenario(
      * @param canarySitesOnly whether a site is simulated only from the stage in which it gets a canary, for speed
      */
     public record Evaluation(
-            Duration warmUp, List<Duration> stageHolds,
+            Duration warmUp,
+            List<Duration> stageHolds,
             Duration stageTimeout,
             @Nullable Integer lastStage,
             boolean canarySitesOnly,
             HistorySource historySource) {
         public Evaluation {
             Checks.requirePositive("stage_timeout", stageTimeout);
- Checks.require(warmUp.toMillis() % 60_000 == 0 && warmUp.toHours() < 24, "warm_up must be whole minutes, below 24h");
+            Checks.require(
+                    warmUp.toMillis() % 60_000 == 0 && warmUp.toHours() < 24,
+                    "warm_up must be whole minutes, below 24h");
             if (lastStage != null) {
                 Checks.requireRange("last_stage", lastStage, 1, 100);
             }

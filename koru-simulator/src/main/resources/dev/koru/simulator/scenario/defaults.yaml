@@ -23,8 +23,10 @@ nuisance:
   baselines: {cohort_sigma: 0.5, robot_sigma: 0.3}
   drift: {cohort_sigma: 0.10, hardware_sigma: 0.05, task_sigma: 0.05}
   shifts: {factors: [1.4, 1.0, 0.6], duration: 8h}
-  site_shocks: {per_day: 3, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m}
-  cohort_shocks: {per_day: 0, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m}
+  site_shocks: {metrics: [takeover, stuck, safety_stop, pick_failure],
+    per_day: 3, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m}
+  cohort_shocks: {metrics: [takeover, stuck, safety_stop, pick_failure],
+    per_day: 0, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m}
   faulty_robots: {fraction: 0.002, min_factor: 20, max_factor: 50, in_canary_cohort: true}
   bursts: {probability: 0.2, mean_repeats: 4, min_gap: 1s, max_gap: 10s}
   blocked_aisles: {per_day: 1, min_robots: 2, max_robots: 3, events_per_minute: 1, min_duration: 2m, max_duration: 10m}
@@ -38,11 +40,11 @@ history:
 
 effects:
   - {kind: rate, metrics: [takeover], factor: 1, mean_interval: 5s, probability: 1,
-     scope: fleet, name: null, robot_fraction: 1, max_robots: null, stage: 1, onset: 0s, duration: null}
+     scope: fleet, name: null, site_fraction: 1, robot_fraction: 1, max_robots: null, stage: 1, onset: 0s, duration: null}
 
 scripted_nuisance:
   - {kind: rate, metrics: [stuck, safety_stop, takeover, pick_failure], factor: 1, mean_interval: 5s, probability: 1,
-     scope: fleet, name: null, robot_fraction: 1, max_robots: null, stage: 1, onset: 0s, duration: null}
+     scope: fleet, name: null, site_fraction: 1, robot_fraction: 1, max_robots: null, stage: 1, onset: 0s, duration: null}
 
 rollout:
   stages: []
