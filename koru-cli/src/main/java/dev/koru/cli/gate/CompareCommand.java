@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,9 +42,17 @@ final class CompareCommand implements Runnable {
     @Option(
             names = "--onset",
             paramLabel = "DURATION",
-            description = "Override the onset of each harmful scenario's first effect, as in 1h.")
-    @Nullable
-    String onset;
+            split = ",",
+            defaultValue = "0s",
+            description = "Onsets of each harmful scenario's first effect, as in 0s,1h (default: ${DEFAULT-VALUE}).")
+    List<String> onsets;
+
+    @Option(
+            names = "--other-good",
+            paramLabel = "FILE",
+            description =
+                    "Scenario without effects on which to count the tuned rules' false rollbacks in stage 1. Repeatable.")
+    List<Path> otherGoodFiles = new ArrayList<>();
 
     @Mixin
     TrialOptions trials;
@@ -55,19 +62,29 @@ final class CompareCommand implements Runnable {
 
     @Override
     public void run() {
-        List<String> overrides = new ArrayList<>(trials.overrides);
-        if (onset != null) {
-            overrides.add("effects.0.onset=" + onset);
-        }
-        Map<String, Scenario> harmfulScenarios = new LinkedHashMap<>();
-        harmfulFiles.forEach(file -> harmfulScenarios.put(file.toString(), ScenarioLoader.load(file, overrides)));
-        TrialRunner runner =
-                trials.createRunner(2 * (goodTrialCount + trials.trialCount * harmfulScenarios.size()), output);
+        Map<String, Map<String, Scenario>> harmfulScenarios = new LinkedHashMap<>();
+        onsets.forEach(onset -> harmfulScenarios.put(onset, loadScenarios(harmfulFiles, "effects.0.onset=" + onset)));
+        TrialRunner runner = trials.createRunner(
+                2 * goodTrialCount
+                        + trials.trialCount * (2 * onsets.size() * harmfulFiles.size() + otherGoodFiles.size()),
+                output);
         TrialRunner goodRunner =
                 new TrialRunner(runner.seed(), goodTrialCount, runner.trialsPerFleet(), runner.progress());
         PeerComparison comparison = new PeerComparison(
-                ScenarioLoader.load(goodFile, trials.overrides), harmfulScenarios, goodRunner, runner);
+                ScenarioLoader.load(goodFile, trials.overrides),
+                loadScenarios(otherGoodFiles, "evaluation.last_stage=1"),
+                harmfulScenarios,
+                goodRunner,
+                runner);
         output.printResult(trials.runInPool(comparison::runComparison), CompareCommand::formatReport);
+    }
+
+    private Map<String, Scenario> loadScenarios(List<Path> files, String override) {
+        List<String> overrides = new ArrayList<>(trials.overrides);
+        overrides.add(override);
+        Map<String, Scenario> scenarios = new LinkedHashMap<>();
+        files.forEach(file -> scenarios.put(file.toString(), ScenarioLoader.load(file, overrides)));
+        return scenarios;
     }
 
     private static String formatReport(ComparisonReport report) {
@@ -75,15 +92,28 @@ final class CompareCommand implements Runnable {
         for (ComparisonReport.Entry entry : report.results()) {
             text.append(String.format(
                     Locale.ROOT,
-                    "%s: %d false rollbacks in %d trials; geometric mean of median delays %s (x%.2f)%n",
+                    "%s: %d false rollbacks in %d trials%n",
                     entry.name(),
                     entry.falseRollbackCount(),
-                    report.goodTrialCount(),
-                    EvaluateCommand.formatSeconds(entry.geometricMeanSeconds()),
-                    entry.delayRatio()));
-            entry.detectionP50Seconds()
-                    .forEach((name, seconds) ->
-                            text.append(String.format("  %11s  %s%n", EvaluateCommand.formatSeconds(seconds), name)));
+                    report.goodTrialCount()));
+            entry.otherFalseRollbackCounts()
+                    .forEach((name, count) -> text.append(String.format(
+                            Locale.ROOT,
+                            "  %s: %d false rollbacks in %d trials%n",
+                            name,
+                            count,
+                            report.harmfulTrialCount())));
+            entry.delaysByOnset().forEach((onset, delays) -> {
+                text.append(String.format(
+                        Locale.ROOT,
+                        "  onset %s: geometric mean of median delays %s (x%.2f)%n",
+                        onset,
+                        EvaluateCommand.formatSeconds(delays.geometricMeanSeconds()),
+                        delays.delayRatio()));
+                delays.detectionP50Seconds()
+                        .forEach((name, seconds) -> text.append(
+                                String.format("  %11s  %s%n", EvaluateCommand.formatSeconds(seconds), name)));
+            });
             entry.tunedRules()
                     .forEach(rule -> text.append("  rule: ").append(rule).append('\n'));
         }

@@ -68,7 +68,9 @@ final class PlanCommand extends ApiCommand {
                 + plan.targetRobotCount() + " robots in " + plan.targetCohortCount() + " cohorts (seed " + plan.seed()
                 + ")\n\n"
                 + stages + formatDetections(plan) + "\nEstimated false rollback rate: "
-                + (falseRollbackRate == null ? "unknown" : TextFormats.formatNumber("%.2f%%", 100 * falseRollbackRate))
+                + (falseRollbackRate == null
+                        ? "unknown (see the notes)"
+                        : TextFormats.formatNumber("%.2f%%", 100 * falseRollbackRate))
                 + "\n"
                 + TextFormats.formatSection(
                         "Cohorts that the gate cannot watch",

@@ -87,7 +87,8 @@ final class RolloutPlanner {
                     .addAllAddedCohortIds(Cohorts.toList(added))
                     .setRequiresApproval(stage.requireApproval()));
         }
-        return rollout.setPlanJson(StoredJson.formatDocument(describePlan(plan, rollout.getStagesList(), seed)))
+        return rollout.setPlanJson(
+                        StoredJson.formatDocument(describePlan(plan, history, rollout.getStagesList(), seed)))
                 .build();
     }
 
@@ -116,8 +117,8 @@ final class RolloutPlanner {
         return profiles;
     }
 
-    private RolloutPlan describePlan(GatePlan plan, List<RolloutRecord.Stage> stages, long seed) {
-        PlanEstimates estimates = plan.computeEstimates();
+    private RolloutPlan describePlan(GatePlan plan, FleetHistory history, List<RolloutRecord.Stage> stages, long seed) {
+        PlanEstimates estimates = plan.computeEstimates(history);
         List<RolloutPlan.PlannedStage> plannedStages = IntStream.range(0, stages.size())
                 .mapToObj(index -> describeStage(
                         index, stages.get(index), estimates.stages().get(index)))
@@ -141,7 +142,7 @@ final class RolloutPlanner {
                 plan.getUnwatchedCohorts().stream()
                         .map(this::describeUnwatchedCohort)
                         .toList(),
-                estimates.historyDays() > 0 ? estimates.falseRollbackBound() : null,
+                estimates.falseRollbackRate(),
                 notes);
     }
 

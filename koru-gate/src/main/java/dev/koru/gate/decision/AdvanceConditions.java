@@ -120,7 +120,10 @@ final class AdvanceConditions {
                             + (int) (100 * slowest.computeAdvanceProgress())
                             + "% of the evidence that the rate ratio of "
                             + describeTest(slowest.getDesign().metric(), scope) + " is below "
-                            + (scope.kind() == Scope.Kind.FLEET ? spec.fleetLimit() : spec.classLimit()));
+                            + (scope.kind() == Scope.Kind.FLEET ? spec.fleetLimit() : spec.classLimit())
+                            + design.describeTightLimits()
+                                    .map(cause -> ". The stage may not pass by itself: " + cause)
+                                    .orElse(""));
         } else if (design.lacksAdvanceCriterion()) {
             addReason(Kind.INSUFFICIENT_EVIDENCE, "The stage cannot pass by itself: " + Messages.NO_ADVANCE_CRITERION);
         } else if (tests.stream().noneMatch(test -> test.getDesign().advanceRequired())

@@ -30,13 +30,6 @@ final class BetProducts {
         }
     }
 
-    /** Adds an interval without events in which the null hypothesis expects {@code eventCount}. */
-    void addForecast(double eventCount) {
-        for (int bet = 0; bet < factors.length; bet++) {
-            logarithms[bet] -= eventCount * bets.computeExcessRatio(bet);
-        }
-    }
-
     /** Passes the log likelihood ratio of each bet to {@code consumer}. */
     void forEachScore(DoubleConsumer consumer) {
         for (int bet = 0; bet < factors.length; bet++) {

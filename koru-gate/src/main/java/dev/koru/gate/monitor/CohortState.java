@@ -262,6 +262,7 @@ final class CohortState {
         silentCount += robot.activity == Activity.SILENT ? change : 0;
         int activeChange = robot.isActive() ? change : 0;
         activeCount += activeChange;
+        site.activeCount += activeChange;
         for (int metric = 0; metric < Metric.COUNT && robot.blockedBits != 0; metric++) {
             filters[metric].countRobot(robot, activeChange, nowMillis);
         }

@@ -20,10 +20,7 @@ import java.util.TreeMap;
  * the calls that return nothing; queries do not affect it. Calls for unknown robots are ignored. Not thread-safe.
  */
 public final class EventMonitor {
-    private static final long FORECAST_STEP_MILLIS = 50;
-
     private final Inventory inventory = new Inventory();
-    private final RateTracker tracker = RateTracker.createForPartition();
     private final Map<Long, RolloutMonitor> rollouts = new TreeMap<>();
     private long nowMillis;
     private long evidenceVersion;
@@ -53,11 +50,8 @@ public final class EventMonitor {
         if (newNowMillis <= nowMillis) {
             return;
         }
-        long stepCount = newNowMillis / FORECAST_STEP_MILLIS - nowMillis / FORECAST_STEP_MILLIS;
-        if (stepCount > 0) {
-            for (RolloutMonitor rollout : rollouts.values()) {
-                rollout.addForecasts(stepCount * FORECAST_STEP_MILLIS / 1000.0, nowMillis);
-            }
+        if (newNowMillis / 1000 > nowMillis / 1000) {
+            rollouts.values().forEach(rollout -> rollout.pool.scoreControlEvents(nowMillis));
         }
         long elapsedDays = newNowMillis / FleetHistory.DAY_MILLIS - nowMillis / FleetHistory.DAY_MILLIS;
         if (elapsedDays > 0) {
@@ -98,7 +92,7 @@ public final class EventMonitor {
         }
         CohortState cohort = robot.cohort;
         boolean counts = cohort.isAtRisk(robot, metric, nowMillis);
-        if (counts && cohort.site.scoreEvent(cohort, metric, tracker, nowMillis)) {
+        if (counts && cohort.site.scoreEvent(cohort, metric, nowMillis)) {
             evidenceVersion++;
         }
         cohort.addRawEvent(robot, metric, counts, nowMillis);
@@ -168,8 +162,8 @@ public final class EventMonitor {
         rollouts.values().forEach(rollout -> state.addRollouts(rollout.saveState()));
         inventory
                 .getSites()
-                .forEach(site -> state.addSamplers(site.sampler.saveState()).addSiteTrackers(site.tracker.saveState()));
-        return state.setPartitionTracker(tracker.saveState());
+                .forEach(site -> state.addSamplers(site.sampler.saveState()).addTrackers(site.tracker.saveState()));
+        return state;
     }
 
     /** Restores a new monitor. */
@@ -185,9 +179,8 @@ public final class EventMonitor {
         int siteIndex = 0;
         for (SiteState site : inventory.getSites()) {
             site.sampler.restoreState(state.getSamplers(siteIndex));
-            site.tracker.restoreState(state.getSiteTrackers(siteIndex++));
+            site.tracker.restoreState(state.getTrackers(siteIndex++));
         }
-        tracker.restoreState(state.getPartitionTracker());
         state.getRolloutsList().forEach(rollout -> getRollout(rollout.getId()).restoreState(rollout));
         attachScorers();
     }
@@ -199,8 +192,11 @@ public final class EventMonitor {
     }
 
     private void attachScorers() {
-        inventory.getSites().forEach(site -> site.scorers.clear());
-        rollouts.values().forEach(rollout -> rollout.attachScorers(inventory.getSites(), tracker));
+        for (SiteState site : inventory.getSites()) {
+            site.scorers.clear();
+            site.pools.clear();
+        }
+        rollouts.values().forEach(rollout -> rollout.attachScorers(inventory.getSites()));
     }
 
     private RolloutMonitor getRollout(long rolloutId) {

@@ -13,8 +13,8 @@ import java.util.Arrays;
  * local problems produce without any change of model, and its pair counts show how much events cluster.
  */
 final class ExcursionTracker {
-    /** The level and variance of a typical cohort test. */
-    private static final Bets BETS = CohortBets.createBets(1e-5, 0.02);
+    /** The margins are wider than a typical cohort test's, so that the peaks measure bursts and not drift. */
+    private static final Bets BETS = CohortBets.createBets(1e-5, 0.03);
 
     private static final double MIN_RECORDED_PEAK = StrictMath.exp(CohortBets.MIN_RECORDED_EXCURSION);
 

@@ -2,6 +2,7 @@ package dev.koru.gate.monitor;
 
 import dev.koru.gate.Metric;
 import dev.koru.gate.proto.CohortSnapshot;
+import dev.koru.gate.stats.Debounce;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.IntFunction;
@@ -12,16 +13,15 @@ import java.util.function.IntFunction;
  * robot adds neither events nor exposure. That depends on past events only, so the tests remain valid.
  */
 final class IncidentFilter {
-    private static final int MIN_RESTING_LIMIT = 5;
+
     private static final int QUARANTINE_INCIDENT_COUNT = 6;
-    private static final int MIN_QUARANTINED_COUNT = 6;
+
+    /** A quarantine lasts while the robot has this many of the remembered incidents. */
+    private static final int MIN_QUARANTINED_COUNT = 4;
+
     private static final int REMEMBERED_INCIDENTS_PER_ROBOT = 2;
     /** An event this long after the last is a new incident for the quarantine, even during a rest. */
     private static final long REPEAT_MILLIS = 30_000;
-
-    private static final double EXPECTED_EVENTS_PER_REST = 0.05;
-    private static final long MIN_REST_MILLIS = 60_000;
-    private static final long MAX_REST_MILLIS = 600_000;
 
     private record Rest(RobotState robot, long endMillis) {}
 
@@ -31,7 +31,7 @@ final class IncidentFilter {
     private final ArrayDeque<Rest> rests = new ArrayDeque<>(2);
 
     private final ArrayDeque<RobotState> incidents = new ArrayDeque<>(2);
-    private long restMillis = MIN_REST_MILLIS;
+    private long restMillis;
     private long nextRestEndMillis = Long.MAX_VALUE;
     private int blockedActiveCount;
     private long blockedMillis;
@@ -44,8 +44,7 @@ final class IncidentFilter {
 
     /** Sets the rest duration from the cohort's rate, in events per robot-second. */
     void setBaselineRate(double rate) {
-        restMillis =
-                (long) Math.max(MIN_REST_MILLIS, Math.min(MAX_REST_MILLIS, 1000 * EXPECTED_EVENTS_PER_REST / rate));
+        restMillis = Debounce.computeRestMillis(rate);
     }
 
     boolean isBlocked(RobotState robot, long nowMillis) {
@@ -85,7 +84,7 @@ final class IncidentFilter {
     void addRawEvent(RobotState robot, int activeCount, long nowMillis) {
         advanceTime(nowMillis);
         int capacity = REMEMBERED_INCIDENTS_PER_ROBOT * Math.max(1, activeCount);
-        int restingLimit = Math.max(MIN_RESTING_LIMIT, activeCount / 2);
+        int restingLimit = Debounce.computeRestingLimit(activeCount);
         if ((robot.blockedBits & restingBit) == 0) {
             addIncident(robot, capacity);
         } else if (activeCount > restingLimit) {
@@ -121,7 +120,7 @@ final class IncidentFilter {
         CohortSnapshot.Filter.Builder state =
                 CohortSnapshot.Filter.newBuilder().setBlockedMillis(getBlockedMillis(nowMillis));
         rests.forEach(rest -> state.addRestingRobotIds(rest.robot().id).addRestEndMillis(rest.endMillis()));
-        incidents.forEach(robot -> state.addIncidentRobotIds(robot.id));
+        incidents.forEach(robot -> state.addIncidentRobotIds(robot.id).addQuarantined(isQuarantined(robot)));
         return state.build();
     }
 
@@ -131,16 +130,21 @@ final class IncidentFilter {
         for (int i = 0; i < state.getRestingRobotIdsCount(); i++) {
             startRest(robots.apply(state.getRestingRobotIds(i)), state.getRestEndMillis(i));
         }
-        for (int robotId : state.getIncidentRobotIdsList()) {
-            addIncident(robots.apply(robotId), Integer.MAX_VALUE);
+        for (int i = 0; i < state.getIncidentRobotIdsCount(); i++) {
+            incidents.add(robots.apply(state.getIncidentRobotIds(i)));
+            setBit(incidents.getLast(), quarantinedBit, state.getQuarantined(i));
         }
     }
 
     private void addIncident(RobotState robot, int capacity) {
+        if (isQuarantined(robot) && countIncidents(robot) >= QUARANTINE_INCIDENT_COUNT) {
+            // Otherwise one faulty robot would displace the incidents that keep another in quarantine.
+            incidents.removeFirstOccurrence(robot);
+        }
         incidents.add(robot);
         while (incidents.size() > capacity) {
             RobotState oldest = incidents.remove();
-            if ((oldest.blockedBits & quarantinedBit) != 0) {
+            if (isQuarantined(oldest)) {
                 updateQuarantine(oldest);
             }
         }
@@ -148,12 +152,20 @@ final class IncidentFilter {
     }
 
     private void updateQuarantine(RobotState robot) {
+        int minCount = isQuarantined(robot) ? MIN_QUARANTINED_COUNT : QUARANTINE_INCIDENT_COUNT;
+        setBit(robot, quarantinedBit, countIncidents(robot) >= minCount);
+    }
+
+    private int countIncidents(RobotState robot) {
         int count = 0;
         for (RobotState source : incidents) {
-            count += source.equals(robot) ? 1 : 0;
+            count += robot.equals(source) ? 1 : 0;
         }
-        boolean quarantined = (robot.blockedBits & quarantinedBit) != 0;
-        setBit(robot, quarantinedBit, count >= (quarantined ? MIN_QUARANTINED_COUNT : QUARANTINE_INCIDENT_COUNT));
+        return count;
+    }
+
+    private boolean isQuarantined(RobotState robot) {
+        return (robot.blockedBits & quarantinedBit) != 0;
     }
 
     private void startRest(RobotState robot, long endMillis) {

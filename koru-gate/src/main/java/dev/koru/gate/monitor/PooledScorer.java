@@ -13,25 +13,32 @@ final class PooledScorer {
     private final BetProducts advance;
     private @Nullable PooledScore cachedScore = PooledScore.getDefaultInstance();
 
-    /** Applied with the next event, because the score changes only together with the event count. */
-    private double pendingForecastCount;
+    /** Control events of the {@link SitePool}. They wait for the next counted event, which versions the score. */
+    private int pendingEventCount;
+
+    private double pendingShareSum;
 
     PooledScorer(PooledDesign design) {
         rollback = new BetProducts(design.rollbackBets());
         advance = new BetProducts(design.advanceBets());
     }
 
-    /** Adds events that a good model is forecast to have on the canaries of the rollback test. */
-    void addForecast(double eventCount) {
-        pendingForecastCount += eventCount;
+    /** Adds control events that only the rollback test uses. */
+    void addPoolControlEvents(int eventCount, double canaryShare) {
+        pendingEventCount += eventCount;
+        pendingShareSum += eventCount * canaryShare;
     }
 
     /** Adds an event to the counts and to the advance test. */
     void addEvent(boolean onCanary, double canaryShare) {
         histogram.addEvent(onCanary, canaryShare);
         advance.addEvent(onCanary, canaryShare);
-        rollback.addForecast(pendingForecastCount);
-        pendingForecastCount = 0;
+        // The logarithm of a control event's factor is convex in the share, so the mean share errs against an alarm.
+        for (int event = 0; event < pendingEventCount; event++) {
+            rollback.addEvent(false, pendingShareSum / pendingEventCount);
+        }
+        pendingEventCount = 0;
+        pendingShareSum = 0;
         cachedScore = null;
     }
 
@@ -56,12 +63,14 @@ final class PooledScorer {
                 .setCounts(histogram.toCounts())
                 .setRollback(rollback.saveState())
                 .setAdvance(advance.saveState())
-                .setPendingForecastCount(pendingForecastCount)
+                .setPendingEventCount(pendingEventCount)
+                .setPendingShareSum(pendingShareSum)
                 .build();
     }
 
     void restoreState(RolloutSnapshot.Pooled state) {
-        pendingForecastCount = state.getPendingForecastCount();
+        pendingEventCount = state.getPendingEventCount();
+        pendingShareSum = state.getPendingShareSum();
         if (state.getCounts().getEventCount() > 0) {
             histogram.addCounts(state.getCounts());
             rollback.restoreState(state.getRollback());

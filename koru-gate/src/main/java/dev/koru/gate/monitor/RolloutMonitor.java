@@ -12,6 +12,7 @@ import dev.koru.gate.proto.Scores;
 import dev.koru.gate.proto.Totals;
 import dev.koru.gate.stats.ChangeDetector;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -26,11 +27,9 @@ final class RolloutMonitor {
     /** Further cohorts are listed once the first ones have been rolled back or have recovered. */
     private static final int MAX_LISTED_COHORTS = 32;
 
-    /** A partition needs this many times the events of all canaries to notice a fleet-wide surge before they alarm. */
-    private static final double MIN_PARTITION_RATE_RATIO = 3;
+    final SitePool pool = new SitePool(this);
 
     private final Map<Integer, SiteScorer> scorersBySite = new TreeMap<>();
-    private final List<SiteScorer> forecastScorers = new ArrayList<>();
     /** A superset of the sites that have a cohort to list in the scores. */
     private final Set<Integer> flaggedSiteIds = new TreeSet<>();
 
@@ -77,35 +76,31 @@ final class RolloutMonitor {
     }
 
     /** Adds a scorer to each of {@code sites} that has a canary or a rolled-back cohort. */
-    void attachScorers(Collection<SiteState> sites, RateTracker partitionTracker) {
+    void attachScorers(Collection<SiteState> sites) {
         scorersBySite.clear();
-        forecastScorers.clear();
         flaggedSiteIds.clear();
-        List<Metric> forecastMetrics =
-                Metric.BEHAVIORAL.stream().filter(this::canForecast).toList();
+        List<SiteState> targetedSites = new ArrayList<>();
+        int[] siteCountsByScope = new int[spec.plan().getPooledScopes().size()];
         for (SiteState site : sites) {
             List<RolloutMember> siteMembers = site.cohorts.stream()
                     .map(cohort -> members.get(cohort.id))
                     .filter(Objects::nonNull)
                     .toList();
-            SiteForecast forecast = new SiteForecast(site.tracker, partitionTracker, siteMembers, forecastMetrics);
-            SiteScorer scorer = new SiteScorer(this, siteMembers, forecast);
+            BitSet scopes = new BitSet();
+            siteMembers.forEach(member -> member.baseline.getScopesList().forEach(scopes::set));
+            scopes.stream().forEach(scope -> siteCountsByScope[scope]++);
+            if (!scopes.isEmpty()) {
+                targetedSites.add(site);
+            }
+            // Later stages have enough events without the pool and its assumptions.
+            SiteScorer scorer = new SiteScorer(this, spec.stage() == 0, siteMembers);
             if (!scorer.tested.isEmpty()) {
-                if (!forecastMetrics.isEmpty()) {
-                    forecastScorers.add(scorer);
-                }
                 site.scorers.add(scorer);
                 scorersBySite.put(site.id, scorer);
                 flagSite(site.id);
             }
         }
-    }
-
-    /** Adds the canaries' forecast events of the {@code seconds} that follow {@code nowMillis} to the tests. */
-    void addForecasts(double seconds, long nowMillis) {
-        for (int i = 0; i < forecastScorers.size(); i++) {
-            forecastScorers.get(i).addForecasts(seconds, nowMillis);
-        }
+        pool.setSites(targetedSites, siteCountsByScope, scorersBySite.values());
     }
 
     boolean isOnCandidate(CohortState cohort) {
@@ -179,6 +174,7 @@ final class RolloutMonitor {
                 .addAllRolledBackCohortIds(new TreeSet<>(spec.rolledBackCohortIds()))
                 .setStageStartMillis(stageStartMillis)
                 .setTotals(totals);
+        pool.saveState(state);
         pooledScorers.forEach(scorer -> state.addPooled(scorer.saveState()));
         members.values().forEach(member -> state.addMembers(member.saveState()));
         return state.build();
@@ -188,6 +184,7 @@ final class RolloutMonitor {
     void restoreState(RolloutSnapshot state) {
         stageStartMillis = state.getStageStartMillis();
         totals = state.getTotals();
+        pool.restoreState(state);
         for (int test = 0; test < pooledScorers.size(); test++) {
             pooledScorers.get(test).restoreState(state.getPooled(test));
         }
@@ -196,16 +193,6 @@ final class RolloutMonitor {
                     .restoreState(member, spec.plan().getDesign(spec.stage()));
         }
     }
-
-    private boolean canForecast(Metric metric) {
-        return metric.ordinal() < FORECAST_METRIC_COUNT
-                && RolloutMember.sumPlannedRates(members.values(), Role.CONTROL, metric)
-                        >= MIN_PARTITION_RATE_RATIO
-                                * spec.plan().getDesign(spec.stage()).computeCanaryRate(metric)
-                && spec.stage() == 0;
-    }
-
-    private static final int FORECAST_METRIC_COUNT = 4;
 
     private void checkFailures(RolloutMember member, Arm controls, Totals.Builder builder, long nowMillis) {
         member.updateLoss(controls.isMostlyReachable(), nowMillis);

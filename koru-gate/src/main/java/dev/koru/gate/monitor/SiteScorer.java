@@ -22,19 +22,22 @@ final class SiteScorer {
     final List<RolloutMember> tested;
 
     private final RolloutMonitor rollout;
-    private final SiteForecast forecast;
     /** The pooled scopes that have a canary at this site, sorted. */
     private final int[] scopes;
     /** For each tested cohort, its indexes into {@link #scopes}. */
     private final int[][] scopeSlots;
 
+    /**
+     * By metric, the controls' current baseline, to which the site's level refers, over their planned one. 0 if the site's canaries never join the {@link SitePool}.
+     */
+    private final double[] baselineRatios = new double[Metric.COUNT];
+
     private final double[] testedRates;
     private final double[] scopeRates;
     private final double[] unsaturatedRates;
 
-    SiteScorer(RolloutMonitor rollout, List<RolloutMember> members, SiteForecast forecast) {
+    SiteScorer(RolloutMonitor rollout, boolean usesPool, List<RolloutMember> members) {
         this.rollout = rollout;
-        this.forecast = forecast;
         controls = members.stream()
                 .filter(member -> member.getRole() == Role.CONTROL)
                 .toList();
@@ -53,6 +56,24 @@ final class SiteScorer {
         testedRates = new double[tested.size()];
         scopeRates = new double[scopes.length];
         unsaturatedRates = new double[scopes.length];
+        if (usesPool && scopes.length > 0) {
+            Metric.BEHAVIORAL.forEach(metric -> baselineRatios[metric.ordinal()] = computeBaselineRatio(metric));
+        }
+    }
+
+    boolean canJoinPool() {
+        return Arrays.stream(baselineRatios).anyMatch(ratio -> ratio > 0);
+    }
+
+    /** Adds the rates of this site's unsaturated canaries to {@code ratesByScope}, if they are in the pool now. */
+    void addPoolRates(Metric metric, double[] ratesByScope, long nowMillis) {
+        double factor = computePoolFactor(metric);
+        if (factor > 0) {
+            computeCanaryRates(metric, nowMillis);
+            for (int slot = 0; slot < scopes.length; slot++) {
+                ratesByScope[scopes[slot]] += factor * unsaturatedRates[slot];
+            }
+        }
     }
 
     /** Scores a counted event on {@code cohort}, and returns whether any test used it. */
@@ -80,27 +101,27 @@ final class SiteScorer {
         return false;
     }
 
-    /** Adds the canaries' forecast events of an interval to the pooled rollback tests. */
-    void addForecasts(double seconds, long nowMillis) {
-        for (Metric metric : Metric.BEHAVIORAL) {
-            double factor = forecast.computeFactor(metric);
-            if (factor > 0) {
-                computeCanaryRates(metric, nowMillis);
-                for (int slot = 0; slot < scopes.length; slot++) {
-                    rollout.getPooledScorer(scopes[slot], metric)
-                            .addForecast(factor * unsaturatedRates[slot] * seconds);
-                }
-                if (COHORT_FORECAST_MODE > 0)
-                    for (int i = 0; i < tested.size(); i++)
-                        tested.get(i).getDetector(metric).pending += factor * testedRates[i] * seconds;
-            }
-        }
-    }
-
-    private static final int COHORT_FORECAST_MODE = 0;
-
     private static List<Integer> listScopes(RolloutMember member) {
         return member.getRole() == Role.CANARY ? member.baseline.getScopesList() : List.of();
+    }
+
+    private double computeBaselineRatio(Metric metric) {
+        double controlRate = RolloutMember.sumPlannedRates(controls, Role.CONTROL, metric);
+        if (controlRate < RolloutMember.sumPlannedRates(tested, Role.CANARY, metric)) {
+            // A shock would show on the canaries before the controls take the site out of the pool.
+            return 0;
+        }
+        double currentRate = 0;
+        for (RolloutMember control : controls) {
+            currentRate += control.cohort.getBaselineRate(metric) * control.cohort.robots.size();
+        }
+        return currentRate / controlRate;
+    }
+
+    /** Returns the canaries' rate in the pool over their planned rate, or 0 if they are not in the pool now. */
+    private double computePoolFactor(Metric metric) {
+        double ratio = baselineRatios[metric.ordinal()];
+        return ratio > 0 ? ratio * tested.get(0).cohort.site.tracker.computeSteadyLevel(metric) : 0;
     }
 
     private void computeCanaryRates(Metric metric, long nowMillis) {
@@ -117,8 +138,14 @@ final class SiteScorer {
     }
 
     private void scoreControlEvent(Metric metric, double controlRate, long nowMillis) {
+        boolean inPool = computePoolFactor(metric) > 0;
         for (int slot = 0; slot < scopes.length; slot++) {
-            scoreScope(slot, metric, false, unsaturatedRates[slot], controlRate);
+            scoreScope(
+                    slot,
+                    metric,
+                    false,
+                    inPool && rollout.pool.servesScope(scopes[slot]) ? 0 : computeRollbackShare(slot, controlRate),
+                    controlRate);
         }
         for (int i = 0; i < tested.size(); i++) {
             scoreCohort(i, metric, false, controlRate, nowMillis);
@@ -127,27 +154,36 @@ final class SiteScorer {
 
     private void scoreCanaryEvent(int index, Metric metric, double controlRate, long nowMillis) {
         double excursion = tested.get(index).getDetector(metric).getMaxExcursion();
+        // Saturated cohorts, which have nearly all events of a storm, skip the pool's scan of all sites.
+        boolean inPool = computePoolFactor(metric) > 0 && excursion < CLASS_SATURATION;
+        if (inPool) {
+            rollout.pool.updateShares(metric, nowMillis);
+        }
         for (int slot : scopeSlots[index]) {
-            scoreScope(slot, metric, true, isSaturated(excursion, slot) ? 0 : unsaturatedRates[slot], controlRate);
+            double share = inPool && rollout.pool.servesScope(scopes[slot])
+                    ? rollout.pool.getCanaryShare(scopes[slot])
+                    : computeRollbackShare(slot, controlRate);
+            scoreScope(slot, metric, true, isSaturated(excursion, slot) ? 0 : share, controlRate);
         }
         scoreCohort(index, metric, true, controlRate, nowMillis);
+    }
+
+    private double computeRollbackShare(int slot, double controlRate) {
+        return unsaturatedRates[slot] / (unsaturatedRates[slot] + controlRate);
     }
 
     private boolean isSaturated(double excursion, int slot) {
         return excursion >= (scopes[slot] == GatePlan.FLEET_SCOPE ? FLEET_SATURATION : CLASS_SATURATION);
     }
 
-    /** {@code rollbackRate} is the canaries' rate in the rollback test, or 0 if that test ignores the event. */
-    private void scoreScope(int slot, Metric metric, boolean onCanary, double rollbackRate, double controlRate) {
+    /** {@code rollbackShare} is the canaries' share in the rollback test, or 0 if that test ignores the event. */
+    private void scoreScope(int slot, Metric metric, boolean onCanary, double rollbackShare, double controlRate) {
         PooledScorer scorer = rollout.getPooledScorer(scopes[slot], metric);
         if (scopeRates[slot] > 0) {
             scorer.addEvent(onCanary, scopeRates[slot] / (scopeRates[slot] + controlRate));
         }
-        if (rollbackRate > 0 && forecast.computeFactor(metric) == 0) {
-            scorer.addRollbackEvent(onCanary, rollbackRate / (rollbackRate + controlRate));
-        } else if (rollbackRate > 0 && onCanary) {
-            // The Poisson likelihood ratio is the limit of the conditional one as the share tends to 0.
-            scorer.addRollbackEvent(true, 0);
+        if (rollbackShare > 0) {
+            scorer.addRollbackEvent(onCanary, rollbackShare);
         }
     }
 
@@ -156,8 +192,6 @@ final class SiteScorer {
         if (rate > 0) {
             RolloutMember member = tested.get(index);
             long elapsedMillis = rollout.getElapsedMillis(nowMillis);
-            member.getDetector(metric).forecast =
-                    COHORT_FORECAST_MODE > 0 && forecast.computeFactor(metric) > 0 ? COHORT_FORECAST_MODE : 0;
             member.addEvent(metric, elapsedMillis, onCohort, rate / (rate + controlRate));
             if (member.getDetector(metric).hasWarning(elapsedMillis)) {
                 rollout.flagSite(member.cohort.site.id);

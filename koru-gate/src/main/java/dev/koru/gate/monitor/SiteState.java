@@ -11,8 +11,12 @@ final class SiteState {
     final List<CohortState> cohorts = new ArrayList<>();
 
     final List<SiteScorer> scorers = new ArrayList<>();
+    final List<SitePool> pools = new ArrayList<>();
     final EventSampler sampler = new EventSampler();
-    final RateTracker tracker = RateTracker.createForSite();
+    final RateTracker tracker = new RateTracker();
+
+    /** The robots that work on their cohort's desired model. The cohorts maintain it. */
+    int activeCount;
 
     private double[] rates = new double[0];
 
@@ -21,7 +25,7 @@ final class SiteState {
     }
 
     /** Scores a counted event on {@code source}, and returns whether any rollout used it. */
-    boolean scoreEvent(CohortState source, Metric metric, RateTracker partitionTracker, long nowMillis) {
+    boolean scoreEvent(CohortState source, Metric metric, long nowMillis) {
         if (!sampler.sampleEvent(metric, nowMillis)) {
             return false;
         }
@@ -32,12 +36,17 @@ final class SiteState {
         if (source.computeHistoricalRate(metric, nowMillis) > 0) {
             double totalRate = scoreHistoryTests(source, metric, nowMillis);
             if (metric.isBehavioral()) {
-                tracker.addEvent(metric, totalRate, nowMillis);
-                // A constant baseline suffices, because only the steadiness of the partition is used.
-                partitionTracker.addEvent(metric, 1, nowMillis);
+                trackEvent(metric, totalRate, nowMillis);
             }
         }
         return used;
+    }
+
+    private void trackEvent(Metric metric, double baselineRate, long nowMillis) {
+        for (int i = 0; i < pools.size() && tracker.computeSteadyLevel(metric) > 0; i++) {
+            pools.get(i).addControlEvent(metric);
+        }
+        tracker.addEvent(metric, baselineRate, activeCount, nowMillis);
     }
 
     /** Updates the A/A test of each cohort against the others, and returns their total rate per second. */

@@ -49,7 +49,7 @@ final class BaselineEstimator {
         double fleetRate = totals.stream()
                 .reduce(new HistoryTotals(0, 0), HistoryTotals::plus)
                 .estimateRate(HistoryTotals.DEFAULT_RATE);
-        Calibration.Builder calibration = Calibration.newBuilder();
+        Calibration.Builder calibration = Calibration.newBuilder().setFleetRate(fleetRate);
         DriftCalibration.fitDrifts(cohorts, days, metric, calibration);
         BurstCalibration.fitTails(days, metric, calibration);
         calibration.setDispersion(BurstCalibration.estimateDispersion(days, metric, fleetRate));

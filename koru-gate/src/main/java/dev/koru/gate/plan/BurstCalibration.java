@@ -2,12 +2,15 @@ package dev.koru.gate.plan;
 
 import dev.koru.gate.Metric;
 import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.history.HistoryTotals;
 import dev.koru.gate.proto.Calibration;
 import dev.koru.gate.proto.CohortDay;
 import dev.koru.gate.proto.Excursion;
 import dev.koru.gate.stats.Bets;
 import dev.koru.gate.stats.CohortBets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Calibrates the tests for local bursts, from the A/A tests of the history. Pooled tests divide their scores by the
@@ -27,6 +30,9 @@ final class BurstCalibration {
 
     private static final double SPENDING_SHAPE = 0.5;
 
+    /** One burst tends to win several bets, so their error probabilities overlap. */
+    private static final double BETS_PER_BURST = 3;
+
     /** Until there are this many tested events, each cohort is assumed to have a small blocked aisle every day. */
     private static final double PRIOR_EVENT_COUNT = 500;
 
@@ -35,19 +41,23 @@ final class BurstCalibration {
 
     private BurstCalibration() {}
 
+    /** Fits the tails of the cohorts below and above the fleet's rate, whose debounce and bursts differ. */
     static void fitTails(List<List<CohortDay>> daysByCohort, Metric metric, Calibration.Builder calibration) {
-        List<CohortDay> days = daysByCohort.stream()
-                .flatMap(List::stream)
-                .filter(CohortDay::getTested)
-                .toList();
-        List<Excursion> excursions = days.stream()
-                .flatMap(day -> day.getExcursionsList().stream())
-                .filter(excursion -> excursion.getMetric() == metric.ordinal())
-                .toList();
-        calibration.setTestedDayCount(days.size());
-        for (int bet = 0; bet < CohortBets.COUNT && !days.isEmpty(); bet++) {
-            calibration.addTails(fitTail(excursions, bet, days.size()));
+        List<CohortDay> allDays = new ArrayList<>();
+        List<CohortDay> lowRateDays = new ArrayList<>();
+        List<CohortDay> highRateDays = new ArrayList<>();
+        for (List<CohortDay> days : daysByCohort) {
+            double rate = HistoryTotals.sumDays(days, metric).estimateRate(calibration.getFleetRate());
+            List<CohortDay> testedDays =
+                    days.stream().filter(CohortDay::getTested).toList();
+            allDays.addAll(testedDays);
+            (rate > calibration.getFleetRate() ? highRateDays : lowRateDays).addAll(testedDays);
         }
+        boolean separate = Math.min(lowRateDays.size(), highRateDays.size()) >= MIN_TESTED_DAY_COUNT;
+        calibration
+                .setTestedDayCount(allDays.size())
+                .addAllLowRateTails(fitGroup(separate ? lowRateDays : allDays, metric))
+                .addAllHighRateTails(fitGroup(separate ? highRateDays : allDays, metric));
     }
 
     /** Estimates the variance of an event count over its mean. Each excess pair of events adds 2 to the variance. */
@@ -70,10 +80,14 @@ final class BurstCalibration {
         return calibration.getTestedDayCount() >= MIN_TESTED_DAY_COUNT;
     }
 
-    /** Adds the minimum excursions to the bets of a cohort test whose error probability is {@code level}. */
-    static Bets requireExcursions(Bets bets, double level, Calibration calibration) {
+    /** Adds the minimum excursions to the bets of a cohort that has {@code cohortRate} events per robot-second. */
+    static Bets requireExcursions(Bets bets, Calibration calibration, double cohortRate) {
+        List<Calibration.Tail> tails = cohortRate > calibration.getFleetRate()
+                ? calibration.getHighRateTailsList()
+                : calibration.getLowRateTailsList();
         return bets.withExcursionFloor((bet, elapsedMillis) -> {
-            double dailyLevel = level
+            double dailyLevel = BETS_PER_BURST
+                    * bets.getWeight(bet)
                     * SPENDING_SHAPE
                     * FleetHistory.DAY_MILLIS
                     / SPENDING_SCALE_MILLIS
@@ -81,13 +95,33 @@ final class BurstCalibration {
             double logRatio = isCalibrated(calibration)
                     ? 0
                     : DEFAULT_FORGIVEN_EVENT_COUNT * bets.getLogEffect(bet) - StrictMath.log(bets.getWeight(bet));
-            if (bet < calibration.getTailsCount()) {
-                Calibration.Tail tail = calibration.getTails(bet);
+            if (bet < tails.size()) {
+                Calibration.Tail tail = tails.get(bet);
                 double quantile = tail.getStart() + tail.getScale() * StrictMath.log(tail.getDailyRate() / dailyLevel);
                 logRatio = Math.max(logRatio, quantile);
             }
             return StrictMath.exp(logRatio);
         });
+    }
+
+    /** Returns the probability, by the fitted tails, that a burst exceeds a minimum excursion in {@code elapsedMillis}. */
+    static double estimateAlarmProbability(Bets bets, long elapsedMillis) {
+        return BETS_PER_BURST
+                * IntStream.range(0, bets.getCount())
+                        .mapToDouble(bets::getWeight)
+                        .max()
+                        .orElse(0)
+                * (1 - Math.pow(1 + elapsedMillis / SPENDING_SCALE_MILLIS, -SPENDING_SHAPE));
+    }
+
+    private static List<Calibration.Tail> fitGroup(List<CohortDay> days, Metric metric) {
+        List<Excursion> excursions = days.stream()
+                .flatMap(day -> day.getExcursionsList().stream())
+                .filter(excursion -> excursion.getMetric() == metric.ordinal())
+                .toList();
+        return IntStream.range(0, days.isEmpty() ? 0 : CohortBets.COUNT)
+                .mapToObj(bet -> fitTail(excursions, bet, days.size()))
+                .toList();
     }
 
     private static Calibration.Tail fitTail(List<Excursion> excursions, int bet, int dayCount) {

@@ -30,6 +30,24 @@ record Comparison(List<Site> sites) {
         return sites.stream().map(Site::canaries).reduce(ArmRate.ZERO, ArmRate::plus);
     }
 
+    /** Returns this comparison with each control rate of at least {@code minRate} multiplied by {@code factor}. */
+    Comparison scaleControls(double minRate, double factor) {
+        return new Comparison(sites.stream()
+                .map(site -> site.controls().rate() < minRate
+                        ? site
+                        : new Site(
+                                site.canaries(),
+                                new ArmRate(
+                                        factor * site.controls().rate(),
+                                        site.controls().variance(),
+                                        site.controls().robotCount())))
+                .toList());
+    }
+
+    double sumControlRates() {
+        return sites.stream().mapToDouble(site -> site.controls().rate()).sum();
+    }
+
     /** Returns the largest share of the canaries' rate that one site has. */
     double computeMaxSiteShare() {
         double totalRate = sumCanaries().rate();

@@ -5,17 +5,19 @@ import dev.koru.gate.Scope;
 import dev.koru.gate.stats.Bets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Divides the probability of a false rollback among stages, metrics, scopes and effect sizes. */
 final class ErrorBudget {
     static final double TOTAL = 0.005;
 
     /** The first stage has the fewest events per second, so budget shortens its delay the most. Others weigh 1. */
-    private static final double FIRST_STAGE_WEIGHT = 10;
+    private static final double FIRST_STAGE_WEIGHT = 15;
 
     private static final double FINAL_STAGE_WEIGHT = 0.05;
-    private static final double FLEET_SHARE = 0.3;
-    private static final double COHORT_SHARE = 0.45;
+    private static final double TAKEOVER_SHARE = 0.7;
+    private static final double FLEET_SHARE = 0.46;
+    private static final double COHORT_SHARE = 0.2;
 
     private static final double[] ROLLBACK_LOG_EFFECTS = {0.22, 0.65, 1.15, 2.25};
     private static final double[] ROLLBACK_PRIORS = {0.03, 0.3, 0.3, 0.37};
@@ -29,11 +31,9 @@ final class ErrorBudget {
 
     private static final double[] ADVANCE_PRIORS = {0.2, 0.75, 0.05};
 
+    private static final double LIMIT_STEP = 1.05;
     private static final double[] HISTORY_LOG_EFFECTS = {0.3, 0.9, 2};
     private static final double[] HISTORY_PRIORS = {0.3, 0.4, 0.3};
-
-    private static final double POOLED_MARGIN_SCALE = 1;
-    private static final double TAKEOVER_SHARE = 0.7;
 
     private ErrorBudget() {}
 
@@ -55,7 +55,7 @@ final class ErrorBudget {
     }
 
     static Bets createRollbackBets(double level, double variance) {
-        return Bets.create(1, ROLLBACK_LOG_EFFECTS, ROLLBACK_PRIORS, level, variance * POOLED_MARGIN_SCALE);
+        return Bets.create(1, ROLLBACK_LOG_EFFECTS, ROLLBACK_PRIORS, level, Bets.ROLLBACK_MARGIN_SCALE * variance);
     }
 
     static Bets createAdvanceBets(double limit, double variance, boolean fleet) {
@@ -64,6 +64,18 @@ final class ErrorBudget {
                 .toArray();
         return Bets.create(
                 limit, logEffects, ADVANCE_PRIORS, fleet ? FLEET_ADVANCE_LEVEL : CLASS_ADVANCE_LEVEL, variance);
+    }
+
+    /** Returns a limit of at least {@code minLimit} that a good model passes at {@code deviationCount} standard deviations of drift. */
+    static double findSufficientLimit(double minLimit, double variance, double deviationCount, boolean fleet) {
+        double driftRatio = Math.exp(deviationCount * Math.sqrt(variance));
+        for (double limit = minLimit; limit < StageSpec.MAX_LIMIT; limit *= LIMIT_STEP) {
+            Bets bets = createAdvanceBets(limit, variance, fleet);
+            if (IntStream.range(0, bets.getCount()).anyMatch(bet -> bets.computePoissonScore(bet, driftRatio, 1) > 0)) {
+                return limit;
+            }
+        }
+        return StageSpec.MAX_LIMIT;
     }
 
     /** Creates bets against the hypothesis that a rate is at most {@code limit} times its history. */

@@ -3,6 +3,7 @@ package dev.koru.gate.plan;
 import dev.koru.gate.Metric;
 import dev.koru.gate.Scope;
 import dev.koru.gate.StoredFormat;
+import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.Calibration;
 import dev.koru.gate.proto.Plan;
 import dev.koru.gate.proto.PlannedCohort;
@@ -93,8 +94,9 @@ public final class GatePlan {
                 .toList();
     }
 
-    public PlanEstimates computeEstimates() {
-        return new PlanEstimator(this).computeEstimates(message.getHistoryDays());
+    /** Predicts the results of the plan. {@code history} is the one that it was created from. */
+    public PlanEstimates computeEstimates(FleetHistory history) {
+        return new PlanEstimator(this).computeEstimates(history, message.getHistoryDays());
     }
 
     /** Returns the fleet, the targeted hardware revisions and the targeted tasks, in the order of scope indexes. */

@@ -8,14 +8,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a plan is expected to achieve, computed from its baselines.
  *
- * @param falseRollbackBound the error budget of the whole rollout: a bound on the probability of any alarm on a good
- *     model, if the calibration holds
+ * @param falseRollbackRate the probability of any alarm on a good model; null if the history is too short
  * @param historyDays days on which the fleet has history
  * @param cohortDrift calibrated standard deviation of a cohort's log takeover rate
  * @param notes limitations of the plan, in sentences for the operator
  */
 public record PlanEstimates(
-        double falseRollbackBound, int historyDays, double cohortDrift, List<Stage> stages, List<String> notes) {
+        @Nullable Double falseRollbackRate,
+        int historyDays,
+        double cohortDrift,
+        List<Stage> stages,
+        List<String> notes) {
 
     /**
      * Estimates for one stage.

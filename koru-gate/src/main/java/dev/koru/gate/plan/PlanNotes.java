@@ -6,6 +6,7 @@ import dev.koru.gate.plan.StageDesign.PooledDesign;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Describes the limitations of a plan to the operator. */
@@ -14,8 +15,15 @@ final class PlanNotes {
 
     private PlanNotes() {}
 
-    static List<String> listNotes(GatePlan plan, int historyDays, List<PlanEstimates.Stage> stages) {
+    static List<String> listNotes(
+            GatePlan plan, int historyDays, List<PlanEstimates.Stage> stages, boolean hasFalseRollbackRate) {
         List<String> notes = new ArrayList<>();
+        String source = hasFalseRollbackRate
+                ? "The false rollback rate is a conservative estimate from A/A splits of the history, for stages of the expected durations."
+                : "The history is too short to estimate the false rollback rate: A/A splits need "
+                        + FalseRollbackEstimator.MIN_HISTORY_DAYS + " days, and "
+                        + FalseRollbackEstimator.MIN_COHORT_DAY_COUNT + " cohort-days among the targets.";
+        notes.add(source + " The tests' nominal error budget is " + 100 * ErrorBudget.TOTAL + "%.");
         if (historyDays < RECOMMENDED_HISTORY_DAYS) {
             notes.add("The history covers " + historyDays + " of the recommended " + RECOMMENDED_HISTORY_DAYS
                     + " or more days. The tests allow for the uncertain baselines, so they need larger effects.");
@@ -28,12 +36,16 @@ final class PlanNotes {
         addUnwatchedNotes(plan, notes);
         addCoverageNotes(plan, notes);
         for (int stage = 0; stage < stages.size(); stage++) {
+            StageDesign design = plan.getDesign(stage);
+            Optional<String> tightLimits = design.describeTightLimits();
             if (stages.get(stage).expectedDuration() == null) {
-                String cause = plan.getDesign(stage).lacksAdvanceCriterion()
+                String cause = design.lacksAdvanceCriterion()
                         ? Messages.NO_ADVANCE_CRITERION
-                        : "it has too few controls or too little history for its limits. Raise max_fleet_rate_ratio and"
-                                + " max_class_rate_ratio, or advance it manually.";
+                        : tightLimits.orElse(
+                                "it has too few controls or events for its limits. Raise max_fleet_rate_ratio and max_class_rate_ratio, or advance it manually.");
                 notes.add("Stage " + (stage + 1) + " is not expected to pass by itself: " + cause);
+            } else if (tightLimits.isPresent()) {
+                notes.add("Stage " + (stage + 1) + " may not pass by itself: " + tightLimits.get());
             }
         }
         return notes;

@@ -8,9 +8,12 @@ import dev.koru.gate.stats.CohortBets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The tests of one stage, derived from the plan identically on partitions and controllers. Immutable. */
 public final class StageDesign {
@@ -21,6 +24,12 @@ public final class StageDesign {
 
     private static final double SITE_SHOCK_RATIO = 5;
     private static final double SURGE_RATIO = 4;
+    private static final int MAX_SAMPLED_CANARY_COUNT = 100;
+
+    /** The drift, in standard deviations, that limits should tolerate. A stage waits for the worst of many tests. */
+    private static final double MIN_DEVIATION_COUNT = 2.25;
+
+    private static final double RECOMMENDED_DEVIATION_COUNT = 3;
 
     /**
      * The tests of one pooled scope and metric.
@@ -43,7 +52,6 @@ public final class StageDesign {
             Bets grossHarmBets,
             Bets elevatedRateBets) {}
 
-    private static final double COHORT_CLASS_VARIANCE_SHARE = 0;
     private final GatePlan plan;
     private final int stage;
     private final List<PlannedCohort> canaries = new ArrayList<>();
@@ -88,25 +96,50 @@ public final class StageDesign {
                 && pooledDesigns.stream().noneMatch(PooledDesign::advanceRequired);
     }
 
+    /** Returns a sentence for the operator if drift is likely to keep a good model from passing the stage's limits. */
+    public Optional<String> describeTightLimits() {
+        if (findSufficientLimit(true, MIN_DEVIATION_COUNT) == getSpec().fleetLimit()
+                && findSufficientLimit(false, MIN_DEVIATION_COUNT) == getSpec().classLimit()) {
+            return Optional.empty();
+        }
+        return Optional.of(String.format(
+                Locale.ROOT,
+                "its limits are too tight for the uncertainty of this fleet's baselines, so a good model may hold indefinitely. Give the stage max_fleet_rate_ratio: %.2f and max_class_rate_ratio: %.2f in the spec, or advance it manually.",
+                findSufficientLimit(true, RECOMMENDED_DEVIATION_COUNT),
+                findSufficientLimit(false, RECOMMENDED_DEVIATION_COUNT)));
+    }
+
     /** Creates the rollback test of one cohort. */
     public Bets createCohortBets(PlannedCohort cohort, Metric metric) {
         double level = ErrorBudget.computeLevel(plan.getStages(), stage, metric, Scope.Kind.COHORT, canaries.size());
         Bets bets = CohortBets.createBets(level, computeCohortVariance(cohort, metric));
-        return disableIfIgnored(metric, BurstCalibration.requireExcursions(bets, level, plan.getCalibration(metric)));
+        return disableIfIgnored(
+                metric,
+                BurstCalibration.requireExcursions(
+                        bets, plan.getCalibration(metric), cohort.getRates(metric.ordinal())));
     }
 
-    /** Returns the variance of the log baseline ratio between {@code cohort} and its controls. */
+    /** Returns the variance of the log baseline ratio between {@code cohort} and its controls. A cohort's drift is measured against the rest of its site, so it includes the drift of its classes. */
     public double computeCohortVariance(PlannedCohort cohort, Metric metric) {
-        return compareCohort(cohort, metric).computeVariance() + computeClassVariance(Scope.Kind.COHORT, metric);
-    }
-
-    /** Returns the events per second of all canaries, if every robot is at risk. */
-    public double computeCanaryRate(Metric metric) {
-        return ArmRate.sumCohorts(canaries, metric).rate();
+        return compareCohort(cohort, metric).computeVariance();
     }
 
     List<PlannedCohort> getCanaries() {
         return canaries;
+    }
+
+    /** Returns evenly spaced canaries, for estimates. */
+    List<PlannedCohort> sampleCanaries() {
+        int step = 1 + canaries.size() / MAX_SAMPLED_CANARY_COUNT;
+        return IntStream.iterate(0, index -> index < canaries.size(), index -> index + step)
+                .mapToObj(canaries::get)
+                .toList();
+    }
+
+    int countCanaries(int scope) {
+        return canariesByScopeAndSite.get(scope).values().stream()
+                .mapToInt(List::size)
+                .sum();
     }
 
     Comparison compareCohort(PlannedCohort cohort, Metric metric) {
@@ -180,6 +213,16 @@ public final class StageDesign {
                 disableIfIgnored(metric, ErrorBudget.createHistoryBets(historyLimit / 2, level)));
     }
 
+    private double findSufficientLimit(boolean fleet, double deviationCount) {
+        double maxVariance = pooledDesigns.stream()
+                .filter(test -> test.advanceRequired() && fleet == (test.scopeIndex() == GatePlan.FLEET_SCOPE))
+                .mapToDouble(test -> test.dispersion() * test.variance())
+                .max()
+                .orElse(0);
+        return ErrorBudget.findSufficientLimit(
+                fleet ? getSpec().fleetLimit() : getSpec().classLimit(), maxVariance, deviationCount, fleet);
+    }
+
     private Bets disableIfIgnored(Metric metric, Bets bets) {
         return plan.isGated(metric) ? bets : bets.scaleWeights(bet -> 0);
     }
@@ -187,10 +230,6 @@ public final class StageDesign {
     /** Returns the variance from drift that the cohorts of a class share. */
     private double computeClassVariance(Scope.Kind kind, Metric metric) {
         double drift = plan.getCalibration(metric).getClassDrift();
-        return drift
-                * drift
-                * (kind == Scope.Kind.FLEET
-                        ? imbalance.computeVarianceShare()
-                        : kind == Scope.Kind.COHORT ? COHORT_CLASS_VARIANCE_SHARE : 1);
+        return drift * drift * (kind == Scope.Kind.FLEET ? imbalance.computeVarianceShare() : 1);
     }
 }

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public record StageSpec(
         double fraction, boolean releasesHoldback, double fleetLimit, double classLimit, Duration soak) {
-    private static final double MAX_LIMIT = 100;
+    static final double MAX_LIMIT = 100;
     private static final Duration MAX_SOAK = Duration.ofDays(365);
 
     /** 1%, 10%, all but the holdback, and 100% with a soak of 30 minutes. */

@@ -17,6 +17,11 @@ public final class Bets {
         double computeMinExcursion(int bet, long elapsedMillis);
     }
 
+    /**
+     * The margins of {@link #create} follow from a Chernoff bound on the baseline's error. At the levels of rollback tests, the exact normal quantile needs this share of them.
+     */
+    public static final double ROLLBACK_MARGIN_SCALE = 0.7;
+
     private static final double MAX_LOG_MARGIN = 5;
     private static final double MAX_EXCURSION = 1e300;
 
@@ -97,12 +102,7 @@ public final class Bets {
 
     /** Returns the log likelihood ratio of a Poisson count, for a test that has no controls. */
     public double computePoissonScore(int bet, double eventCount, double expectedCount) {
-        return eventCount * Math.log(effects[bet]) - expectedCount * computeExcessRatio(bet);
-    }
-
-    /** Returns the alternative rate ratio of {@code bet} minus its null ratio. */
-    public double computeExcessRatio(int bet) {
-        return nullRatios[bet] * (effects[bet] - 1);
+        return eventCount * Math.log(effects[bet]) - nullRatios[bet] * expectedCount * (effects[bet] - 1);
     }
 
     /** Maps a total wealth to [0, 1] on a logarithmic scale: 0 at the initial wealth, 1 at the threshold. */

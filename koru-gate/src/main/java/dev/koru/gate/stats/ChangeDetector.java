@@ -17,17 +17,14 @@ public final class ChangeDetector {
     private static final double MAX_PROGRESS_WITHOUT_ALARM = 0.99;
 
     /** The prior of the onset: at the start of the stage, or after minutes, or after hours. The shares sum to 1. */
-    private static final double IMMEDIATE_ONSET_SHARE = 0.6;
+    private static final double IMMEDIATE_ONSET_SHARE = 0.65;
 
-    private static final double[] LATE_ONSET_SHARES = {0.2, 0.2};
+    private static final double[] LATE_ONSET_SHARES = {0.175, 0.175};
     private static final double[] LATE_ONSET_MEDIAN_MILLIS = {120_000, 14_400_000};
 
-    private static final int COHORT_FORECAST_MODE = 0;
     private final double[] wealth;
     private final double[] excursions;
     private Bets bets;
-    public double pending;
-    public int forecast;
     private double releasedBudget;
     private boolean alarm;
     private long warningUntilMillis;
@@ -59,14 +56,9 @@ public final class ChangeDetector {
         releaseBudget(elapsedMillis);
         for (int bet = 0; bet < wealth.length; bet++) {
             double factor = bets.computeFactor(bet, onCanary, canaryShare);
-            double decay = pending > 0 ? Math.exp(bets.computePoissonScore(bet, 0, pending)) : 1;
-            double f = forecast > 0 ? bets.computeFactor(bet, onCanary, 0) : factor;
-            wealth[bet] *= f * decay;
-            excursions[bet] = COHORT_FORECAST_MODE == 2
-                    ? Bets.extendExcursion(excursions[bet] * decay, f)
-                    : Bets.extendExcursion(excursions[bet], factor);
+            wealth[bet] *= factor;
+            excursions[bet] = Bets.extendExcursion(excursions[bet], factor);
         }
-        pending = 0;
         checkThresholds(elapsedMillis);
     }
 

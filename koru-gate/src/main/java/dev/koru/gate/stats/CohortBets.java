@@ -9,15 +9,12 @@ public final class CohortBets {
     /** The history omits excursions below this log likelihood ratio, which chance alone reaches every few days. */
     public static final double MIN_RECORDED_EXCURSION = 7;
 
-    private static final double[] COHORT_LOG_EFFECTS = {0.6, 1.1, 2.1, 3.0};
-    private static final double[] COHORT_PRIORS = {0.15, 0.25, 0.45, 0.15};
-
-    private static final double COHORT_MARGIN_SCALE = 1;
+    private static final double[] COHORT_LOG_EFFECTS = {0.65, 1.1, 2.1, 3.0};
+    private static final double[] COHORT_PRIORS = {0.3, 0.35, 0.33, 0.02};
 
     private CohortBets() {}
 
     public static Bets createBets(double level, double variance) {
-        return Bets.create(
-                1, COHORT_LOG_EFFECTS, COHORT_PRIORS, level, variance * (level == 1e-5 ? 1 : COHORT_MARGIN_SCALE));
+        return Bets.create(1, COHORT_LOG_EFFECTS, COHORT_PRIORS, level, Bets.ROLLBACK_MARGIN_SCALE * variance);
     }
 }

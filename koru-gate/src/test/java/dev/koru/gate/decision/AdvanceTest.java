@@ -70,7 +70,8 @@ class AdvanceTest {
         TestRollout trial = new TestRollout(new TestFleet(8, 4, 0), List.of(FIRST_STAGE), 2);
 
         assertThat(listKinds(trial.runUntilDecision(60))).containsExactly(HoldReason.Kind.INSUFFICIENT_EVIDENCE);
-        assertThat(trial.plan.computeEstimates().notes()).anyMatch(note -> note.contains("min_soak_seconds"));
+        assertThat(trial.plan.computeEstimates(trial.fleet.createHistory()).notes())
+                .anyMatch(note -> note.contains("min_soak_seconds"));
     }
 
     @Test
@@ -91,8 +92,8 @@ class AdvanceTest {
 
     @Test
     void metricThatIsNotGatedNeitherRollsBackNorHolds() {
-        GatePlan plan = GatePlanner.createPlan(
-                FLEET.listCohorts(), FLEET.createHistory(), List.of(FIRST_STAGE), Set.of(Metric.STUCK), false, 1);
+        GatePlan plan = new GatePlanner(FLEET.listCohorts(), FLEET.createHistory())
+                .drawPlan(List.of(FIRST_STAGE), Set.of(Metric.STUCK), false, 1);
         TestRollout trial = new TestRollout(FLEET, plan, 1);
         trial.multiplyTakeovers(trial::isCanary, 10);
 

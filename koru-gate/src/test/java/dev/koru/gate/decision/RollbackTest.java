@@ -40,7 +40,7 @@ class RollbackTest {
         assertThat(rollout.gate.hasAlarm()).isFalse();
         rollout.multiplyTakeovers(rollout::isCanary, 10);
 
-        assertThat(awaitRollback(30).summary()).startsWith("takeover").endsWith("the latest events suggest about 9.0");
+        assertThat(awaitRollback(30).summary()).startsWith("takeover").endsWith("the latest events suggest about 9.5");
     }
 
     @Test

@@ -47,7 +47,9 @@ class EventMonitorTest {
     @Test
     void robotIsQuarantinedUntilOtherRobotsHaveIncidents() {
         startWorkingCohort(12);
-        int[] robotIds = {0, 0, 0, 0, 0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 0};
+        int[] robotIds = IntStream.range(-8, 22)
+                .map(i -> i < 0 || i == 21 ? 0 : 1 + i % 11)
+                .toArray();
         for (int i = 0; i < robotIds.length; i++) {
             monitor.advanceTime(i * 1_000_000L);
             monitor.addEvent(robotIds[i], Metric.STUCK);
@@ -57,9 +59,20 @@ class EventMonitorTest {
     }
 
     @Test
+    void faultyRobotDoesNotEndTheQuarantineOfAnother() {
+        startWorkingCohort(12);
+        for (int i = 0; i <= 100; i++) {
+            monitor.advanceTime(i * 500_000L);
+            monitor.addEvent(i < 6 || i == 100 ? 0 : 1, Metric.STUCK);
+        }
+
+        assertThat(sumHistory(0, Metric.STUCK).eventCount()).isEqualTo(12);
+    }
+
+    @Test
     void eventsDuringARestLeadToQuarantineUnlessTheyAreQuickRepeats() {
         startWorkingCohort(12);
-        for (int second = 0; second <= 180; second += 10) {
+        for (int second = 0; second <= 300; second += 10) {
             monitor.advanceTime(second * 1000L);
             monitor.addEvent(0, Metric.STUCK);
             if (second % 60 == 0) {
@@ -116,7 +129,7 @@ class EventMonitorTest {
             monitor.setRobotState(0, true, MODEL);
         }
 
-        assertThat(sumHistory(0, Metric.SILENCE).eventCount()).isEqualTo(4);
+        assertThat(sumHistory(0, Metric.SILENCE).eventCount()).isEqualTo(6);
     }
 
     @Test

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.koru.gate.Scope;
 import dev.koru.gate.TestFleet;
 import dev.koru.gate.TestRollout;
+import dev.koru.gate.decision.Verdict;
 import dev.koru.gate.history.FleetHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +44,8 @@ class GatePlannerTest {
         assertThat(FLEET.createPlan(StageSpec.DEFAULTS, 1).toBytes()).isEqualTo(plan.toBytes());
         assertThat(FLEET.createPlan(StageSpec.DEFAULTS, 2).getCanaryCohortIds(0))
                 .isNotEqualTo(plan.getCanaryCohortIds(0));
-        assertThat(GatePlan.fromBytes(plan.toBytes()).computeEstimates()).isEqualTo(plan.computeEstimates());
+        assertThat(GatePlan.fromBytes(plan.toBytes()).computeEstimates(FleetHistory.EMPTY))
+                .isEqualTo(plan.computeEstimates(FleetHistory.EMPTY));
     }
 
     @Test
@@ -58,7 +62,8 @@ class GatePlannerTest {
                         new UnwatchedCohort(4, UnwatchedCohort.Reason.NO_CONTROLS),
                         new UnwatchedCohort(50, UnwatchedCohort.Reason.NO_HISTORY));
         assertThat(strict.getCanaryCohortIds(3)).containsExactly(0, 1, 2, 3);
-        assertThat(strict.computeEstimates().notes()).anyMatch(note -> note.contains("allow_unwatched"));
+        assertThat(strict.computeEstimates(FleetHistory.EMPTY).notes())
+                .anyMatch(note -> note.contains("allow_unwatched"));
         assertThat(allowed.getCanaryCohortIds(0)).doesNotContain(4);
         assertThat(allowed.getCanaryCohortIds(3)).containsExactly(0, 1, 2, 3, 4, 50);
     }
@@ -122,10 +127,41 @@ class GatePlannerTest {
     @Test
     void smallFleetIsToldThatItCannotCertifyTightLimits() {
         PlanEstimates estimates =
-                new TestFleet(1, 4, 1).createPlan(StageSpec.DEFAULTS, 1).computeEstimates();
+                new TestFleet(1, 4, 1).createPlan(StageSpec.DEFAULTS, 1).computeEstimates(FleetHistory.EMPTY);
 
         assertThat(estimates.stages().get(1).expectedDuration()).isNull();
         assertThat(estimates.notes()).anyMatch(note -> note.startsWith("Stage 2 is not expected to pass by itself"));
+    }
+
+    @Test
+    void smallFleetPassesWithTheLimitsThatItsHoldRecommends() {
+        TestFleet fleet = new TestFleet(1, 4, 6);
+        TestRollout held = new TestRollout(fleet, List.of(StageSpec.ofFraction(0.5)), 1);
+        Matcher limits = Pattern.compile("max_fleet_rate_ratio: (\\S+) and max_class_rate_ratio: (\\S+)")
+                .matcher(held.runUntilDecision(7200).toString());
+        assertThat(limits.find()).isTrue();
+
+        StageSpec widened = StageSpec.ofFraction(0.5)
+                .withLimits(Double.parseDouble(limits.group(1)), Double.parseDouble(limits.group(2)));
+        assertThat(new TestRollout(fleet, List.of(widened), 1).runUntilDecision(7200))
+                .isInstanceOf(Verdict.Advance.class);
+    }
+
+    @Test
+    void estimatedDelayOfACohortIncludesItsDebounce() {
+        TestFleet fleet = new TestFleet(1, 8, 6);
+        List<PlanEstimates.Detection> detections = fleet.createPlan(List.of(StageSpec.ofFraction(0.1)), 0)
+                .computeEstimates(FleetHistory.EMPTY)
+                .stages()
+                .get(0)
+                .detections();
+        double meanSeconds = measureMeanDelay(fleet, List.of(StageSpec.ofFraction(0.1)), 10);
+
+        assertThat(detections)
+                .filteredOn(detection -> detection.scopeKind() == Scope.Kind.COHORT && detection.rateRatio() == 10)
+                .singleElement()
+                .satisfies(detection -> assertThat(detection.expectedDelay().toSeconds() / meanSeconds)
+                        .isBetween(0.75, 1.33));
     }
 
     @Test
@@ -133,25 +169,17 @@ class GatePlannerTest {
         GatePlan plan = new TestFleet(8, 4, 0).createPlan(StageSpec.DEFAULTS, 1);
 
         assertThat(plan.getDesign(0).getPooledDesigns()).noneMatch(StageDesign.PooledDesign::advanceRequired);
-        assertThat(plan.computeEstimates().notes()).anyMatch(note -> note.startsWith("Too rare"));
+        assertThat(plan.computeEstimates(FleetHistory.EMPTY).notes()).anyMatch(note -> note.startsWith("Too rare"));
     }
 
     @Test
     void estimatedDelayIsNearTheMeasuredOne() {
         TestFleet fleet = new TestFleet(16, 6, 6);
         List<StageSpec> stages = List.of(StageSpec.ofFraction(1 / 6.0));
-        double meanSeconds = IntStream.range(0, 20)
-                .mapToDouble(seed -> {
-                    TestRollout rollout = new TestRollout(fleet, stages, seed);
-                    rollout.multiplyTakeovers(rollout::isCanary, 3);
-                    rollout.runUntilAlarm(600);
-                    return rollout.getNowMillis() / 1000.0;
-                })
-                .average()
-                .orElseThrow();
+        double meanSeconds = measureMeanDelay(fleet, stages, 3);
 
         assertThat(fleet.createPlan(stages, 0)
-                        .computeEstimates()
+                        .computeEstimates(FleetHistory.EMPTY)
                         .stages()
                         .get(0)
                         .detections())
@@ -159,5 +187,18 @@ class GatePlannerTest {
                 .singleElement()
                 .satisfies(detection -> assertThat(detection.expectedDelay().toSeconds() / meanSeconds)
                         .isBetween(0.7, 2.0));
+    }
+
+    private static double measureMeanDelay(TestFleet fleet, List<StageSpec> stages, double rateRatio) {
+        return IntStream.range(0, 20)
+                .mapToDouble(seed -> {
+                    TestRollout rollout = new TestRollout(fleet, stages, seed);
+                    rollout.multiplyTakeovers(rollout::isCanary, rateRatio);
+                    rollout.idleRobots = robotId -> robotId % 4 == 0;
+                    rollout.runUntilAlarm(600);
+                    return rollout.getNowMillis() / 1000.0;
+                })
+                .average()
+                .orElseThrow();
     }
 }

@@ -31,12 +31,16 @@ public final class GateTrial {
     private final List<ReportFeed> feeds = new ArrayList<>();
     private final BitSet startedSites = new BitSet();
     private final long startMillis;
-    private final List<FleetLayout.Site> sites;
+
     private final int stageCount;
     private final List<Integer> passSeconds = new ArrayList<>();
     private int elapsedSeconds;
     private long publishedVersion;
     private long logIndex;
+
+    /** The sites without a canary in the first stage, while they run. */
+    private @Nullable ReportFeed otherSitesFeed;
+
     private @Nullable Evidence alarm;
     private @Nullable Double harmOnsetSeconds;
     private @Nullable Integer fullExposureSeconds;
@@ -47,17 +51,15 @@ public final class GateTrial {
         settings = scenario.evaluation();
         gate = new RolloutGate(setup.plan());
         stageCount = setup.countStages();
-        sites = setup.selectSites(stageCount - 1);
-        sink.configureMonitor(sites, new BitSet(), List.of());
+        sink.configureMonitor(setup.model().getLayout().getSites(), new BitSet(), List.of());
         monitor.advanceTime(scenario.history().duration().toMillis());
         monitor.importHistory(setup.history());
         startMillis = scenario.history().duration().plus(settings.warmUp()).toMillis();
-        feeds.add(setup.warmUpSites(startMillis, sink));
-        setup.selectSites(0).forEach(site -> startedSites.set(site.index()));
     }
 
     public static TrialResult runTrial(TrialSetup setup) {
         GateTrial trial = new GateTrial(setup);
+        trial.runWarmUp();
         int stageNumber = 0;
         boolean continuing = true;
         while (continuing && stageNumber < trial.stageCount) {
@@ -79,6 +81,49 @@ public final class GateTrial {
             return rollback.evidence();
         }
         return verdict instanceof Verdict.RollBackCohort rollback ? rollback.evidence() : null;
+    }
+
+    private void runWarmUp() {
+        startSites(0, startMillis - settings.warmUp().toMillis());
+        long marginSeconds = settings.allSitesMargin().toSeconds();
+        feeds.get(0).advanceSeconds(settings.warmUp().toSeconds() - marginSeconds);
+        otherSitesFeed = new ReportFeed(
+                setup.model(),
+                listUnstartedSites(setup.model().getLayout().getSites()),
+                startMillis - marginSeconds * 1_000,
+                sink);
+        for (long second = 0; second < marginSeconds; second++) {
+            advanceFeeds();
+        }
+    }
+
+    private void startSites(int stageIndex, long nowMillis) {
+        List<FleetLayout.Site> newSites = listUnstartedSites(setup.selectSites(stageIndex));
+        newSites.forEach(site -> startedSites.set(site.index()));
+        feeds.add(new ReportFeed(setup.model(), newSites, nowMillis, sink));
+    }
+
+    private List<FleetLayout.Site> listUnstartedSites(List<FleetLayout.Site> sites) {
+        return sites.stream().filter(site -> !startedSites.get(site.index())).toList();
+    }
+
+    private void advanceFeeds() {
+        if (otherSitesFeed != null
+                && otherSitesFeed.getElapsedSeconds()
+                        == 2 * settings.allSitesMargin().toSeconds()) {
+            stopOtherSites();
+        }
+        if (otherSitesFeed != null) {
+            otherSitesFeed.advanceOneSecond();
+        }
+        feeds.forEach(ReportFeed::advanceOneSecond);
+    }
+
+    private void stopOtherSites() {
+        if (otherSitesFeed != null) {
+            otherSitesFeed.stopRobots();
+            otherSitesFeed = null;
+        }
     }
 
     /** Returns whether the trial continues with the next stage. */
@@ -114,7 +159,7 @@ public final class GateTrial {
         BitSet canaryCohorts = setup.getCanaryCohorts(stageIndex);
         MonitoredRollout rollout =
                 new MonitoredRollout(ROLLOUT_ID, setup.plan(), MonitorSink.CANDIDATE_MODEL_ID, stageIndex, Set.of());
-        sink.configureMonitor(sites, canaryCohorts, List.of(rollout));
+        sink.configureMonitor(setup.model().getLayout().getSites(), canaryCohorts, List.of(rollout));
         gate.configure(stageIndex, Set.of());
         StageScript script = setup.model().createStageScript(stageIndex + 1, canaryCohorts);
         if (harmOnsetSeconds == null) {
@@ -122,19 +167,21 @@ public final class GateTrial {
                     .map(onset -> elapsedSeconds + onset.toMillis() / 1_000.0)
                     .orElse(null);
         }
-        List<FleetLayout.Site> newSites = setup.selectSites(stageIndex).stream()
-                .filter(site -> !startedSites.get(site.index()))
-                .toList();
-        newSites.forEach(site -> startedSites.set(site.index()));
-        feeds.add(new ReportFeed(setup.model(), newSites, startMillis + elapsedSeconds * 1_000L, sink));
+        if (stageIndex > 0) {
+            stopOtherSites();
+            startSites(stageIndex, startMillis + elapsedSeconds * 1_000L);
+        }
         feeds.forEach(feed -> feed.startStage(script, canaryCohorts));
+        if (otherSitesFeed != null) {
+            otherSitesFeed.startStage(script, canaryCohorts);
+        }
     }
 
     /** Checks for an alarm every second, and returns the verdict at the alarm or at the end of the window. */
     private Verdict runWindow() {
         for (int second = 0; second < ReportFeed.WINDOW_SECONDS; second++) {
             elapsedSeconds++;
-            feeds.forEach(ReportFeed::advanceOneSecond);
+            advanceFeeds();
             if (monitor.getEvidenceVersion() != publishedVersion) {
                 publishScores();
                 if (gate.hasAlarm()) {

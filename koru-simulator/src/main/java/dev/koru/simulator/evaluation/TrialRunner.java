@@ -29,6 +29,11 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
         Checks.requireRange("the number of trials per fleet", trialsPerFleet, 1, MAX_TRIAL_COUNT);
     }
 
+    /** Returns a runner with the same counts whose trials are independent of this one's. */
+    public TrialRunner deriveRunner(String streamName) {
+        return new TrialRunner(Sampling.deriveSeed(seed, streamName, 0), trialCount, trialsPerFleet, progress);
+    }
+
     /**
      * Returns the results of each scenario. Scenarios that differ only in the rollout share their histories, and
      * {@code trialFactory} is called once per history.

@@ -9,10 +9,7 @@ import dev.koru.gate.plan.GatePlanner;
 import dev.koru.gate.plan.StageSpec;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetModel;
-import dev.koru.simulator.fleet.HealthSink;
-import dev.koru.simulator.fleet.ReportFeed;
 import dev.koru.simulator.scenario.Scenario;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
@@ -44,16 +41,6 @@ public record TrialSetup(FleetModel model, FleetHistory history, GatePlan plan) 
                 planner.drawPlan(stages, EnumSet.allOf(Metric.class), rollout.allowUnwatched(), model.getRunSeed()));
     }
 
-    /** Starts the sites of the first stage and runs their warm-up, which ends at {@code stageStartMillis}. */
-    public ReportFeed warmUpSites(long stageStartMillis, HealthSink sink) {
-        Duration warmUp = model.getScenario().evaluation().warmUp();
-        ReportFeed feed = new ReportFeed(model, selectSites(0), stageStartMillis - warmUp.toMillis(), sink);
-        while (feed.getElapsedSeconds() < warmUp.toSeconds()) {
-            feed.advanceOneSecond();
-        }
-        return feed;
-    }
-
     /** Returns the number of stages that the trial runs. */
     public int countStages() {
         Integer lastStage = model.getScenario().evaluation().lastStage();
@@ -68,11 +55,16 @@ public record TrialSetup(FleetModel model, FleetHistory history, GatePlan plan) 
         boolean hasDisturbance = Stream.concat(
                         model.getScenario().effects().stream(), model.getScenario().scriptedNuisance().stream())
                 .anyMatch(disturbance -> disturbance.stage() <= stageIndex + 1);
-        BitSet canaryCohorts = getCanaryCohorts(hasDisturbance ? countStages() - 1 : stageIndex);
-        boolean canarySitesOnly = model.getScenario().evaluation().canarySitesOnly();
+        return model.getScenario().evaluation().canarySitesOnly()
+                ? listCanarySites(hasDisturbance ? countStages() - 1 : stageIndex)
+                : model.getLayout().getSites();
+    }
+
+    /** Returns the sites that have a canary in a stage. */
+    public List<FleetLayout.Site> listCanarySites(int stageIndex) {
+        BitSet canaryCohorts = getCanaryCohorts(stageIndex);
         return model.getLayout().getSites().stream()
-                .filter(site -> !canarySitesOnly
-                        || site.cohorts().stream().anyMatch(cohort -> canaryCohorts.get(cohort.index())))
+                .filter(site -> site.cohorts().stream().anyMatch(cohort -> canaryCohorts.get(cohort.index())))
                 .toList();
     }
 

@@ -87,6 +87,21 @@ public final class ReportFeed {
         }
     }
 
+    /** Reports every robot as idle. The feed must not be advanced afterwards. */
+    public void stopRobots() {
+        for (Site site : sites) {
+            for (int robot = site.firstRobot(); robot < site.firstRobot() + site.robotCount(); robot++) {
+                sink.setRobotState(robot, false, onCandidate.get(robot));
+            }
+        }
+    }
+
+    public void advanceSeconds(long secondCount) {
+        for (long second = 0; second < secondCount; second++) {
+            advanceOneSecond();
+        }
+    }
+
     public void advanceOneSecond() {
         if (elapsedSeconds % WINDOW_SECONDS == 0) {
             buffer.startWindow(elapsedSeconds);

@@ -5,17 +5,22 @@ import java.util.Map;
 
 /** The result of {@code koru gate compare}. Every figure comes from trials that tuning did not see. */
 public record ComparisonReport(int goodTrialCount, int harmfulTrialCount, int horizonSeconds, List<Entry> results) {
-
     /**
-     * The gate or one tuned peer. A delay is censored at {@code horizonSeconds}.
+     * The gate or one tuning of a peer.
      *
-     * @param delayRatio the geometric mean delay over that of the gate
+     * @param otherFalseRollbackCounts by scenario that was not used in tuning, of {@code harmfulTrialCount} trials
      */
     public record Entry(
             String name,
             int falseRollbackCount,
-            Map<String, Double> detectionP50Seconds,
-            double geometricMeanSeconds,
-            double delayRatio,
+            Map<String, Integer> otherFalseRollbackCounts,
+            Map<String, Delays> delaysByOnset,
             List<String> tunedRules) {}
+
+    /**
+     * Delays by harmful scenario, each censored at {@code horizonSeconds}.
+     *
+     * @param delayRatio the geometric mean over that of the gate
+     */
+    public record Delays(Map<String, Double> detectionP50Seconds, double geometricMeanSeconds, double delayRatio) {}
 }

@@ -23,6 +23,7 @@ final class SeriesRecorder implements HealthSink {
     private final int durationSeconds;
     private final Map<String, Group> groups = new LinkedHashMap<>();
     private final Map<Integer, List<Arm>> armsByCohort = new HashMap<>();
+    private final Map<Peer.Rule, List<RunningMaximum>> statisticsByRule = new HashMap<>();
     private final BitSet working = new BitSet();
     private final int[][] nextCountableSeconds;
     private int nowSeconds;
@@ -74,8 +75,12 @@ final class SeriesRecorder implements HealthSink {
         });
     }
 
-    /** Returns the statistic of {@code rule} for each group of its pooling. */
+    /** Returns the statistic of {@code rule} for each group of its pooling. The recording must have ended. */
     List<RunningMaximum> applyRule(Peer.Rule rule) {
+        return statisticsByRule.computeIfAbsent(rule, this::computeStatistics);
+    }
+
+    private List<RunningMaximum> computeStatistics(Peer.Rule rule) {
         int debounceIndex = DEBOUNCE_SECONDS.indexOf(rule.debounceSeconds());
         return groups.values().stream()
                 .filter(group -> group.pooling() == rule.pooling())

@@ -61,6 +61,7 @@ public record Scenario(
      * @param stageTimeout the time after which a stage without a verdict ends the trial as held
      * @param lastStage the stage whose advance ends the trial, or null to run every stage
      * @param canarySitesOnly whether a site is simulated only from the stage in which it gets a canary, for speed
+     * @param allSitesMargin the time before and after the start of the first stage in which the other sites run too
      */
     public record Evaluation(
             Duration warmUp,
@@ -68,9 +69,11 @@ public record Scenario(
             Duration stageTimeout,
             @Nullable Integer lastStage,
             boolean canarySitesOnly,
+            Duration allSitesMargin,
             HistorySource historySource) {
         public Evaluation {
             Checks.requirePositive("stage_timeout", stageTimeout);
+            Checks.require(allSitesMargin.compareTo(warmUp) <= 0, "all_sites_margin must be at most warm_up");
             Checks.require(
                     warmUp.toMillis() % 60_000 == 0 && warmUp.toHours() < 24,
                     "warm_up must be whole minutes, below 24h");

@@ -56,6 +56,7 @@ evaluation:
   stage_timeout: 24h
   last_stage: null
   canary_sites_only: false
+  all_sites_margin: 20m
   history_source: monitored
 
 # docs/simulator.md describes these keys.

@@ -22,17 +22,26 @@ class PeerComparisonTest {
 
         ComparisonReport report = new PeerComparison(
                         ScenarioLoader.parse(GOOD_SCENARIO),
-                        Map.of("x10", harmful),
+                        Map.of("surge", ScenarioLoader.parse(GOOD_SCENARIO + "scripted_nuisance: [{factor: 8}]")),
+                        Map.of("0s", Map.of("x10", harmful)),
                         new TrialRunner(1, 200, 200, () -> {}),
                         new TrialRunner(1, 20, 200, () -> {}))
                 .runComparison();
 
         assertThat(report.results())
-                .extracting(ComparisonReport.Entry::name)
-                .containsExactly("koru", "interval_threshold", "mann_whitney_judge", "mixture_sprt");
+                .extracting(entry -> entry.name().split(" ", -1)[0])
+                .containsOnly("koru", "interval_threshold", "mann_whitney_judge", "mixture_sprt");
+        assertThat(report.results().get(0).otherFalseRollbackCounts()).containsEntry("surge", 0);
+        assertThat(report.results())
+                .as("a rule that compares with history alarms in a surge")
+                .anySatisfy(entry -> assertThat(entry.otherFalseRollbackCounts().get("surge"))
+                        .isGreaterThan(10));
         assertThat(report.results()).allSatisfy(entry -> {
             assertThat(entry.falseRollbackCount()).isLessThanOrEqualTo(16);
-            assertThat(entry.geometricMeanSeconds()).isBetween(5.0, 600.0);
+            assertThat(entry.delaysByOnset())
+                    .hasEntrySatisfying(
+                            "0s",
+                            delays -> assertThat(delays.geometricMeanSeconds()).isBetween(5.0, 600.0));
         });
     }
 }
