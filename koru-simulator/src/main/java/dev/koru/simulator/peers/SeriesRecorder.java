@@ -18,6 +18,9 @@ final class SeriesRecorder implements HealthSink {
     /** Rates are summed as integers, so that a group with no working robot expects exactly zero. */
     private static final double RATE_SCALE = 1e12;
 
+    /** Debouncing starts this long before the stage, so that repeats of an earlier incident do not count. */
+    private static final int REPEAT_SECONDS = 10;
+
     private final FleetLayout layout;
     private final long[] scaledRates;
     private final int durationSeconds;
@@ -121,14 +124,14 @@ final class SeriesRecorder implements HealthSink {
 
     @Override
     public void addIncident(int robotIndex, Metric metric) {
-        if (metric != Metric.TAKEOVER || nowSeconds <= 0) {
+        if (metric != Metric.TAKEOVER || nowSeconds < -REPEAT_SECONDS) {
             return;
         }
         for (int debounceIndex = 0; debounceIndex < nextCountableSeconds.length; debounceIndex++) {
             if (nowSeconds >= nextCountableSeconds[debounceIndex][robotIndex]) {
                 nextCountableSeconds[debounceIndex][robotIndex] = nowSeconds + DEBOUNCE_SECONDS.get(debounceIndex);
                 for (Arm arm : getArms(robotIndex)) {
-                    arm.counts[debounceIndex][arm.currentIndex]++;
+                    arm.counts[debounceIndex][arm.currentIndex] += nowSeconds > 0 ? 1 : 0;
                 }
             }
         }

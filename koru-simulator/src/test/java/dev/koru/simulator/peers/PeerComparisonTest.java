@@ -41,7 +41,7 @@ class PeerComparisonTest {
             assertThat(entry.delaysByOnset())
                     .hasEntrySatisfying(
                             "0s",
-                            delays -> assertThat(delays.geometricMeanSeconds()).isBetween(5.0, 600.0));
+                            delays -> assertThat(delays.geometricMeanSeconds()).isBetween(2.0, 600.0));
         });
     }
 }
