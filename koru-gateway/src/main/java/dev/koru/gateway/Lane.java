@@ -69,7 +69,7 @@ final class Lane<W extends BatchWriter> {
         }
         if (hasMore && nowMillis - purgeTimeMillis >= PURGE_PERIOD_MILLIS) {
             purgeTimeMillis = nowMillis;
-            items.removeIf(item -> dropIfObsolete(item, nowMillis - item.getArrivalMillis()));
+            items.removeIf(item -> item.isObsolete(nowMillis - item.getArrivalMillis()));
         }
     }
 
@@ -84,7 +84,7 @@ final class Lane<W extends BatchWriter> {
                 && items.element().getGeneration() <= batchGeneration) {
             LaneItem<W> item = items.remove();
             long waitMillis = Math.max(0, nowMillis - item.getArrivalMillis());
-            if (item.getGeneration() == batchGeneration && !dropIfObsolete(item, waitMillis)) {
+            if (item.getGeneration() == batchGeneration && !item.isObsolete(waitMillis)) {
                 item.writeTo(writer, (int) Math.min(waitMillis, Integer.MAX_VALUE));
                 itemsByOwner
                         .computeIfAbsent(item.getSession().getEventLoop(), owner -> new ArrayList<>())
@@ -97,14 +97,6 @@ final class Lane<W extends BatchWriter> {
         client.send(() -> createRequest(batch, nowMillis))
                 .thenAccept(response -> completeBatch(itemsByOwner, response));
         return writer.estimateSizeBytes() >= MAX_BATCH_BYTES;
-    }
-
-    private static boolean dropIfObsolete(LaneItem<?> item, long waitMillis) {
-        boolean obsolete = item.isObsolete(waitMillis);
-        if (obsolete) {
-            item.getSession().getEventLoop().execute(item::onDropped);
-        }
-        return obsolete;
     }
 
     private IngestRequest.Builder createRequest(Batch.Builder batch, long sealMillis) {

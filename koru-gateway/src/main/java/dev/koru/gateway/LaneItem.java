@@ -22,9 +22,6 @@ abstract class LaneItem<W extends BatchWriter> {
     /** Runs on the session's event loop once the frame is durable on a majority. */
     void onStored(boolean gateReachable, long nowMillis) {}
 
-    /** Runs on the session's event loop after the lane has dropped the item as obsolete. */
-    void onDropped() {}
-
     final RobotSession getSession() {
         return session;
     }

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Puts one session's frames on the lanes and collects their acknowledgements. A frame that uses both lanes gets one
- * acknowledgement, because a socket write is the largest cost per frame.
+ * Puts one session's frames on the lanes and collects their acknowledgements. Those wait for the robot's next frame, unless
+ * the robot needs the credit: a write directly after a read finds the connection in the CPU cache, and carries TCP's ACK.
  */
 final class ReportForwarder {
     /** The gate ignores older summaries, and the raw reports have the same data. */
@@ -33,7 +33,8 @@ final class ReportForwarder {
     private long storedSummarySequence;
     private int storedBytes;
     private int unacknowledgedBytes;
-    private int undeliveredItemCount;
+    private long summaryStoredMillis;
+    private boolean acknowledgementPending;
     private final AtomicInteger statusCount = new AtomicInteger();
     private volatile boolean closed;
 
@@ -50,25 +51,18 @@ final class ReportForwarder {
         return partition;
     }
 
-    /** Returns false for a connection with which the robot only probes this gateway. */
-    boolean hasForwardedStatus() {
-        return statusCount.get() > 0;
-    }
-
     LeaseRenewal getLease() {
         return lease;
     }
 
     void forwardFrame(ReportFrame frame, boolean viewIsCurrent, long nowMillis) {
         if (frame.getSummariesCount() > 0 || frame.hasStatus()) {
-            undeliveredItemCount++;
             partition.getSummaryLane().addItem(new SummaryItem(frame, nowMillis));
         }
         for (ReportBlock block : frame.getBlocksList()) {
             unacknowledgedBytes += RobotLimits.getBlockCost(block);
             HealthReport.checkRange(
                     "the cost of the unacknowledged blocks", unacknowledgedBytes, RobotLimits.BULK_WINDOW_BYTES);
-            undeliveredItemCount++;
             getSitePartition(shard, block.getSiteId())
                     .getBulkLane()
                     .addItem(new BlockItem(markRemovedSite(block, viewIsCurrent), nowMillis));
@@ -76,15 +70,21 @@ final class ReportForwarder {
     }
 
     void forwardDisconnection(boolean gatewayFault, long nowMillis) {
-        if (hasForwardedStatus()) {
+        if (statusCount.get() > 0) {
             partition.getSummaryLane().addItem(new DisconnectionItem(gatewayFault, nowMillis));
         }
     }
 
-    Acknowledgement.Builder drainAcknowledgement() {
+    boolean isAcknowledgementPending() {
+        return acknowledgementPending;
+    }
+
+    Acknowledgement.Builder drainAcknowledgement(long nowMillis) {
         Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder()
                 .setSummarySequence(storedSummarySequence)
+                .setDelayMillis(storedSummarySequence == 0 ? 0 : (int) (nowMillis - summaryStoredMillis))
                 .addAllRanges(storedRanges);
+        acknowledgementPending = false;
         storedRanges.clear();
         unacknowledgedBytes -= storedBytes;
         storedBytes = 0;
@@ -111,13 +111,6 @@ final class ReportForwarder {
         return partitions.get(siteId % partitions.size());
     }
 
-    private void completeItem(long nowMillis) {
-        undeliveredItemCount--;
-        if (!closed && (undeliveredItemCount == 0 || storedBytes >= RobotLimits.BULK_WINDOW_BYTES / 4)) {
-            session.sendAcknowledgement(nowMillis);
-        }
-    }
-
     private final class SummaryItem extends LaneItem<SummaryBatchWriter> {
         private final ReportFrame frame;
         private final long ticket = shard.getServices().confirmer().takeTicket();
@@ -140,20 +133,16 @@ final class ReportForwarder {
         }
 
         @Override
-        void onDropped() {
-            undeliveredItemCount--;
-        }
-
-        @Override
         void onStored(boolean gateReachable, long nowMillis) {
             if (frame.getSummariesCount() > 0) {
                 storedSummarySequence =
                         frame.getSummaries(frame.getSummariesCount() - 1).getSequence();
+                summaryStoredMillis = nowMillis;
+                acknowledgementPending = true;
                 if (gateReachable) {
                     lease.recordDelivery(frame.getLeaseNonce(), ticket, getArrivalMillis(), shard.getConfirmedRound());
                 }
             }
-            completeItem(nowMillis);
         }
     }
 
@@ -184,7 +173,10 @@ final class ReportForwarder {
                     .setReportCount(block.getReportCount())
                     .build());
             storedBytes += RobotLimits.getBlockCost(block);
-            completeItem(nowMillis);
+            acknowledgementPending = true;
+            if (!closed && storedBytes >= RobotLimits.BULK_WINDOW_BYTES / 4) {
+                session.sendAcknowledgement(nowMillis);
+            }
         }
     }
 

@@ -101,10 +101,11 @@ final class RobotSession {
 
     void acceptFrame(ReportFrame frame, long nowMillis) {
         receiveTimeMillis = nowMillis;
-        if (standby) {
-            sendAcknowledgement(nowMillis);
-        } else {
+        if (!standby) {
             forwarder.forwardFrame(frame, awaitedStamp == null, nowMillis);
+        }
+        if (standby || forwarder.isAcknowledgementPending()) {
+            sendAcknowledgement(nowMillis);
         }
     }
 
@@ -143,7 +144,7 @@ final class RobotSession {
 
     void sendAcknowledgement(long nowMillis) {
         Acknowledgement.Builder acknowledgement = forwarder
-                .drainAcknowledgement()
+                .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
                 .setLeaseRolloutId(canaryRolloutId)
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))

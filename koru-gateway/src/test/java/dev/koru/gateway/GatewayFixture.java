@@ -263,6 +263,12 @@ final class GatewayFixture {
             }
         }
 
+        /** Waits until the gateway acknowledges the last frame, which no other frame follows. */
+        void waitForHeartbeat() {
+            int messageCount = messages.size();
+            simulation.runUntil(() -> messages.size() > messageCount, Duration.ofMillis(1500));
+        }
+
         void requestGrant() {
             connection.send(RobotMessage.newBuilder()
                     .setGrantRequest(GrantRequest.newBuilder().setNonce(9).setDigest(CANDIDATE))

@@ -18,8 +18,33 @@ class GatewayReportTest {
     private final GatewayFixture.Robot robot = fixture.connectRobot("canary");
 
     @Test
+    void acknowledgesAFrameWhenTheNextArrives() {
+        robot.sendEverySecond(1, 1);
+        assertThat(robot.getAcknowledgements()).isEmpty();
+
+        robot.sendFrame(GatewayFixture.Robot.createFrame(2));
+        fixture.runForMillis(10);
+        Acknowledgement acknowledgement = robot.getAcknowledgements().get(0);
+        assertThat(acknowledgement.getSummarySequence()).isEqualTo(1);
+        assertThat(acknowledgement.getDelayMillis()).isBetween(800, 1000);
+    }
+
+    @Test
+    void returnsTheCreditOfABacklogWithoutWaitingForAFrame() {
+        for (int sequence = 1; sequence <= 16; sequence++) {
+            robot.sendFrame(GatewayFixture.Robot.createFrame(sequence));
+        }
+        fixture.runForMillis(500);
+
+        assertThat(robot.getAcknowledgements())
+                .flatMap(Acknowledgement::getRangesList)
+                .hasSize(16);
+    }
+
+    @Test
     void acknowledgesBothLanesInOneMessage() {
         robot.sendEverySecond(1, 5);
+        robot.waitForHeartbeat();
 
         assertThat(robot.getAcknowledgements())
                 .hasSize(5)
@@ -40,10 +65,12 @@ class GatewayReportTest {
                 .endsWith(30L);
 
         fixture.bulkLaneStopped = false;
-        fixture.runForMillis(1000);
+        robot.sendEverySecond(31, 31);
+        robot.sendFrame(ReportFrame.newBuilder());
+        fixture.runForMillis(10);
         assertThat(robot.getAcknowledgements())
                 .flatMap(Acknowledgement::getRangesList)
-                .hasSize(30)
+                .hasSize(31)
                 .doesNotHaveDuplicates();
     }
 
@@ -72,7 +99,7 @@ class GatewayReportTest {
 
         assertThat(robot.getAcknowledgements())
                 .extracting(Acknowledgement::getSummarySequence)
-                .containsExactly(36L, 37L, 38L);
+                .containsExactly(35L, 36L, 37L);
     }
 
     @Test
@@ -90,6 +117,7 @@ class GatewayReportTest {
             robot.sendFrame(ReportFrame.newBuilder());
         }
         control.sendEverySecond(1, 2);
+        control.waitForHeartbeat();
 
         assertThat(robot.getRejections()).containsExactly("more than 50 messages per second");
         assertThat(control.getAcknowledgements())

@@ -50,6 +50,7 @@ class GatewayStandbyTest {
         fixture.runForMillis(10);
         robot.sendHello(Hello.newBuilder());
         robot.sendEverySecond(1, 3);
+        robot.waitForHeartbeat();
 
         assertThat(robot.messages.get(0).getDirectiveUpdate().getDirective().getStamp())
                 .isEqualTo(GatewayFixture.createStamp(2));

@@ -140,8 +140,9 @@ final class RobotRecorder {
     private void recordAcknowledgement(Acknowledgement acknowledgement) {
         acknowledgement.getRangesList().forEach(range -> reports.recordAcknowledged(range, clock.getAsLong()));
         while (!summaries.isEmpty() && summaries.getFirst().key() <= acknowledgement.getSummarySequence()) {
-            host.onSummaryAcknowledged(
-                    clock.getAsLong() - summaries.removeFirst().timeMillis());
+            host.onSummaryAcknowledged(clock.getAsLong()
+                    - acknowledgement.getDelayMillis()
+                    - summaries.removeFirst().timeMillis());
         }
         while (!leaseNonces.isEmpty() && leaseNonces.getFirst().key() <= acknowledgement.getLeaseNonce()) {
             SendTime nonce = leaseNonces.removeFirst();
