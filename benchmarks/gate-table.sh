@@ -27,30 +27,42 @@ run_job() {
   fi
 }
 
-peer_options=(--good-trials 2000 --trials 100 --trials-per-fleet 250)
-run_job peers compare stage-1-held.yaml delay/*.yaml "${peer_options[@]}"
-run_job peers-late-onset compare stage-1-held.yaml delay/*.yaml "${peer_options[@]}" --onset 1h
+peer_options=(stage-1-held.yaml delay/*.yaml --good-trials 2000)
+run_job peers compare "${peer_options[@]}" --trials 200 --trials-per-fleet 100
+other_good=(good/{cohort-drift-x2,class-drift-x2,cohort-shocks,faulty-robots-x10}.yaml
+  good/{surge-at-start,shift-change,regional-shock}.yaml)
+run_job peers-obligations compare "${peer_options[@]}" --trials 100 --trials-per-fleet 250 --onset 0s,1h \
+  "${other_good[@]/#/--other-good=}"
 
-for rate_settings in 0.1:24h:240h:100 1:4h:24h:500 6:1h:4h:500; do
-  IFS=: read -r rate stage_duration horizon delay_trial_count <<<"$rate_settings"
-  options=(--set "rates.per_robot_hour=$rate" --set "nuisance.stage_duration=$stage_duration")
-  run_job "delay-rate-$rate" evaluate delay/*.yaml "${options[@]}" --trials "$delay_trial_count" \
-    --set "evaluation.stage_holds=[$horizon]"
-  run_job "promotion-rate-$rate" evaluate ../good-release.yaml harm/fleet-x1.5.yaml "${options[@]}" \
-    --trials 500 --set "evaluation.stage_timeout=$horizon"
+for rate_settings in 0.1:24h:240h:2h:20m:100 1:4h:24h:2h:20m:400 6:1h:4h:30m:6m:200; do
+  IFS=: read -r rate stage_duration horizon warm_up margin delay_trial_count <<<"$rate_settings"
+  options=(--set "rates.per_robot_hour=$rate" --set "nuisance.stage_duration=$stage_duration"
+    --set "evaluation.warm_up=$warm_up" --set "evaluation.all_sites_margin=$margin")
+  for scope in fleet task cohort; do
+    run_job "delay-rate-$rate-$scope" evaluate delay/"$scope"-*.yaml "${options[@]}" --trials "$delay_trial_count" \
+      --set "evaluation.stage_holds=[$horizon]"
+  done
+  run_job "promotion-rate-$rate" evaluate ../good-release.yaml "${options[@]}" --trials "$delay_trial_count" \
+    --set "evaluation.stage_timeout=$horizon" --set evaluation.canary_sites_only=true
 done
-run_job harm evaluate harm/*.yaml --trials 500
-run_job releases evaluate ../bad-release.yaml ../subtle-regression.yaml ../cohort-regression.yaml --trials 1000
+for file in harm/*.yaml ../cohort-regression.yaml; do
+  name=$(basename "$file" .yaml)
+  case $name in
+    fleet-x1.5 | cohort-regression) trial_count=1000 ;;
+    *) trial_count=200 ;;
+  esac
+  run_job "harm-$name" evaluate "$file" --trials "$trial_count" --trials-per-fleet 100 --set evaluation.canary_sites_only=true
+done
 # The counts of a scenario's parts add up.
 for file in good/*.yaml; do
   name=$(basename "$file" .yaml)
   case $name in
     standard) part_count=16 ;;
-    all-stages-held | no-nuisance | short-history) part_count=4 ;;
+    all-sites | all-stages-held | no-nuisance | short-history | *-wide-limits) part_count=4 ;;
     *) part_count=8 ;;
   esac
   for part in $(seq "$part_count"); do
-    run_job "good-$name-part-$part" evaluate "$file" --trials 250
+    run_job "good-$name-part-$part" evaluate "$file" --trials 250 --trials-per-fleet 250
   done
 done
 echo "Shard $shard_index finished at ${SECONDS}s" >&2

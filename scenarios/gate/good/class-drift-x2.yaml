@@ -1,4 +1,4 @@
 description: A good model with twice the hardware and task drift.
 extends: standard.yaml
 nuisance: {drift: {hardware_sigma: 0.1, task_sigma: 0.1}}
-evaluation: {stage_timeout: 4h}
+evaluation: {stage_timeout: 1h}

@@ -60,7 +60,7 @@ final class SitePool {
     void updateShares(Metric metric, long nowMillis) {
         double controlRate = 0;
         for (SiteState site : sites) {
-            controlRate += site.tracker.computeSteadyRate(metric, site.activeCount);
+            controlRate += site.activeCount > 0 ? site.tracker.computeSteadyRate(metric, site.activeCount) : 0;
         }
         Arrays.fill(sharesByScope, 0);
         for (SiteScorer scorer : scorers) {

@@ -27,7 +27,7 @@ public final class StageDesign {
     private static final int MAX_SAMPLED_CANARY_COUNT = 100;
 
     /** The drift, in standard deviations, that limits should tolerate. A stage waits for the worst of many tests. */
-    private static final double MIN_DEVIATION_COUNT = 2.25;
+    private static final double MIN_DEVIATION_COUNT = 1.9;
 
     private static final double RECOMMENDED_DEVIATION_COUNT = 3;
 
