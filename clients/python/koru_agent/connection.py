@@ -6,9 +6,10 @@ import logging
 import select
 import socket
 import time
+from dataclasses import asdict
 from pathlib import Path
 
-from koru_agent.messages import Message
+from koru_agent.messages import HealthReport, Message
 
 PROTOCOL_VERSION = 1
 RECONNECT_DELAY_SECONDS = 0.5
@@ -18,27 +19,34 @@ logger = logging.getLogger(__name__)
 
 
 class AgentConnection:
+    """Declares the reports that the agent did not confirm as a gap on the next connection."""
+
     def __init__(self, socket_path: Path) -> None:
         self._socket_path = socket_path
         self._socket: socket.socket | None = None
         self._next_attempt_time = 0.0
         self._received = bytearray()
         self._unsent = bytearray()
+        self._attached = False
+        self._attach_refused = False
+        self._unconfirmed_report_count = 0
+        self._saved_report_count = 0
 
     def is_open(self) -> bool:
         return self._socket is not None
 
-    def try_reconnect(self) -> bool:
-        """Attach if the connection is closed and an attempt is due. Return True on success."""
-        if self._socket is not None or time.monotonic() < self._next_attempt_time:
+    def try_attach(self) -> bool:
+        """Attach again after a close or a refusal, if an attempt is due. Return True if sent.
+
+        The agent refuses until it has seen the close of the previous control process.
+        """
+        needed = self._socket is None or self._attach_refused
+        if not needed or time.monotonic() < self._next_attempt_time:
             return False
         self._next_attempt_time = time.monotonic() + RECONNECT_DELAY_SECONDS
-        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
-        self._socket.setblocking(False)
-        self._received.clear()
-        self._unsent.clear()
-        if self._socket.connect_ex(str(self._socket_path)) != 0:
-            self.close()
+        self._attached = self._attach_refused = False
+        if self._socket is None:
+            self._open_socket()
         return self.send_message({"type": "attach", "version": PROTOCOL_VERSION})
 
     def send_message(self, message: Message) -> bool:
@@ -50,6 +58,10 @@ class AgentConnection:
             self._transfer_bytes()
         return self.is_open()
 
+    def send_report(self, report: HealthReport) -> bool:
+        self._unconfirmed_report_count += 1
+        return self.send_message({"type": "report", "confirm": True, **asdict(report)})
+
     def receive_messages(self, timeout_seconds: float) -> list[Message]:
         """Return all complete messages, waiting up to timeout_seconds for the first."""
         if self._socket is not None and b"\n" not in self._received:
@@ -58,23 +70,47 @@ class AgentConnection:
             poller.poll(timeout_seconds * 1000)
         self._transfer_bytes()
         *lines, self._received = self._received.split(b"\n")
-        return [json.loads(line) for line in lines]
+        messages = [json.loads(line) for line in lines]
+        for message in messages:
+            self._handle_message(message)
+        return messages
 
     def close(self) -> None:
         if self._socket is not None:
             self._socket.close()
             self._socket = None
 
+    def _open_socket(self) -> None:
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        self._socket.setblocking(False)
+        self._received.clear()
+        self._unsent.clear()
+        self._saved_report_count = 0
+        if self._socket.connect_ex(str(self._socket_path)) != 0:
+            self.close()
+        elif self._unconfirmed_report_count > 0:
+            self.send_message({"type": "gap", "report_count": self._unconfirmed_report_count})
+
+    def _handle_message(self, message: Message) -> None:
+        if message["type"] == "saved":
+            self._unconfirmed_report_count -= message["report_count"] - self._saved_report_count
+            self._saved_report_count = message["report_count"]
+        elif message["type"] == "error" and not self._attached:
+            self._attach_refused = True
+        elif message["type"] == "assignment":
+            self._attached = True
+
     def _transfer_bytes(self) -> None:
         if self._socket is None:
             return
         try:
+            # Reading comes first, so that a failed write does not discard the last confirmations.
             with contextlib.suppress(BlockingIOError):
-                while self._unsent:
-                    del self._unsent[: self._socket.send(self._unsent)]
-            while data := self._socket.recv(65536):
-                self._received += data
-            raise ConnectionResetError("closed by the agent")
+                while data := self._socket.recv(65536):
+                    self._received += data
+                raise ConnectionResetError("closed by the agent")
+            while self._unsent:
+                del self._unsent[: self._socket.send(self._unsent)]
         except BlockingIOError:
             pass
         except OSError as error:

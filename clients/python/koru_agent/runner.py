@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
-from dataclasses import asdict, replace
+from dataclasses import replace
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -63,8 +63,11 @@ class ModelRunner(Generic[Model]):
         return self._running_digest not in (None, allowed_digest, self._assignment.fallback_digest)
 
     def send_report(self, report: HealthReport) -> bool:
-        """Send a report about the running model. Return False if the agent is unreachable."""
-        return self._connection.send_message({"type": "report", **asdict(report)})
+        """Send a report about the running model. Return False if the agent is unreachable.
+
+        A report that the agent does not save becomes part of a gap in the cluster's totals.
+        """
+        return self._connection.send_report(report)
 
     def report_failure(self) -> None:
         """Unload the running model after it raised an error, and tell the agent."""
@@ -89,8 +92,8 @@ class ModelRunner(Generic[Model]):
                 logger.error("The agent refused a request: %s", message["message"])
         if not self._connection.is_open():
             self._assignment = replace(self._assignment, preload_digest=None, permit=None)
-            if self._connection.try_reconnect():
-                self._announce_running_model()
+        if self._connection.try_attach():
+            self._announce_running_model()
         self._update_loads()
 
     def _update_loads(self) -> None:

@@ -1,6 +1,7 @@
 import contextlib
 import json
 import logging
+import select
 import socket
 import tempfile
 import time
@@ -32,15 +33,24 @@ class ModelRunnerTest(unittest.TestCase):
         self.stop_reasons: list[str] = []
         self.runner = ModelRunner(self.directory / "socket", load_model, self.stop_reasons.append)
         self.addCleanup(self.runner.close)
-        with socket.socket(socket.AF_UNIX) as server:
-            server.bind(str(self.directory / "socket"))
-            server.listen()
-            self.assertIsNone(self.runner.select_model())
-            self.agent = server.accept()[0]
-        self.addCleanup(self.agent.close)
-        self.received = b""
+        self.server = socket.socket(socket.AF_UNIX)
+        self.addCleanup(self.server.close)
+        self.server.bind(str(self.directory / "socket"))
+        self.server.listen()
+        self.assertIsNone(self.runner.select_model())
+        self.accept_connection()
         self.send_assignment()
         self.wait_until(lambda: self.runner.select_model() == "old model")
+
+    def accept_connection(self) -> None:
+        def is_connecting() -> bool:
+            self.runner.select_model()
+            return bool(select.select([self.server], [], [], 0)[0])
+
+        self.wait_until(is_connecting)
+        self.agent = self.server.accept()[0]
+        self.addCleanup(self.agent.close)
+        self.received = b""
 
     def send_assignment(self, **fields: object) -> None:
         defaults = dict(fallback_digest="old", preload_digest=None, permit=None, revert_sequence=0)
@@ -91,9 +101,27 @@ class ModelRunnerTest(unittest.TestCase):
     def test_reverts_when_the_agent_exits(self) -> None:
         self.grant_new_model()
         self.assertEqual(self.runner.select_model(), "new model")
+        self.server.close()
         self.agent.close()
         self.assertEqual(self.runner.select_model(), "old model")
         self.assertFalse(self.runner.send_report(HealthReport(1000, working=True)))
+
+    def test_declares_unconfirmed_reports_as_a_gap(self) -> None:
+        report = HealthReport(1000, working=True)
+        for _ in range(5):
+            self.runner.send_report(report)
+        self.agent.sendall(b'{"type": "saved", "report_count": 3}\n')
+        self.agent.close()
+        self.assertFalse(self.runner.send_report(report))
+        self.accept_connection()
+        self.wait_for_message({"type": "gap", "report_count": 3})
+
+    def test_attaches_again_after_a_refusal(self) -> None:
+        self.agent.close()
+        self.accept_connection()
+        self.agent.recv(65536)
+        self.agent.sendall(b'{"type": "error", "message": "already attached"}\n')
+        self.wait_for_message({"type": "attach", "version": 1})
 
     def test_failed_load_is_reported(self) -> None:
         self.send_assignment(preload_digest="missing")

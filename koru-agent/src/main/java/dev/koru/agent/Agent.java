@@ -21,6 +21,7 @@ import dev.koru.protocol.wire.Summary;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,12 +35,14 @@ public final class Agent {
     private final FrameSender sender;
     private final ReportCollector collector;
     private final ModelSupervisor supervisor;
+    private LongConsumer saveListener = sequence -> {};
 
     /** Creates an agent whose {@code network} authenticates as the robot. */
     public Agent(EventLoop eventLoop, Network network, RandomGenerator random, AgentConfig config, AgentPorts ports) {
         bootId = random.nextLong();
         link = new GatewayLink(eventLoop, network, random, config, new LinkListener());
-        spool = new ReportSpool(ports.storage(), config.spoolCapacityBytes());
+        spool = new ReportSpool(
+                ports.storage(), config.spoolCapacityBytes(), sequence -> saveListener.accept(sequence));
         sender = new FrameSender(eventLoop, spool, link::send);
         collector = new ReportCollector(eventLoop, bootId, spool, sender);
         supervisor = new ModelSupervisor(eventLoop, random, config, ports, new SupervisorListener());
@@ -77,6 +80,21 @@ public final class Agent {
     /** Records adjacent past reports, the last of which ends now. They are stored, and the gate does not read them. */
     public void submitBacklog(List<HealthReport> reports) {
         collector.addBacklog(reports);
+    }
+
+    /** Records that {@code reportCount} reports may be lost. They take sequence numbers like any others. */
+    public void submitGap(int reportCount) {
+        collector.addGap(reportCount);
+    }
+
+    /** Returns the sequence number of the last submitted report. */
+    public long getLastSequence() {
+        return collector.getLastSequence();
+    }
+
+    /** After each write of the spool, passes a sequence number through which all reports are durable. */
+    public void setSaveListener(LongConsumer listener) {
+        saveListener = listener;
     }
 
     public long getBootId() {

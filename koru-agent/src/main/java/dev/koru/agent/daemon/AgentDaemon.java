@@ -65,7 +65,7 @@ public final class AgentDaemon implements Closeable {
         ModelStore store = ModelStore.open(LocalDisk.open(Files.createDirectories(directory.getModelDirectory())));
         String installedModel = config.installedModel();
         AgentConfig agentConfig = config.toAgentConfig(
-                installedModel == null || storage.loadState().isPresent()
+                installedModel == null || !storage.needsInstalledModel()
                         ? ""
                         : importModel(store, directory.root().resolve(installedModel)));
         LocalControlProcess control = createControlProcess(eventLoop, directory, config);

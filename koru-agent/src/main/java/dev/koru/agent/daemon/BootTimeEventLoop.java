@@ -3,9 +3,9 @@ package dev.koru.agent.daemon;
 import dev.koru.protocol.runtime.Cancellable;
 import dev.koru.protocol.runtime.EventLoop;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 
 /**
@@ -14,7 +14,7 @@ import java.time.Duration;
  * That file truncates to 10 ms, so the clock lags by up to 10 ms, and deadlines derived from it are never late.
  */
 final class BootTimeEventLoop implements EventLoop {
-    private static final Path UPTIME_FILE = Path.of("/proc/uptime");
+    private static final RandomAccessFile UPTIME_FILE = openUptimeFile();
     private static final long UPTIME_RESOLUTION_NANOS = 10_000_000;
 
     private final EventLoop delegate;
@@ -56,9 +56,19 @@ final class BootTimeEventLoop implements EventLoop {
         delegate.execute(task);
     }
 
-    private static long readUptimeNanos() {
+    private static RandomAccessFile openUptimeFile() {
         try {
-            String content = Files.readString(UPTIME_FILE);
+            return new RandomAccessFile("/proc/uptime", "r");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static synchronized long readUptimeNanos() {
+        try {
+            byte[] buffer = new byte[32];
+            UPTIME_FILE.seek(0);
+            String content = new String(buffer, 0, UPTIME_FILE.read(buffer), StandardCharsets.US_ASCII);
             return Long.parseLong(content.substring(0, content.indexOf(' ')).replace(".", ""))
                     * UPTIME_RESOLUTION_NANOS;
         } catch (IOException e) {

@@ -31,10 +31,12 @@ final class FencingState {
     FencingState(AgentStorage storage, String installedDigest, Runnable onDurable) {
         this.storage = storage;
         this.onDurable = onDurable;
-        state = storage.loadState()
-                .orElseGet(() -> AgentState.newBuilder()
-                        .setKnownGood(ModelSlot.newBuilder().setDigest(installedDigest))
-                        .build());
+
+        AgentState.Builder initialState = storage.loadState().orElse(AgentState.getDefaultInstance()).toBuilder();
+        if (storage.needsInstalledModel()) {
+            initialState.getKnownGoodBuilder().setDigest(installedDigest);
+        }
+        state = initialState.build();
     }
 
     AgentState getState() {

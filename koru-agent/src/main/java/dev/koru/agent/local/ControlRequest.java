@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
+import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
 import dev.koru.api.json.MappingErrors;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ControlRequest.Running.class, name = "running"),
     @JsonSubTypes.Type(value = ControlRequest.Failed.class, name = "failed"),
     @JsonSubTypes.Type(value = ControlRequest.Report.class, name = "report"),
+    @JsonSubTypes.Type(value = ControlRequest.Gap.class, name = "gap"),
     @JsonSubTypes.Type(value = ControlRequest.GetStatus.class, name = "get_status")
 })
 public sealed interface ControlRequest {
@@ -35,7 +37,7 @@ public sealed interface ControlRequest {
             return request;
         } catch (InvalidTypeIdException e) {
             throw new IllegalArgumentException(
-                    "expected an object whose type is attach, detach, safe_point, running, failed, report or get_status",
+                    "expected an object whose type is attach, detach, safe_point, running, failed, report, gap or get_status",
                     e);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(MappingErrors.describe(e), e);
@@ -77,7 +79,7 @@ public sealed interface ControlRequest {
         }
     }
 
-    /** A health report that ends now. */
+    /** A health report that ends now. {@code confirm} requests a {@link ControlResponse.Saved}. */
     record Report(
             Integer intervalMillis,
             Boolean working,
@@ -85,7 +87,8 @@ public sealed interface ControlRequest {
             int safetyStopCount,
             int takeoverCount,
             int pickFailureCount,
-            int pickAttemptCount)
+            int pickAttemptCount,
+            boolean confirm)
             implements ControlRequest {
         HealthReport toHealthReport() {
             return new HealthReport(
@@ -96,6 +99,13 @@ public sealed interface ControlRequest {
                     takeoverCount,
                     pickFailureCount,
                     pickAttemptCount);
+        }
+    }
+
+    /** Declares reports that no agent has confirmed. It is always confirmed, as that many reports. */
+    record Gap(int reportCount) implements ControlRequest {
+        public Gap {
+            Validation.requireRange("report_count", reportCount, 1, SpoolBlock.MAX_GAP_REPORT_COUNT);
         }
     }
 

@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -33,6 +35,7 @@ public final class ControlSocket implements Closeable {
     private final EventLoop eventLoop;
     private final Agent agent;
     private final LocalControlProcess control;
+    private final Map<SocketClient, ReportConfirmer> confirmers = new LinkedHashMap<>();
     private final Semaphore clientPermits = new Semaphore(MAX_CLIENTS);
 
     private ControlSocket(ServerSocketChannel server, EventLoop eventLoop, Agent agent, LocalControlProcess control) {
@@ -50,6 +53,7 @@ public final class ControlSocket implements Closeable {
                 ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(UnixDomainSocketAddress.of(path));
         Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));
         ControlSocket socket = new ControlSocket(server, eventLoop, agent, control);
+        eventLoop.execute(() -> agent.setSaveListener(socket::confirmReports));
         startThread("control-accept", socket::acceptClients);
         return socket;
     }
@@ -91,30 +95,54 @@ public final class ControlSocket implements Closeable {
     }
 
     private void readRequests(SocketClient client) {
+        Semaphore requestPermit = new Semaphore(1);
         try {
             for (Optional<byte[]> line = client.readLine(); line.isPresent(); line = client.readLine()) {
                 byte[] content = line.get();
                 runOrRefuse(client, () -> {
                     ControlRequest request = ControlRequest.parse(content);
-                    runOnEventLoop(() -> runOrRefuse(client, () -> handleRequest(client, request)));
+                    requestPermit.acquireUninterruptibly();
+                    eventLoop.execute(() -> {
+                        requestPermit.release();
+                        if (server.isOpen()) {
+                            runOrRefuse(client, () -> handleRequest(client, request));
+                        }
+                    });
                 });
             }
         } catch (IOException e) {
             LOG.info("A control socket connection failed: {}", e.getMessage());
             client.send(new ControlResponse.Refusal(String.valueOf(e.getMessage())));
         }
-        runOnEventLoop(() -> control.onClientClosed(client));
-        client.finishWriting();
+        runOnEventLoop(() -> {
+            confirmers.remove(client);
+            control.onClientClosed(client);
+            client.finishWriting();
+        });
     }
 
     private void handleRequest(SocketClient client, ControlRequest request) {
         if (request instanceof ControlRequest.Report report) {
             agent.submitReport(report.toHealthReport());
+            if (report.confirm()) {
+                requestConfirmation(client, 1);
+            }
+        } else if (request instanceof ControlRequest.Gap gap) {
+            agent.submitGap(gap.reportCount());
+            requestConfirmation(client, gap.reportCount());
         } else if (request instanceof ControlRequest.GetStatus) {
             client.send(createStatus());
         } else {
             control.handleRequest(client, request);
         }
+    }
+
+    private void requestConfirmation(SocketClient client, int reportCount) {
+        confirmers.computeIfAbsent(client, ReportConfirmer::new).addReports(reportCount, agent.getLastSequence());
+    }
+
+    private void confirmReports(long durableSequence) {
+        confirmers.values().forEach(confirmer -> confirmer.confirmReports(durableSequence));
     }
 
     private ControlResponse.Status createStatus() {
@@ -130,14 +158,12 @@ public final class ControlSocket implements Closeable {
     }
 
     private void runOnEventLoop(Runnable task) {
-        Semaphore completion = new Semaphore(0);
+
         eventLoop.execute(() -> {
             if (server.isOpen()) {
                 task.run();
             }
-            completion.release();
         });
-        completion.acquireUninterruptibly();
     }
 
     private static void runOrRefuse(SocketClient client, Runnable task) {

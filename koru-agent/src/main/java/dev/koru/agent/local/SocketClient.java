@@ -26,10 +26,10 @@ final class SocketClient {
         this.channel = channel;
     }
 
-    /** Queues {@code response}. An assignment replaces a queued one. A full queue closes the connection. */
+    /** Queues {@code response}. An assignment or a confirmation replaces a queued one. A full queue closes the connection. */
     void send(ControlResponse response) {
-        if (response instanceof ControlResponse.Assignment) {
-            responses.removeIf(ControlResponse.Assignment.class::isInstance);
+        if (response instanceof ControlResponse.Assignment || response instanceof ControlResponse.Saved) {
+            responses.removeIf(response.getClass()::isInstance);
         }
         if (!responses.offer(response)) {
             close();

@@ -29,6 +29,16 @@ final class BlockBuilder {
         endMillis = reportEndMillis;
     }
 
+    /** Numbers reports whose content is lost. The block must be empty, and sealed next. */
+    void addGap(int gapReportCount, long gapEndMillis) {
+        reportCount = gapReportCount;
+        endMillis = gapEndMillis;
+    }
+
+    long getLastSequence() {
+        return firstSequence + reportCount - 1;
+    }
+
     boolean isEmpty() {
         return reportCount == 0;
     }

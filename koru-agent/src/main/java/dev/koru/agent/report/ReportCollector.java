@@ -70,6 +70,17 @@ public final class ReportCollector {
         sender.flush();
     }
 
+    /** Spools a gap, which the next frame carries. */
+    public void addGap(int reportCount) {
+        sealBlock();
+        blockBuilder.addGap(reportCount, eventLoop.getTimeMillis());
+        sealBlock();
+    }
+
+    public long getLastSequence() {
+        return blockBuilder.getLastSequence();
+    }
+
     /** Sends a summary that covers no time, and carries only a model and a failure flag. */
     public void addFailure(Summary.Builder failure) {
         closeSummary();

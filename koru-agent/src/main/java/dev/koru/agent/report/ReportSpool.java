@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * The unacknowledged raw reports, in memory and mirrored to storage. Adjacent unsent blocks are merged, and the newest
@@ -23,8 +24,11 @@ public final class ReportSpool {
 
     private final AgentStorage storage;
     private final long capacityBytes;
+    private final LongConsumer saveListener;
     private final Deque<SpoolBlock> unsentBlocks = new ArrayDeque<>(2);
+    /** The blocks that exceeded the capacity. They merge, so they do not count against it. */
     private final Deque<SpoolBlock> unsentGaps = new ArrayDeque<>(0);
+
     private final List<SentBlock> sentBlocks = new ArrayList<>(2);
     private long unsentBytes;
     private int usedWindowBytes;
@@ -32,7 +36,9 @@ public final class ReportSpool {
 
     private record SentBlock(SpoolBlock block, int cost) {}
 
-    public ReportSpool(AgentStorage storage, long capacityBytes) {
+    /** {@code saveListener} receives a sequence number through which the reports of this boot are durable. */
+    public ReportSpool(AgentStorage storage, long capacityBytes, LongConsumer saveListener) {
+        this.saveListener = saveListener;
         this.storage = storage;
         this.capacityBytes = capacityBytes;
         storage.loadBlocks().forEach(this::enqueueBlock);
@@ -49,8 +55,10 @@ public final class ReportSpool {
 
     void addBlock(SpoolBlock block) {
         enqueueBlock(block);
-        if (!storage.appendBlock(block, unsentBytes + usedWindowBytes)) {
-            saveBlocks(() -> {});
+        long lastSequence = block.firstSequence() + block.reportCount() - 1;
+        Runnable onDurable = () -> saveListener.accept(lastSequence);
+        if (!storage.appendBlock(block, unsentBytes + usedWindowBytes, onDurable)) {
+            saveBlocks(onDurable);
         }
     }
 
@@ -82,7 +90,7 @@ public final class ReportSpool {
             if (usedWindowBytes + cost > (current ? RobotLimits.BULK_WINDOW_BYTES : BACKLOG_WINDOW_BYTES)) {
                 break;
             }
-            unsentBytes -= queue.getLast().getSizeBytes();
+            unsentBytes -= unsentBlocks.isEmpty() ? 0 : queue.getLast().getSizeBytes();
             usedWindowBytes += cost;
             sentBlocks.add(new SentBlock(queue.removeLast(), cost));
             blocks.add(block);
@@ -127,7 +135,7 @@ public final class ReportSpool {
     }
 
     private void enqueueBlock(SpoolBlock block) {
-        mergeInto(block.isGap() ? unsentGaps : unsentBlocks, block);
+        unsentBytes += mergeInto(unsentBlocks, block);
         while (unsentBytes > capacityBytes) {
             SpoolBlock oldest = unsentBlocks.removeFirst();
             unsentBytes -= oldest.getSizeBytes();
@@ -135,13 +143,13 @@ public final class ReportSpool {
         }
     }
 
-    private void mergeInto(Deque<SpoolBlock> queue, SpoolBlock block) {
+    /** Returns the growth of {@code queue} in bytes. */
+    private static int mergeInto(Deque<SpoolBlock> queue, SpoolBlock block) {
         if (!queue.isEmpty() && queue.getLast().canMerge(block)) {
-            unsentBytes -= queue.getLast().getSizeBytes();
             queue.addLast(queue.removeLast().merge(block));
-        } else {
-            queue.addLast(block);
+            return block.reports().size();
         }
-        unsentBytes += queue.getLast().getSizeBytes();
+        queue.addLast(block);
+        return block.getSizeBytes();
     }
 }

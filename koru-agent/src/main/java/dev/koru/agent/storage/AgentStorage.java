@@ -11,14 +11,25 @@ public interface AgentStorage {
     /** Returns empty on the first start. */
     Optional<AgentState> loadState();
 
+    /** Returns true while the known-good model is the installed one, and the saved state does not name its file. */
+    default boolean needsInstalledModel() {
+        return loadState()
+                .map(state ->
+                        state.hasKnownGood() && state.getKnownGood().getDigest().isEmpty())
+                .orElse(true);
+    }
+
     /** Runs {@code onDurable} once this state or a later one is durable. */
     void saveState(AgentState state, Runnable onDurable);
 
     /** Returns the saved blocks, oldest first, once. Some may have been acknowledged already. */
     List<SpoolBlock> loadBlocks();
 
-    /** Saves a new block, or returns false if the caller must compact the spool with {@link #replaceBlocks} instead. */
-    boolean appendBlock(SpoolBlock block, long unacknowledgedBytes);
+    /**
+     * Saves a new block, or returns false if the caller must compact the spool with {@link #replaceBlocks} instead. The
+     * callback of a later block may run in place of {@code onDurable}.
+     */
+    boolean appendBlock(SpoolBlock block, long unacknowledgedBytes, Runnable onDurable);
 
     /** Atomically replaces all saved blocks. */
     void replaceBlocks(List<SpoolBlock> blocks, Runnable onDurable);

@@ -67,13 +67,13 @@ public final class DiskStorage implements AgentStorage {
     }
 
     @Override
-    public boolean appendBlock(SpoolBlock block, long unacknowledgedBytes) {
+    public boolean appendBlock(SpoolBlock block, long unacknowledgedBytes, Runnable onDurable) {
         spoolBytes += block.getSizeBytes();
         // The first compaction creates the file, or removes a torn tail.
         if (!spoolCompacted || spoolBytes > unacknowledgedBytes + unacknowledgedBytes / 4 + COMPACTION_SLACK_BYTES) {
             return false;
         }
-        spoolWriter.appendRecord(toRecord(block));
+        spoolWriter.appendRecord(toRecord(block), onDurable);
         return true;
     }
 

@@ -35,7 +35,7 @@ public final class MemoryStorage implements AgentStorage {
 
     /** Saves nothing: the agent calls {@link #replaceBlocks} when it stops. */
     @Override
-    public boolean appendBlock(SpoolBlock block, long unacknowledgedBytes) {
+    public boolean appendBlock(SpoolBlock block, long unacknowledgedBytes, Runnable onDurable) {
         return true;
     }
 

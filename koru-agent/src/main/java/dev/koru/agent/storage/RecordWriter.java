@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ final class RecordWriter {
     private final EventLoop eventLoop;
     private final Executor worker;
     private Batch queuedBatch = Batch.createEmpty();
+    private @Nullable Runnable onAppendDurable;
     private boolean writing;
 
     RecordWriter(RecordFile file, EventLoop eventLoop, Executor worker) {
@@ -37,8 +39,10 @@ final class RecordWriter {
         this.worker = worker;
     }
 
-    void appendRecord(MessageLite record) {
+    /** Of the appends that share a write, only the last runs its callback. */
+    void appendRecord(MessageLite record, Runnable onDurable) {
         queuedBatch.records().add(record);
+        onAppendDurable = onDurable;
         writeQueuedBatch();
     }
 
@@ -51,6 +55,10 @@ final class RecordWriter {
     private void writeQueuedBatch() {
         if (!writing && (queuedBatch.replacement() || !queuedBatch.records().isEmpty())) {
             writing = true;
+            if (onAppendDurable != null) {
+                queuedBatch.callbacks().add(onAppendDurable);
+                onAppendDurable = null;
+            }
             submitBatch(queuedBatch);
             queuedBatch = Batch.createEmpty();
         }

@@ -26,7 +26,7 @@ public record SpoolBlock(
 
     public static final int MAX_ENCODED_BYTES = 4096;
 
-    private static final int MAX_GAP_REPORT_COUNT = 1 << 30;
+    public static final int MAX_GAP_REPORT_COUNT = 1 << 30;
     private static final int MAX_MERGE_SKEW_MILLIS = 500;
     /** The heap that a block occupies besides its reports, including its copy during a compaction. */
     private static final int OVERHEAD_BYTES = 256;
@@ -62,7 +62,7 @@ public record SpoolBlock(
 
     /** Returns what the block counts against the spool's capacity. */
     public int getSizeBytes() {
-        return isGap() ? 0 : OVERHEAD_BYTES + reports.size();
+        return OVERHEAD_BYTES + reports.size();
     }
 
     public SpoolBlock toGap() {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class AgentDaemonTest {
     private static final String ATTACH = "{\"type\":\"attach\",\"version\":1}";
+    private static final String GAP = "{\"type\":\"gap\",\"report_count\":";
     private static final String REPORT = "{\"type\":\"report\",\"working\":true,\"interval_millis\":";
 
     private ServerSocket silentGateway;
@@ -83,6 +84,34 @@ class AgentDaemonTest {
             try (SocketChannel channel = connect()) {
                 assertThat(exchangeLines(channel, "x".repeat(5000))).contains("longer than 4096 bytes");
             }
+        }
+    }
+
+    @Test
+    void confirmsSavedReportsAndGapsOfEachConnection() throws IOException {
+        try (SocketChannel first = connect();
+                SocketChannel second = connect()) {
+            assertThat(exchangeLines(first, REPORT + "10}\n" + REPORT + "10,\"confirm\":true}"))
+                    .isEqualTo("{\"type\":\"saved\",\"report_count\":1}");
+            assertThat(exchangeLines(second, GAP + "0}")).contains("report_count must be between 1");
+            assertThat(exchangeLines(second, GAP + "5}")).contains("\"report_count\":5");
+            assertThat(exchangeLines(first, GAP + "2}")).contains("\"report_count\":3");
+        }
+    }
+
+    @Test
+    void adoptsAnInstalledModelThatIsConfiguredAfterTheFirstStart() throws IOException {
+        String config = Files.readString(directory.getConfigFile());
+        daemon.close();
+        Files.delete(directory.getDataDirectory().resolve("state"));
+        Files.writeString(directory.getConfigFile(), config.replace("installed_model: installed", ""));
+        new AgentDaemon(directory).close();
+
+        Files.writeString(directory.getConfigFile(), config);
+        daemon = new AgentDaemon(directory);
+
+        try (SocketChannel channel = connect()) {
+            assertThat(exchangeLines(channel, ATTACH)).contains(MODEL_A.getDigest());
         }
     }
 

@@ -19,8 +19,8 @@ class FrameSenderTest {
     private final Simulation simulation = new Simulation(1);
     private final EventLoop eventLoop = simulation.addMachine("robot").start().createEventLoop("agent");
     private final List<RobotMessage> messages = new ArrayList<>();
-    private final FrameSender sender =
-            new FrameSender(eventLoop, new ReportSpool(new MemoryStorage(eventLoop), 1 << 20), messages::add);
+    private final FrameSender sender = new FrameSender(
+            eventLoop, new ReportSpool(new MemoryStorage(eventLoop), 1 << 20, sequence -> {}), messages::add);
 
     @Test
     void statusSurvivesAnAcknowledgementThatPrecedesTheNextFrame() {

@@ -10,6 +10,7 @@ import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ReportBlock;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +84,27 @@ class ReportSpoolTest extends SingleRobotFixture {
         robot.agent.stop(() -> cluster.simulation.schedule(Duration.ZERO, robot::cyclePower));
         cluster.runSeconds(1);
         assertSequencesDeliveredOnce(5);
+    }
+
+    @Test
+    void confirmedReportsAndGapsSurvivePowerLoss() {
+        cluster.gateways.forEach(gateway -> gateway.machine.kill());
+        AtomicLong durableSequence = new AtomicLong();
+        robot.agent.setSaveListener(durableSequence::set);
+        robot.submitReports(NORMAL_REPORT, 3);
+        robot.agent.submitGap(5);
+        robot.submitReports(new HealthReport(10, true, 0, 0, 0, 0, 0), 2);
+
+        cluster.simulation.runUntil(() -> durableSequence.get() == 10, Duration.ofSeconds(2));
+        robot.cyclePower();
+        cluster.gateways.forEach(FakeGateway::start);
+        drainSpool();
+
+        assertSequencesDeliveredOnce(10);
+        assertThat(cluster.listBlocks())
+                .filteredOn(ReportBlock::getGap)
+                .extracting(ReportBlock::getReportCount)
+                .containsExactly(5);
     }
 
     private void drainSpool() {

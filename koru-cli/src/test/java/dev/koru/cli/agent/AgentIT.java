@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.koru.cli.Polling;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.security.ClusterAuthority;
 import dev.koru.protocol.security.Credentials;
 import dev.koru.protocol.security.Identity;
@@ -54,7 +55,7 @@ class AgentIT {
         runKoru("cluster start");
         writeFile(
                 "fleet.csv",
-                Stream.of("left", "right", "killed", "hung", "python", "cache", "cached", "renewed")
+                Stream.of("left", "right", "killed", "hung", "python", "cache", "cached", "renewed", "tampered")
                         .map(name -> name + "," + name + ",v1,pick\n")
                         .collect(Collectors.joining("", "robot_id,site,hardware_revision,task\n", "")));
         runKoru("fleet import fleet.csv");
@@ -169,6 +170,31 @@ class AgentIT {
         waitForText("renewed.log", "Renewed the certificate");
         runKoru("fleet revoke renewed");
         waitForText("renewed.log", "is revoked");
+    }
+
+    @Test
+    void refusesAModelThatWasAlteredOnTheGateways() throws Exception {
+        startRollout("signed", "genuine weights", "tampered");
+        String digest = ModelDigests.computeDigest("genuine weights".getBytes(StandardCharsets.UTF_8));
+        List<Path> cachedFiles = Stream.of("node-1", "node-2", "node-3")
+                .map(node -> directory.resolve(".koru/nodes/" + node + "/data/model-cache/" + digest))
+                .toList();
+        for (Path file : cachedFiles) {
+            Files.writeString(file, "altered weights");
+        }
+
+        startAgent("tampered", HOOKS);
+
+        waitForText("tampered.log", "Cannot store model " + digest);
+        waitForText("tampered/active", GOOD_MODEL);
+        assertThat(runKoru("agent status --directory tampered")).contains("model_rejected");
+        assertThat(directory.resolve("tampered/models/" + digest)).doesNotExist();
+        assertThat(readFile("tampered.log")).doesNotContain("Running model: " + digest);
+
+        for (Path file : cachedFiles) {
+            Files.delete(file);
+        }
+        waitForText("tampered/active", "genuine weights");
     }
 
     private Process startAgent(String name, String extraConfig) throws Exception {

@@ -4,6 +4,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
+import dev.koru.controller.proto.ModelRecord;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -111,11 +112,7 @@ public final class Lineages {
                             Integer::sum);
         }
         int defaultIndex = table.getLineagesCount();
-        Lineage empty = Lineage.getDefaultInstance();
-        table.addLineages(
-                state.getDefaultModelDigest().isEmpty()
-                        ? empty
-                        : promoteModel(empty, state.getDefaultModelDigest(), 0));
+        table.addLineages(createDefaultLineage(state));
         for (int cohortId = previous.getCohortRobotCountsCount(); cohortId < fleet.getCohortsCount(); cohortId++) {
             table.addCohortLineageIndexes(
                     robotCountsByClass.getOrDefault(getClassKey(fleet, cohortId), Map.of()).entrySet().stream()
@@ -125,6 +122,19 @@ public final class Lineages {
         }
         // The identity change removes the default lineage if it is unused or a duplicate.
         changeAllCohorts(state.setLineages(table), UnaryOperator.identity());
+    }
+
+    /** A robot can bring a recalled model into a new cohort. */
+    private static Lineage createDefaultLineage(ControllerState.Builder state) {
+        Lineage lineage = Lineage.getDefaultInstance();
+        for (ModelRecord model : state.getModelsList()) {
+            if (model.getRecalled()) {
+                lineage = revokeModel(lineage, model.getManifest().getDigest());
+            }
+        }
+        return state.getDefaultModelDigest().isEmpty()
+                ? lineage
+                : promoteModel(lineage, state.getDefaultModelDigest(), 0);
     }
 
     private static List<String> getClassKey(FleetTable fleet, int cohortId) {

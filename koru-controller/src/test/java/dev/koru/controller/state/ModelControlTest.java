@@ -63,4 +63,12 @@ class ModelControlTest {
                 () -> fixture.applyCommand(command -> command.setRegisterModel(RegisterModel.newBuilder()
                         .setManifest(ModelManifest.newBuilder().setName("v1").setDigest("other")))));
     }
+
+    @Test
+    void recallCoversCohortsOfALaterTask() {
+        fixture.recallModel("v1");
+        fixture.addSite("c", "weld");
+
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).containsExactly("v1");
+    }
 }
