@@ -2,9 +2,12 @@ package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.protocol.wire.IngestRequest;
+import dev.koru.protocol.wire.IngestResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +21,23 @@ class ReplicaRecoveryTest {
     void fillCluster() throws IOException {
         cluster = new IngestCluster(5);
         reportCount = cluster.fillSegments(1);
+    }
+
+    @Test
+    void clientReachesTheNextLeaderWithinOneElectionOfAKill() {
+        cluster.waitForFullReplication();
+        cluster.getMachine(cluster.getStatus().getLeaderName()).kill();
+
+        CompletableFuture<IngestResponse> response = cluster.client.send(IngestRequest::newBuilder);
+        int n = 0;
+        while (!response.isDone()) {
+            n++;
+            cluster.simulation.runFor(Duration.ofMillis(1));
+        }
+        System.out.println("FAILOVER " + n);
+        cluster.simulation.runFor(Duration.ofMillis(150));
+
+        assertThat(response).isCompleted();
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.koru.gate.proto.Counters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** The robots of one cohort that are at risk, and its cumulative events and exposure. Independent of rollouts. */
 final class CohortState {
@@ -198,8 +199,8 @@ final class CohortState {
         }
     }
 
-    List<CohortDay> listHistoryDays(long nowMillis) {
-        return history.listDays(readCounters(nowMillis));
+    Supplier<List<CohortDay>> captureHistoryDays(long nowMillis) {
+        return history.captureDays(readCounters(nowMillis));
     }
 
     /** Replaces the history by {@code days}, aged by {@code elapsedDays}, and opens an empty day. */

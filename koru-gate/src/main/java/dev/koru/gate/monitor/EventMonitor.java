@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * The sparse core of the partition side: its cost depends on state changes and events, not on robot-seconds. Each
@@ -57,7 +58,7 @@ public final class EventMonitor {
         if (elapsedDays > 0) {
             long dayStartMillis = newNowMillis - newNowMillis % FleetHistory.DAY_MILLIS;
             for (CohortState cohort : inventory.getCohorts()) {
-                cohort.startHistoryDay(cohort.listHistoryDays(dayStartMillis), elapsedDays, dayStartMillis);
+                cohort.startHistoryDay(cohort.captureHistoryDays(dayStartMillis).get(), elapsedDays, dayStartMillis);
             }
             attachScorers();
         }
@@ -128,9 +129,18 @@ public final class EventMonitor {
     }
 
     public FleetHistory exportHistory() {
-        Map<Integer, List<CohortDay>> daysByCohort = new TreeMap<>();
-        inventory.getCohorts().forEach(cohort -> daysByCohort.put(cohort.id, cohort.listHistoryDays(nowMillis)));
-        return new FleetHistory(daysByCohort);
+        return captureHistory().get();
+    }
+
+    /** Like {@link #exportHistory}, but leaves most of the work to the result, which any thread may call. */
+    Supplier<FleetHistory> captureHistory() {
+        Map<Integer, Supplier<List<CohortDay>>> captured = new TreeMap<>();
+        inventory.getCohorts().forEach(cohort -> captured.put(cohort.id, cohort.captureHistoryDays(nowMillis)));
+        return () -> {
+            Map<Integer, List<CohortDay>> daysByCohort = new TreeMap<>();
+            captured.forEach((cohortId, days) -> daysByCohort.put(cohortId, days.get()));
+            return new FleetHistory(daysByCohort);
+        };
     }
 
     /** Replaces the history of each configured cohort that {@code history} has. Its newest day becomes yesterday. */

@@ -1,5 +1,6 @@
 package dev.koru.gate.monitor;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.gate.Metric;
 import dev.koru.gate.history.FleetHistory;
@@ -10,6 +11,8 @@ import dev.koru.gate.proto.CohortSnapshot;
 import dev.koru.gate.proto.Counters;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides one cohort's counters and A/A excursions into days. It pauses while the cohort runs a candidate. */
@@ -23,7 +26,7 @@ final class HistoryRecorder {
     private double baselineSeconds;
     private double pickAttemptRate;
     /** A serialized {@link CohortHistory}, which takes a quarter of the memory of the parsed days. */
-    private byte[] closedDays = new byte[0];
+    private ByteString closedDays = ByteString.EMPTY;
 
     private Counters openDay = CohortCounters.ZERO;
     private @Nullable Counters recordingStart = CohortCounters.ZERO;
@@ -55,8 +58,8 @@ final class HistoryRecorder {
         return isRecording() && baselineSeconds >= MIN_BASELINE_SECONDS_PER_ROBOT * robotCount;
     }
 
-    /** Returns all days, newest first. */
-    List<CohortDay> listDays(Counters current) {
+    /** The result lists all days up to now, newest first, on any thread. */
+    Supplier<List<CohortDay>> captureDays(Counters current) {
         List<CohortDay> days = new ArrayList<>();
         Counters counters = computeOpenDay(current);
         if (counters.getActiveMillis() > 0) {
@@ -68,8 +71,9 @@ final class HistoryRecorder {
             counters.getExposureMillisList().forEach(millis -> day.addExposureSeconds(millis / 1000f));
             days.add(day.build());
         }
-        days.addAll(parseClosedDays());
-        return days;
+        ByteString capturedDays = closedDays;
+        return () ->
+                Stream.concat(days.stream(), parseDays(capturedDays).stream()).toList();
     }
 
     /** Replaces all days by {@code days}, aged by {@code elapsedDays}, and opens an empty day. */
@@ -87,7 +91,7 @@ final class HistoryRecorder {
     }
 
     void saveState(CohortSnapshot.Builder state) {
-        state.addAllClosedDays(parseClosedDays()).setOpenDay(openDay);
+        state.setClosedDays(closedDays).setOpenDay(openDay);
         excursions.saveState(state);
         if (recordingStart != null) {
             state.setRecordingStart(recordingStart);
@@ -95,7 +99,7 @@ final class HistoryRecorder {
     }
 
     void restoreState(CohortSnapshot state) {
-        setClosedDays(state.getClosedDaysList());
+        setClosedDays(parseDays(state.getClosedDays()));
         openDay = state.getOpenDay();
         recordingStart = state.hasRecordingStart() ? state.getRecordingStart() : null;
 
@@ -106,16 +110,16 @@ final class HistoryRecorder {
         return recordingStart == null ? openDay : CohortCounters.addInterval(openDay, recordingStart, current);
     }
 
-    private List<CohortDay> parseClosedDays() {
+    private static List<CohortDay> parseDays(ByteString encoded) {
         try {
-            return CohortHistory.parseFrom(closedDays).getDaysList();
+            return CohortHistory.parseFrom(encoded).getDaysList();
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("The serialized history is malformed", e);
         }
     }
 
     private void setClosedDays(List<CohortDay> days) {
-        closedDays = CohortHistory.newBuilder().addAllDays(days).build().toByteArray();
+        closedDays = CohortHistory.newBuilder().addAllDays(days).build().toByteString();
         baselineSeconds = HistoryTotals.sumWorkingSeconds(days);
         pickAttemptRate = HistoryTotals.computePickAttemptRate(days);
         for (Metric metric : Metric.ALL) {

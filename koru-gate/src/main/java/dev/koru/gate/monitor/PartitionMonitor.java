@@ -8,6 +8,7 @@ import dev.koru.gate.proto.Scores;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Turns a partition's deduplicated summaries into the state changes and events of an {@link EventMonitor}. Replicas
@@ -28,7 +29,7 @@ public final class PartitionMonitor {
     private long silenceMaskedUntilMillis;
 
     /**
-     * Parses the result of {@link #createSnapshot}.
+     * Parses the serialized result of {@link #createSnapshot}.
      *
      * @throws IllegalArgumentException if {@code snapshot} is malformed
      */
@@ -130,18 +131,22 @@ public final class PartitionMonitor {
         return events.exportHistory();
     }
 
+    /** See {@link EventMonitor#captureHistory}. */
+    public Supplier<FleetHistory> captureHistory() {
+        return events.captureHistory();
+    }
+
     /** See {@link EventMonitor#importHistory}. */
     public void importHistory(FleetHistory history) {
         events.importHistory(history);
     }
 
-    /** Serializes the whole state, configuration included. */
-    public byte[] createSnapshot() {
+    /** Returns the whole state, configuration included. */
+    public MonitorSnapshot createSnapshot() {
         return events.saveState()
                 .setWatermarkMillis(watermarkMillis)
                 .setSilenceMaskedUntilMillis(silenceMaskedUntilMillis)
-                .build()
-                .toByteArray();
+                .build();
     }
 
     private void addEventIf(boolean occurred, int robotId, Metric metric) {

@@ -1,6 +1,5 @@
 package dev.koru.gate.monitor;
 
-import com.google.protobuf.ByteString;
 import dev.koru.gate.Metric;
 import dev.koru.gate.monitor.RolloutMember.Role;
 import dev.koru.gate.monitor.TotalsAccumulator.Arm;
@@ -168,7 +167,7 @@ final class RolloutMonitor {
     RolloutSnapshot saveState() {
         RolloutSnapshot.Builder state = RolloutSnapshot.newBuilder()
                 .setId(spec.id())
-                .setPlan(ByteString.copyFrom(spec.plan().toBytes()))
+                .setPlan(spec.plan().toByteString())
                 .setCandidateModelId(spec.candidateModelId())
                 .setStage(spec.stage())
                 .addAllRolledBackCohortIds(new TreeSet<>(spec.rolledBackCohortIds()))

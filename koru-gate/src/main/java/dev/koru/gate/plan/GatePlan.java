@@ -1,5 +1,6 @@
 package dev.koru.gate.plan;
 
+import com.google.protobuf.ByteString;
 import dev.koru.gate.Metric;
 import dev.koru.gate.Scope;
 import dev.koru.gate.StoredFormat;
@@ -29,6 +30,8 @@ public final class GatePlan {
     private final Map<Integer, PlannedCohort> cohortsById = new HashMap<>();
     private final Map<Integer, List<PlannedCohort>> cohortsBySite = new TreeMap<>();
     private final Map<Integer, StageDesign> designCache = new ConcurrentHashMap<>();
+
+    private volatile ByteString serialized = ByteString.EMPTY;
 
     GatePlan(Plan message) {
         this.message = message;
@@ -68,6 +71,14 @@ public final class GatePlan {
 
     public byte[] toBytes() {
         return message.toByteArray();
+    }
+
+    /** Like {@link #toBytes}, but serializes the plan only once. */
+    public ByteString toByteString() {
+        if (serialized.isEmpty()) {
+            serialized = message.toByteString();
+        }
+        return serialized;
     }
 
     public List<StageSpec> getStages() {

@@ -7,7 +7,6 @@ import dev.koru.gate.TestFleet;
 import dev.koru.gate.TestRollout;
 import dev.koru.gate.monitor.PartitionMonitor;
 import dev.koru.gate.plan.StageSpec;
-import dev.koru.gate.proto.MonitorSnapshot;
 import dev.koru.gate.proto.Scores;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,7 +24,8 @@ class FailoverTest {
             runStep(continuous, step);
             runStep(restored, step);
             restored.monitors.forEach(PartitionMonitor::exportHistory);
-            restored.monitors.replaceAll(monitor -> PartitionMonitor.fromSnapshot(monitor.createSnapshot()));
+            restored.monitors.replaceAll(monitor ->
+                    PartitionMonitor.fromSnapshot(monitor.createSnapshot().toByteArray()));
             restored.gate = RolloutGate.fromCheckpoint(restored.plan, restored.gate.createCheckpoint());
 
             assertThat(restored.gate.createCheckpoint())
@@ -33,8 +33,8 @@ class FailoverTest {
                     .isEqualTo(continuous.gate.createCheckpoint());
         }
         assertThat(continuous.getNowMillis()).isEqualTo(420_000);
-        assertThat(MonitorSnapshot.parseFrom(restored.monitors.get(0).createSnapshot()))
-                .isEqualTo(MonitorSnapshot.parseFrom(continuous.monitors.get(0).createSnapshot()));
+        assertThat(restored.monitors.get(0).createSnapshot())
+                .isEqualTo(continuous.monitors.get(0).createSnapshot());
     }
 
     @Test

@@ -103,7 +103,10 @@ class SitePoolTest {
                 rollout -> rollout.monitors.forEach(partition -> partition.importHistory(fleet.createHistory())));
         for (int step = 0; step < 60; step++) {
             rollouts.forEach(rollout -> rollout.runUntilAlarm(10));
-            rollouts.get(1).monitors.replaceAll(partition -> PartitionMonitor.fromSnapshot(partition.createSnapshot()));
+            rollouts.get(1)
+                    .monitors
+                    .replaceAll(partition -> PartitionMonitor.fromSnapshot(
+                            partition.createSnapshot().toByteArray()));
         }
 
         assertThat(rollouts.get(1).gate.createCheckpoint())

@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.ingest.state.GatePlanCache;
 import dev.koru.protocol.cluster.ClusterView;
 import dev.koru.protocol.cluster.ControllerClient;
 import dev.koru.protocol.cluster.NodeContext;
@@ -8,6 +9,7 @@ import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.PartitionUpdate;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A node's connections to the controllers, on their own event loop so that no report delays them. Thread-safe. */
@@ -16,16 +18,20 @@ public final class ControllerLink {
 
     private final EventLoop eventLoop;
     private final ControllerClient client;
+    private final Executor viewWorker;
+    private final GatePlanCache plans = new GatePlanCache();
+    private volatile ClusterView receivedView = ClusterView.EMPTY;
     private Consumer<ClusterView> viewListener = changed -> {};
     private volatile ClusterView view = ClusterView.EMPTY;
     private volatile boolean leaderReachable;
 
     public ControllerLink(NodeContext context) {
         eventLoop = context.environment().createEventLoop("ingest-controllers");
+        viewWorker = context.environment().createWorker("ingest-views");
         client = new ControllerClient(context, eventLoop, this::onView);
     }
 
-    /** Starts connecting. {@code listener} runs on the link's event loop. */
+    /** Starts connecting. {@code listener} runs on a worker thread. */
     public void start(Consumer<ClusterView> listener) {
         viewListener = listener;
         client.start();
@@ -35,6 +41,10 @@ public final class ControllerLink {
     /** Returns the latest view, or empty until the first one arrives. */
     Optional<ClusterView> findView() {
         return Optional.of(view).filter(latest -> latest.stamp().getGeneration() > 0);
+    }
+
+    GatePlanCache getPlans() {
+        return plans;
     }
 
     boolean isLeaderReachable() {
@@ -47,7 +57,14 @@ public final class ControllerLink {
     }
 
     private void onView(ClusterView changed) {
-        view = changed;
-        viewListener.accept(changed);
+        receivedView = changed;
+        viewWorker.execute(this::publishView);
+    }
+
+    private void publishView() {
+        ClusterView latest = receivedView;
+        plans.preparePlans(latest.rollouts().getRolloutsList());
+        view = latest;
+        viewListener.accept(latest);
     }
 }

@@ -29,7 +29,10 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         StorageServices storage = context.services().storage();
         store = storage.createStore(context.getGroupName(), context.eventLoop());
         archiver = storage.createArchiver(store, context.getGroupName(), context.eventLoop());
-        log = new PartitionLog(context, new PartitionStateMachine(store, this));
+        log = new PartitionLog(
+                context,
+                new PartitionStateMachine(
+                        store, context.services().controllers().getPlans(), this));
         configuration = new ConfigurationProposer(context, log);
         publisher = new ScorePublisher(context, log);
         statuses = new ReplicaStatuses(context, log, store);
@@ -37,7 +40,15 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         fetcher = new SegmentFetcher(context, store, statuses);
         ReportExporter exporter =
                 new ReportExporter(log, store, fetcher, storage.createExportWorker(context.eventLoop()));
-        requestHandler = new RequestHandler(context, log, store, configuration, statuses, placement, exporter);
+        requestHandler = new RequestHandler(
+                context,
+                log,
+                store,
+                configuration,
+                statuses,
+                placement,
+                exporter,
+                storage.createExportWorker(context.eventLoop()));
         gauges = context.services().metrics().registerReplica(context.partitionId());
     }
 

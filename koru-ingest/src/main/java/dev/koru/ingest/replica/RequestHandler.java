@@ -5,6 +5,7 @@ import dev.koru.consensus.OutcomeUnknownException;
 import dev.koru.consensus.RefusedException;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.ingest.state.ApplyResult;
 import dev.koru.ingest.state.PartitionQueries;
@@ -27,6 +28,7 @@ final class RequestHandler {
     private final ReplicaStatuses statuses;
     private final ReplicaPlacement placement;
     private final ReportExporter exporter;
+    private final BlockingWorker exportWorker;
     private final BulkLane bulkLane = new BulkLane();
 
     RequestHandler(
@@ -36,7 +38,8 @@ final class RequestHandler {
             ConfigurationProposer configuration,
             ReplicaStatuses statuses,
             ReplicaPlacement placement,
-            ReportExporter exporter) {
+            ReportExporter exporter,
+            BlockingWorker exportWorker) {
         this.context = context;
         this.log = log;
         this.store = store;
@@ -44,6 +47,7 @@ final class RequestHandler {
         this.statuses = statuses;
         this.placement = placement;
         this.exporter = exporter;
+        this.exportWorker = exportWorker;
     }
 
     /** The future completes on the partition's event loop, and reports every failure as a response status. */
@@ -84,7 +88,11 @@ final class RequestHandler {
                 log.proposeEntry(PartitionEntry.newBuilder()
                                 .setHistoryImport(Compression.compress(request.getHistoryImport())))
                         .thenApply(Responses::fromResult);
-            case HISTORY_QUERY -> readState(state -> response.setHistory(state.exportHistory()));
+            case HISTORY_QUERY ->
+                readState(PartitionQueries::captureHistory)
+                        .thenCompose(history -> exportWorker.submitTask(() ->
+                                UnsafeByteOperations.unsafeWrap(history.get().toBytes())))
+                        .thenApply(response::setHistory);
             case TOTALS_QUERY ->
                 readState(state -> response.setTotals(state.getRobots().getTotals(request.getTotalsQuery())));
             case ROBOT_STATUS_QUERY ->
@@ -125,8 +133,7 @@ final class RequestHandler {
         return Responses.fromResult(result);
     }
 
-    private CompletableFuture<IngestResponse.Builder> readState(
-            Function<PartitionQueries, IngestResponse.Builder> query) {
+    private <T> CompletableFuture<T> readState(Function<PartitionQueries, T> query) {
         return log.getGroup().confirmLeadership().thenApply(position -> query.apply(log.getState()));
     }
 

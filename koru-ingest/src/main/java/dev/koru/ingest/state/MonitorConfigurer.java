@@ -3,7 +3,6 @@ package dev.koru.ingest.state;
 import dev.koru.gate.monitor.MonitoredCohort;
 import dev.koru.gate.monitor.MonitoredRollout;
 import dev.koru.gate.monitor.PartitionMonitor;
-import dev.koru.gate.plan.GatePlan;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.protocol.wire.FleetTable;
@@ -20,7 +19,10 @@ final class MonitorConfigurer {
     private MonitorConfigurer() {}
 
     static void configureMonitor(
-            PartitionMonitor monitor, PartitionConfiguration previous, PartitionConfiguration next) {
+            PartitionMonitor monitor,
+            GatePlanCache plans,
+            PartitionConfiguration previous,
+            PartitionConfiguration next) {
         Set<Integer> reassignedIds = findReassignedCohortIds(previous.getInventory(), next.getInventory());
         if (!reassignedIds.isEmpty()) {
             // Removing these cohorts first keeps their history from passing to the new owners of their ids.
@@ -28,9 +30,9 @@ final class MonitorConfigurer {
                     listCohorts(previous).stream()
                             .filter(cohort -> !reassignedIds.contains(cohort.id()))
                             .toList(),
-                    listRollouts(previous));
+                    listRollouts(previous, plans));
         }
-        monitor.configure(listCohorts(next), listRollouts(next));
+        monitor.configure(listCohorts(next), listRollouts(next, plans));
     }
 
     private static List<MonitoredCohort> listCohorts(PartitionConfiguration configuration) {
@@ -53,11 +55,11 @@ final class MonitorConfigurer {
         return cohorts;
     }
 
-    private static List<MonitoredRollout> listRollouts(PartitionConfiguration configuration) {
+    private static List<MonitoredRollout> listRollouts(PartitionConfiguration configuration, GatePlanCache plans) {
         return configuration.getRolloutsList().stream()
                 .map(rollout -> new MonitoredRollout(
                         rollout.getRolloutId(),
-                        GatePlan.fromBytes(rollout.getGatePlan().toByteArray()),
+                        plans.getPlan(rollout),
                         rollout.getCandidateModelId(),
                         rollout.getStageIndex(),
                         new TreeSet<>(rollout.getRolledBackCohortIdsList())))

@@ -1,13 +1,13 @@
 package dev.koru.ingest.state;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import dev.koru.gate.history.FleetHistory;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.PartitionUpdate;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Read access to the state of a partition, on its event loop. */
 public final class PartitionQueries {
@@ -53,8 +53,9 @@ public final class PartitionQueries {
                 .toList();
     }
 
-    public ByteString exportHistory() {
-        return UnsafeByteOperations.unsafeWrap(state.monitor.exportHistory().toBytes());
+    /** Any thread may call the result. */
+    public Supplier<FleetHistory> captureHistory() {
+        return state.monitor.captureHistory();
     }
 
     /** Returns a status in which only the retention fields are set. */

@@ -2,7 +2,7 @@ package dev.koru.ingest.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.MessageLite;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.gate.monitor.PartitionMonitor;
 import dev.koru.ingest.proto.PartitionConfiguration;
@@ -89,17 +89,17 @@ final class PartitionState {
                 .setClockMillis(clockMillis)
                 .setTerm(term)
                 .setConfiguration(configuration)
-                .setMonitor(UnsafeByteOperations.unsafeWrap(monitor.createSnapshot()))
                 .addAllPeriods(catalog.periods())
                 .setNextSegmentNumber(catalog.nextSegmentNumber())
                 .setOpenSegment(openSegment.captureRows())
                 .setRobotCount(robotSnapshots.size());
         Arrays.stream(totals).forEach(builder::addTotals);
         gateways.writeTo(builder);
-        PartitionSnapshot snapshot = builder.build();
+        MessageLite monitorSnapshot = monitor.createSnapshot();
         return output -> {
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
-            messages.writeMessageNoTag(snapshot);
+            messages.writeMessageNoTag(
+                    builder.setMonitor(monitorSnapshot.toByteString()).build());
             rows.writeTo(messages);
             for (RobotSnapshot robot : robotSnapshots) {
                 messages.writeMessageNoTag(robot);

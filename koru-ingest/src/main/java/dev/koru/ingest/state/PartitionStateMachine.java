@@ -41,11 +41,13 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
 
     private final SegmentSink segments;
 
+    private final GatePlanCache plans;
     private final Listener listener;
     private PartitionState state = PartitionState.createEmpty();
     private LogPosition position = new LogPosition(0, 0, 0);
 
-    public PartitionStateMachine(SegmentSink segments, Listener listener) {
+    public PartitionStateMachine(SegmentSink segments, GatePlanCache plans, Listener listener) {
+        this.plans = plans;
         this.segments = segments;
 
         this.listener = listener;
@@ -171,7 +173,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
             }
         }
         state.configuration = merged.build();
-        MonitorConfigurer.configureMonitor(state.monitor, previous, state.configuration);
+        MonitorConfigurer.configureMonitor(state.monitor, plans, previous, state.configuration);
         return ApplyResult.APPLIED;
     }
 

@@ -15,6 +15,7 @@ import dev.koru.protocol.wire.ReportCounts;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one report batch: stores and counts the reports whose sequence numbers are new, and flags the late ones. */
 final class ReportApplier {
@@ -98,26 +99,37 @@ final class ReportApplier {
         }
         long timelyMillis = getMaxTimelyAge(row) - block.ageMillis();
         boolean partlyLate = timelyMillis >= 0 && timelyMillis < spanMillis;
-        if (partlyLate
-                || robotRows.get(slot, Field.TAIL_BOOT_ID) != batch.getBootIds(row)
-                || robotRows.get(slot, Field.TAIL_NEXT_SEQUENCE) != block.firstSequence()) {
-            return storeNewParts(row, block);
+        if (!partlyLate
+                && robotRows.get(slot, Field.TAIL_BOOT_ID) == batch.getBootIds(row)
+                && robotRows.get(slot, Field.TAIL_NEXT_SEQUENCE) == block.firstSequence()) {
+            robotRows.set(slot, Field.TAIL_NEXT_SEQUENCE, block.getLastSequence() + 1);
+        } else {
+            List<RangeSet.Range> newRanges = recordRange(row, block.firstSequence(), block.getLastSequence());
+            if (newRanges == null) {
+                return false;
+            }
+            if (partlyLate || !newRanges.contains(new RangeSet.Range(block.firstSequence(), block.getLastSequence()))) {
+                storeParts(row, block, newRanges);
+                return true;
+            }
         }
-        robotRows.set(slot, Field.TAIL_NEXT_SEQUENCE, block.getLastSequence() + 1);
         storeBlock(row, block, counters);
         return true;
     }
 
-    /** The general case of {@link #applyRow}. */
-    private boolean storeNewParts(int row, EncodedBlock block) {
+    /** Marks a range as stored. Returns the parts of it that are new, or null if the robot is at a limit. */
+    private @Nullable List<RangeSet.Range> recordRange(int row, long first, long last) {
         RobotState robot = state.robots.getRobot(slots[row]);
         BootState boot = robot.useBoot(batch.getBootIds(row));
-        long first = block.firstSequence();
-        long last = block.getLastSequence();
         if (boot == null || !robot.canStoreRange(boot, first, last)) {
-            return false;
+            return null;
         }
         List<RangeSet.Range> newRanges = boot.storedSequences.findMissingRanges(first, last);
+        robot.addRange(boot, first, last);
+        return newRanges;
+    }
+
+    private void storeParts(int row, EncodedBlock block, List<RangeSet.Range> newRanges) {
         ReportCounters duplicates = new ReportCounters();
         duplicates.duplicateReportCount = block.isGap() ? 0 : block.reportCount();
         for (EncodedBlock part : BlockSplitter.splitBlock(block, newRanges, getMaxTimelyAge(row))) {
@@ -127,8 +139,6 @@ final class ReportApplier {
             duplicates.duplicateReportCount -= counters.reportCount;
         }
         addCounters(row, duplicates);
-        robot.addRange(boot, first, last);
-        return true;
     }
 
     private void storeBlock(int row, EncodedBlock block, ReportCounters counters) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.koru.consensus.SnapshotWriter;
-import dev.koru.gate.history.FleetHistory;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionEntry;
@@ -120,12 +119,7 @@ class PartitionStateMachineTest {
 
         partition.configure(2, "tote");
 
-        assertThat(FleetHistory.fromBytes(partition
-                                .stateMachine
-                                .getQueries()
-                                .exportHistory()
-                                .toByteArray())
-                        .getCohortCount())
+        assertThat(partition.stateMachine.getQueries().captureHistory().get().getCohortCount())
                 .isEqualTo(TestFleet.COHORT_COUNT - 1);
     }
 

@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
 
 /** A state machine that monitors one rollout on {@link TestFleet}, with its segments in memory. */
 final class TestPartition implements SegmentSink {
-    final PartitionStateMachine stateMachine = new PartitionStateMachine(this, new PartitionStateMachine.Listener() {});
+    final PartitionStateMachine stateMachine =
+            new PartitionStateMachine(this, new GatePlanCache(), new PartitionStateMachine.Listener() {});
     SegmentCatalog catalog = SegmentCatalog.EMPTY;
     long clockMillis;
     long term = 1;

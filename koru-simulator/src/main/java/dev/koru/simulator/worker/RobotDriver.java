@@ -40,6 +40,10 @@ final class RobotDriver implements RobotHost {
     private boolean inStorm;
     private boolean reporting;
     private boolean hasBacklog;
+
+    /** The reports of the latest frames await their acknowledgement until the robot stops reporting. */
+    private int drainedReportCount = 30;
+
     private boolean spoolComplete = true;
     private int outageCount;
     private long runningModelId;
@@ -137,6 +141,7 @@ final class RobotDriver implements RobotHost {
 
     /** Restores the link, and counts the robot as draining until its spool is empty. */
     void drainSpool() {
+        drainedReportCount = 0;
         robot.setLinkUp(true);
         hasBacklog = true;
         draining.setValue(true);
@@ -210,7 +215,7 @@ final class RobotDriver implements RobotHost {
     }
 
     private void checkDrained() {
-        if (spoolComplete && robot.getUnacknowledgedReportCount() == 0) {
+        if (spoolComplete && robot.getUnacknowledgedReportCount() <= drainedReportCount) {
             hasBacklog = false;
             draining.setValue(false);
             robot.setAcknowledgementLoss(0);
