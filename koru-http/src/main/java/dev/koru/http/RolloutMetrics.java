@@ -1,7 +1,6 @@
 package dev.koru.http;
 
 import dev.koru.api.ControllerApi;
-import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
@@ -39,10 +38,7 @@ final class RolloutMetrics {
     /** Returns all of the registry's metrics. A gauge that cannot be read now is omitted, never left at an old value. */
     synchronized String scrapeMetrics() {
         rows.values().forEach(List::clear);
-        readValue(controller.cluster().getStatus())
-                .filter(ClusterStatus::comesFromLeader)
-                .flatMap(cluster -> readValue(controller.rollouts().listRollouts()))
-                .ifPresent(this::addRollouts);
+        readValue(controller.rollouts().listRollouts()).ifPresent(this::addRollouts);
         rows.forEach((name, values) -> gauges.computeIfAbsent(
                         name, key -> MultiGauge.builder(key).register(registry))
                 .register(values, true));

@@ -2,7 +2,7 @@ package dev.koru.http.webhook;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
-import dev.koru.api.cluster.ClusterStatus;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.webhook.Webhook;
@@ -56,21 +56,21 @@ public final class WebhookDispatcher implements AutoCloseable {
 
     private void pollWebhooks() {
         try {
-            ClusterStatus cluster =
-                    ControllerCalls.awaitResult(controller.cluster().getStatus());
-            List<Webhook> webhooks = cluster.comesFromLeader()
-                    ? ControllerCalls.awaitResult(controller.webhooks().listWebhooks())
-                    : List.of();
+            List<Webhook> webhooks =
+                    ControllerCalls.awaitResult(controller.webhooks().listWebhooks());
             attempts.keySet().retainAll(webhooks.stream().map(Webhook::spec).toList());
-            webhooks.forEach(webhook -> deliverNextDecision(cluster.clusterId(), webhook));
+            webhooks.forEach(this::deliverNextDecision);
         } catch (ApiException e) {
+            if (e.code() == ErrorCode.NOT_LEADER) {
+                attempts.clear();
+            }
             LOGGER.debug("Webhook delivery is waiting for the controller: {}", e.getMessage());
         } catch (RuntimeException e) {
             LOGGER.error("Webhook delivery failed", e);
         }
     }
 
-    private void deliverNextDecision(String clusterId, Webhook webhook) {
+    private void deliverNextDecision(Webhook webhook) {
         Attempt previous = attempts.get(webhook.spec());
         if (previous != null && !previous.succeeded().isDone()) {
             return;
@@ -87,6 +87,8 @@ public final class WebhookDispatcher implements AutoCloseable {
         }
         for (Decision decision : ControllerCalls.awaitResult(
                 controller.rollouts().listDecisions(new DecisionQuery(null, null, cursor, 1)))) {
+            String clusterId = ControllerCalls.awaitResult(controller.cluster().getStatus())
+                    .clusterId();
             attempts.put(
                     webhook.spec(), startAttempt(webhook.spec(), WebhookEvent.of(clusterId, decision), backoffMillis));
         }
