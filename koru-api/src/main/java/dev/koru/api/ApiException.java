@@ -41,7 +41,7 @@ public final class ApiException extends RuntimeException {
     }
 
     public static ApiException unauthenticated() {
-        return new ApiException(ErrorCode.UNAUTHENTICATED, "the bearer token is missing, unknown or revoked");
+        return new ApiException(ErrorCode.UNAUTHENTICATED, "the bearer token is missing, unknown, expired or revoked");
     }
 
     /** Creates a refusal that directs the client to {@code leaderUrl}, the leader's {@code https://host:port}. */

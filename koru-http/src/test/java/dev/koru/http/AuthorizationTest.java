@@ -98,7 +98,7 @@ class AuthorizationTest {
                     .as(token)
                     .isEqualTo(anonymous || permission.roles().contains(token) ? "admitted" : "403");
         }
-        for (String token : Arrays.asList(null, "unknown", StubNode.REVOKED_TOKEN)) {
+        for (String token : Arrays.asList(null, "unknown", StubNode.REVOKED_TOKEN, StubNode.EXPIRED_TOKEN)) {
             assertThat(requestAccess(permission, token))
                     .as("token %s", token)
                     .isEqualTo(anonymous ? "admitted" : "401");

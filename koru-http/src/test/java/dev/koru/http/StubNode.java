@@ -36,6 +36,7 @@ import java.util.function.Function;
 public final class StubNode implements AutoCloseable {
     static final ClusterAuthority AUTHORITY = ClusterAuthority.create();
     static final String REVOKED_TOKEN = "revoked";
+    static final String EXPIRED_TOKEN = "expired";
     private static final String HOST = "127.0.0.1";
     private static final HttpClient HTTP = HttpClient.newBuilder()
             .sslContext(
@@ -50,11 +51,17 @@ public final class StubNode implements AutoCloseable {
         Map<String, TokenInfo> tokens = new HashMap<>();
         for (Role role : Role.values()) {
             String name = Json.formatEnum(role);
-            tokens.put(TokenSecrets.computeDigest(name), new TokenInfo(name, role, Instant.EPOCH, "test", false));
+            tokens.put(
+                    TokenSecrets.computeDigest(name),
+                    new TokenInfo(
+                            name, role, Instant.EPOCH, "test", Instant.now().plus(Duration.ofDays(1)), false));
         }
         tokens.put(
                 TokenSecrets.computeDigest(REVOKED_TOKEN),
-                new TokenInfo("old", Role.ADMIN, Instant.EPOCH, "test", true));
+                new TokenInfo("old", Role.ADMIN, Instant.EPOCH, "test", null, true));
+        tokens.put(
+                TokenSecrets.computeDigest(EXPIRED_TOKEN),
+                new TokenInfo("expired", Role.ADMIN, Instant.EPOCH, "test", Instant.EPOCH.plusSeconds(1), false));
         setAnswer("AccessApi.findToken", arguments -> Optional.ofNullable(tokens.get((String) arguments[0])));
         setAnswer(
                 "ClusterApi.getStatus",

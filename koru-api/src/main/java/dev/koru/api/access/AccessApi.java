@@ -9,14 +9,14 @@ import java.util.concurrent.CompletableFuture;
 /** Access control operations. See {@link dev.koru.api.ControllerApi} for the threading and durability contract. */
 public interface AccessApi {
     /**
-     * Finds the token whose secret has the digest {@code secretSha256}, revoked or not. Every replica finds the tokens in
+     * Finds the token whose secret has the digest {@code secretSha256}, valid or not. Every replica finds the tokens in
      * its applied state, with or without a majority. Only the leader answers that a token does not exist.
      */
     CompletableFuture<Optional<TokenInfo>> findToken(String secretSha256);
 
     CompletableFuture<TokenInfo> createToken(MutationContext context, TokenRequest request);
 
-    /** Revokes a token. The last admin token cannot be revoked. */
+    /** Revokes a token. The last admin token without an expiry cannot be revoked. */
     CompletableFuture<TokenInfo> revokeToken(MutationContext context, String name);
 
     CompletableFuture<List<TokenInfo>> listTokens();

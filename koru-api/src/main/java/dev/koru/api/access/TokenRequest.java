@@ -1,15 +1,27 @@
 package dev.koru.api.access;
 
 import dev.koru.api.Validation;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A new token. The client generates the secret, so the request can be retried and the log holds only a digest.
  *
  * @param secretSha256 see {@link TokenSecrets#computeDigest}
+ * @param expiresAt absent for a token that is valid until it is revoked
  */
-public record TokenRequest(String name, Role role, String secretSha256) {
+public record TokenRequest(
+        String name,
+        Role role,
+        String secretSha256,
+        @Nullable Instant expiresAt) {
+    private static final Instant MAX_EXPIRY = Instant.parse("9999-01-01T00:00:00Z");
+
     public TokenRequest {
         Validation.requireName("name", name);
         Validation.requireDigest("secret_sha256", secretSha256);
+        Validation.require(
+                expiresAt == null || (expiresAt.isAfter(Instant.EPOCH) && expiresAt.isBefore(MAX_EXPIRY)),
+                "expires_at must be between the years 1970 and 9999, but is " + expiresAt);
     }
 }

@@ -1,5 +1,6 @@
 package dev.koru.cli.access;
 
+import dev.koru.api.Validation;
 import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenRequest;
@@ -10,6 +11,9 @@ import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.SecretFileOption;
 import dev.koru.cli.common.TextTable;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,13 +37,22 @@ public final class TokenCommand {
                 description = "viewer, operator, admin or enroller.")
         Role role;
 
+        @Option(names = "--valid-days", paramLabel = "N", description = "Expire after N days (default: no expiry).")
+        @Nullable
+        Integer validDays;
+
         @Mixin
         SecretFileOption secretFile;
 
         @Override
         protected void execute(KoruClient client) throws IOException {
+            Validation.requireRange("--valid-days", validDays, 1, 3650);
+            Instant expiresAt = validDays == null
+                    ? null
+                    : Instant.now().truncatedTo(ChronoUnit.SECONDS).plus(validDays, ChronoUnit.DAYS);
             TokenInfo created = secretFile.registerSecret(secret -> client.call(
-                    Endpoints.CREATE_TOKEN, new TokenRequest(name, role, TokenSecrets.computeDigest(secret))));
+                    Endpoints.CREATE_TOKEN,
+                    new TokenRequest(name, role, TokenSecrets.computeDigest(secret), expiresAt)));
             output.printResult(
                     created, token -> "Created token " + token.name() + "; its secret is in " + secretFile.getFile());
         }
@@ -54,6 +67,7 @@ public final class TokenCommand {
                     .addColumn("ROLE", TokenInfo::role)
                     .addColumn("CREATED", TokenInfo::createdAt)
                     .addColumn("BY", TokenInfo::createdBy)
+                    .addColumn("EXPIRES", TokenInfo::expiresAt)
                     .addColumn("REVOKED", TokenInfo::revoked);
             output.printResult(client.call(Endpoints.LIST_TOKENS), table::formatItems);
         }

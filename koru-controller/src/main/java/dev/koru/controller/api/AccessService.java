@@ -76,14 +76,19 @@ public final class AccessService implements AccessApi {
 
     @Override
     public CompletableFuture<TokenInfo> createToken(MutationContext context, TokenRequest request) {
+        TokenRecord.Builder token = TokenRecord.newBuilder()
+                .setName(request.name())
+                .setRole(request.role().name())
+                .setSecretSha256(request.secretSha256());
+        String detail = "role " + Json.formatEnum(request.role());
+        if (request.expiresAt() != null) {
+            token.setExpiryEpochMillis(request.expiresAt().toEpochMilli());
+            detail += ", expires at " + request.expiresAt();
+        }
         return saveToken(
                 request.name(),
-                requests.createCommand(
-                                context, "token.create", request.name(), "role " + Json.formatEnum(request.role()))
-                        .setCreateToken(TokenRecord.newBuilder()
-                                .setName(request.name())
-                                .setRole(request.role().name())
-                                .setSecretSha256(request.secretSha256())));
+                requests.createCommand(context, "token.create", request.name(), detail)
+                        .setCreateToken(token));
     }
 
     @Override
@@ -201,6 +206,7 @@ public final class AccessService implements AccessApi {
                         Role.valueOf(token.getRole()),
                         Instant.ofEpochMilli(token.getOrigin().getEpochMillis()),
                         token.getOrigin().getActor(),
+                        token.hasExpiryEpochMillis() ? Instant.ofEpochMilli(token.getExpiryEpochMillis()) : null,
                         token.getRevoked()));
     }
 

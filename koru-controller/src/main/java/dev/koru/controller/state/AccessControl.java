@@ -8,6 +8,7 @@ import dev.koru.api.rollout.Decision;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.protocol.wire.Revocations;
+import java.time.Instant;
 import java.util.OptionalInt;
 
 /** Applies the commands on API tokens and robot certificates. */
@@ -41,6 +42,11 @@ final class AccessControl {
         if (state.getTokensCount() >= MAX_TOKEN_COUNT) {
             throw ApiException.conflict("the cluster has reached the limit of " + MAX_TOKEN_COUNT + " tokens");
         }
+        if (token.hasExpiryEpochMillis()
+                && token.getExpiryEpochMillis() <= transaction.getOrigin().getEpochMillis()) {
+            throw ApiException.invalid(
+                    "expires_at " + Instant.ofEpochMilli(token.getExpiryEpochMillis()) + " is in the past");
+        }
         state.addTokens(token.toBuilder().setOrigin(transaction.getOrigin()));
     }
 
@@ -50,8 +56,11 @@ final class AccessControl {
                 .orElseThrow(() -> ApiException.notFound("token " + Validation.quote(name) + " does not exist"));
         state.setTokens(index, state.getTokens(index).toBuilder().setRevoked(true));
         if (state.getTokensList().stream()
-                .noneMatch(token -> !token.getRevoked() && token.getRole().equals(Role.ADMIN.name()))) {
-            throw ApiException.conflict("token '" + name + "' is the last admin token; create another one first");
+                .noneMatch(token -> !token.getRevoked()
+                        && !token.hasExpiryEpochMillis()
+                        && token.getRole().equals(Role.ADMIN.name()))) {
+            throw ApiException.conflict(
+                    "token '" + name + "' is the last admin token that does not expire; create another one first");
         }
     }
 

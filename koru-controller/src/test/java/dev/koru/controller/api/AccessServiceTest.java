@@ -55,6 +55,18 @@ class AccessServiceTest {
     }
 
     @Test
+    void expiringAdminTokenCannotReplaceThePermanentOne() {
+        Instant expiresAt = Instant.parse("2100-01-01T00:00:00Z");
+        assertThat(createAdminToken("temporary", expiresAt).expiresAt()).isEqualTo(expiresAt);
+        assertFails(ErrorCode.CONFLICT, "last admin token that does not expire", this::revokeAdminToken);
+    }
+
+    @Test
+    void refusesAnExpiryInThePast() {
+        assertFails(ErrorCode.INVALID, "is in the past", () -> createAdminToken("expired", Instant.ofEpochMilli(1)));
+    }
+
+    @Test
     void restartedReplicaKnowsRotatedTokensWithoutMajority() {
         createAdminToken("successor");
         revokeAdminToken();
@@ -128,8 +140,12 @@ class AccessServiceTest {
     }
 
     private void createAdminToken(String name) {
-        cluster.mutate((api, context) -> api.access()
-                .createToken(context, new TokenRequest(name, Role.ADMIN, TokenSecrets.computeDigest(name))));
+        createAdminToken(name, null);
+    }
+
+    private TokenInfo createAdminToken(String name, Instant expiresAt) {
+        return cluster.mutate((api, context) -> api.access()
+                .createToken(context, new TokenRequest(name, Role.ADMIN, TokenSecrets.computeDigest(name), expiresAt)));
     }
 
     private TokenInfo revokeAdminToken() {

@@ -9,6 +9,7 @@ import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.json.Json;
 import dev.koru.http.ControllerCalls;
 import io.javalin.http.Context;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a request's bearer token against the role that an endpoint requires. */
@@ -22,7 +23,7 @@ record Authorizer(AccessApi access) {
             throw ApiException.unauthenticated();
         }
         return ControllerCalls.awaitResult(access.findToken(TokenSecrets.computeDigest(secret)))
-                .filter(found -> !found.revoked())
+                .filter(found -> found.isValidAt(Instant.now()))
                 .orElseThrow(ApiException::unauthenticated);
     }
 
