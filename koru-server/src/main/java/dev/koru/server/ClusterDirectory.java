@@ -1,5 +1,6 @@
 package dev.koru.server;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.client.ClientProfile;
@@ -77,23 +78,40 @@ public record ClusterDirectory(Path root) {
 
     /** Creates the directory of a node that joins later, with an empty disk. Repeating the call changes nothing. */
     public NodeDirectoryLayout addNode(NodeSpec node) throws IOException {
-        return addNode(node, null);
+        return addNode(node, null, () -> {});
     }
 
-    /** Like {@link #addNode(NodeSpec)}, but {@code node} may take the ports of {@code replacedName}, which is then unlisted. */
-    public NodeDirectoryLayout addNode(NodeSpec node, @Nullable String replacedName) throws IOException {
+    /**
+     * Like {@link #addNode(NodeSpec)}, and then runs {@code registration}. If that is refused, the changes are undone.
+     *
+     * @param replacedName a node whose ports {@code node} may take, and which is then unlisted
+     */
+    public NodeDirectoryLayout addNode(NodeSpec node, @Nullable String replacedName, Runnable registration)
+            throws IOException {
         Description description = readDescription();
         ClusterSpec spec = description.cluster();
-        if (!spec.nodes().contains(node)) {
+        NodeDirectoryLayout layout = getNodeLayout(node.name());
+        boolean isNew = !spec.nodes().contains(node);
+        if (isNew) {
             Stream<NodeSpec> otherNodes = spec.nodes().stream()
                     .filter(other ->
                             !(other.name().equals(replacedName) && ClusterSpec.hasOverlappingPorts(other, node)));
             ClusterSpec extended =
                     spec.withNodes(Stream.concat(otherNodes, Stream.of(node)).toList());
+            Validation.require(!Files.exists(layout.root()), layout.root() + " already exists; use another node name");
             writeNode(description, node);
             writeDescription(new Description(description.clusterId(), extended));
         }
-        return getNodeLayout(node.name());
+        try {
+            registration.run();
+        } catch (ApiException e) {
+            if (isNew && e.code().isRefusal()) {
+                writeDescription(description);
+                LocalDisk.open(root.resolve("nodes")).delete(node.name());
+            }
+            throw e;
+        }
+        return layout;
     }
 
     /** Removes a node from the list and the client profile. Its files stay. */
@@ -119,7 +137,7 @@ public record ClusterDirectory(Path root) {
     }
 
     /** Replaces the list of nodes and the endpoints of the client profile. */
-    public void writeDescription(Description description) throws IOException {
+    private void writeDescription(Description description) throws IOException {
         new ClientProfile(
                         description.cluster().listNodes(NodeRole.CONTROLLER).stream()
                                 .map(NodeSpec::toUrl)

@@ -3,6 +3,8 @@ package dev.koru.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.client.ClientProfile;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
@@ -77,6 +79,29 @@ class ClusterDirectoryTest {
         assertThatThrownBy(() -> directory.addNode(new NodeSpec("second", "127.0.0.1", 7019, ALL_ROLES)))
                 .hasMessageContaining("edge and second overlap");
         assertThat(directory.readDescription().cluster()).isEqualTo(SPEC);
+    }
+
+    @Test
+    void undoesAnAdditionOnlyIfItIsKnownToHaveFailed() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(root, SPEC);
+        NodeSpec second = new NodeSpec("second", "127.0.0.1", 7020, ALL_ROLES);
+
+        failAddition(directory, second, ErrorCode.CONFLICT);
+        assertThat(root.resolve("nodes/second")).doesNotExist();
+        assertThat(directory.readDescription().cluster()).isEqualTo(SPEC);
+
+        failAddition(directory, second, ErrorCode.OUTCOME_UNKNOWN);
+        failAddition(directory, second, ErrorCode.CONFLICT);
+        assertThat(root.resolve("nodes/second/node.yaml")).exists();
+        assertThat(directory.readDescription().cluster().nodes()).contains(second);
+    }
+
+    private static void failAddition(ClusterDirectory directory, NodeSpec node, ErrorCode code) {
+        ApiException failure = new ApiException(code, "failed");
+        assertThatThrownBy(() -> directory.addNode(node, null, () -> {
+                    throw failure;
+                }))
+                .isSameAs(failure);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.koru.cli.node;
 
-import dev.koru.api.ApiException;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.server.ClusterDirectory;
@@ -42,21 +41,13 @@ final class NewNodeOptions {
         }
     }
 
-    /** Creates the node's directory, then calls {@code registration}. A refusal restores the local list of nodes. */
     AddedNode createNode(
             String name, @Nullable String replacedName, ClusterDirectory directory, Consumer<NodeSpec> registration)
             throws IOException {
         NodeSpec node = new NodeSpec(name, host, basePort, roles);
-        ClusterDirectory.Description previous = directory.readDescription();
-        Path nodeDirectory = directory.addNode(node, replacedName).root();
-        try {
-            registration.accept(node);
-        } catch (ApiException e) {
-            if (e.code().isRefusal()) {
-                directory.writeDescription(previous);
-            }
-            throw e;
-        }
+        Path nodeDirectory = directory
+                .addNode(node, replacedName, () -> registration.accept(node))
+                .root();
         return new AddedNode(node, nodeDirectory.toString());
     }
 }
