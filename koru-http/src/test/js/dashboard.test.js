@@ -47,7 +47,7 @@ test("the modules type-check against the served OpenAPI document", async () => {
 
 test("an unknown token returns to the sign-in form", async () => {
   const page = await signIn("unknown");
-  await page.getByText("Not signed in: the bearer token is missing, unknown or revoked").waitFor();
+  await page.getByText("Not signed in: the bearer token is missing, unknown, expired or revoked").waitFor();
   assert.ok(await page.getByLabel("API token").isVisible());
 });
 
@@ -66,6 +66,8 @@ test("a rollout to 60,000 cohorts, through a follower", async (context) => {
     await page.locator("#map").click({ position: { x: 1, y: 1 } });
     await page.locator("#map-detail").getByText(MARKUP_TEXT).waitFor();
     assert.equal(await countDrawnCohorts(), 150);
+    await page.getByLabel("Filter cohorts").fill("canary");
+    assert.equal(await countDrawnCohorts(), rollout.canary_cohort_count);
     await page.getByLabel("Filter cohorts").clear();
   });
 

@@ -32,6 +32,8 @@ export class CohortMap {
   #width = 0;
   /** @type {Cohort[]} */
   #cohorts = [];
+  /** @type {Decision[]} */
+  #decisions = [];
   /** @type {Map<number, CohortState>} */
   #states = new Map();
 
@@ -50,19 +52,22 @@ export class CohortMap {
     }).observe(this.#canvas);
   }
 
-  /**
-   * @param {Cohort[]} cohorts
-   * @param {Decision[]} decisions of one rollout, in log order
-   */
-  setData(cohorts, decisions) {
+  /** @param {Cohort[]} cohorts */
+  setCohorts(cohorts) {
     this.#cohorts = cohorts;
-    this.#states = computeStates(cohorts, decisions);
+    this.setDecisions(this.#decisions);
+  }
+
+  /** @param {Decision[]} decisions of one rollout, in log order */
+  setDecisions(decisions) {
+    this.#decisions = decisions;
+    this.#states = computeStates(this.#cohorts, decisions);
     this.#drawMap();
   }
 
   #drawMap() {
     this.#width = this.#canvas.clientWidth;
-    this.#layout = computeLayout(filterCohorts(this.#cohorts, this.#filter.value), this.#width);
+    this.#layout = computeLayout(this.#filterCohorts(), this.#width);
     const { cells, cellSize, height } = this.#layout;
     this.#canvas.width = this.#width * devicePixelRatio;
     this.#canvas.height = height * devicePixelRatio;
@@ -80,6 +85,19 @@ export class CohortMap {
       return createElement("span", "", swatch, `${formatCount(stateCells.length)} ${state}`);
     });
     setContent("map-legend", ...legend);
+  }
+
+  /** Selects the site or the state that the filter names exactly, or else the cohorts whose names contain it. */
+  #filterCohorts() {
+    const query = this.#filter.value.trim();
+    if (query === "") {
+      return this.#cohorts;
+    }
+    const text = query.toLowerCase();
+    const exactMatches = this.#cohorts.filter((cohort) => cohort.site === query || this.#getState(cohort) === text);
+    return exactMatches.length > 0
+      ? exactMatches
+      : this.#cohorts.filter((cohort) => formatCohort(cohort).toLowerCase().includes(text));
   }
 
   /** @param {Cohort} cohort */
@@ -108,19 +126,6 @@ export class CohortMap {
 /** @param {Cohort} cohort */
 function formatCohort(cohort) {
   return `${cohort.site} / ${cohort.hardware_revision} / ${cohort.task}`;
-}
-
-/**
- * Selects the site named exactly `query`, or else the cohorts whose names contain it.
- * @param {Cohort[]} cohorts
- * @param {string} query
- */
-function filterCohorts(cohorts, query) {
-  const siteCohorts = cohorts.filter((cohort) => cohort.site === query);
-  const text = query.trim().toLowerCase();
-  return siteCohorts.length > 0
-    ? siteCohorts
-    : cohorts.filter((cohort) => formatCohort(cohort).toLowerCase().includes(text));
 }
 
 /**

@@ -4,7 +4,7 @@ import { formatConstant, formatCount, formatSeconds } from "./format.js";
 
 /** The interval plot has a logarithmic axis from the inverse of this rate ratio to this rate ratio. */
 const MAX_PLOTTED_RATIO = 20;
-const MAX_ROW_COUNT = 200;
+const MAX_ROW_COUNT = 100;
 /** A test with at least this share of the rollback threshold is listed before the fleet-wide tests. */
 const NOTABLE_EVIDENCE = 0.01;
 
@@ -51,9 +51,12 @@ function createCells(test) {
 }
 
 /** @param {Evidence} test */
-function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_upper }) {
+function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_upper, control_event_count }) {
   const lower = rate_ratio_lower ?? 0;
   const upper = rate_ratio_upper ?? Infinity;
+  if (lower === 0 && upper === Infinity) {
+    return createElement("span", "muted", "too few events");
+  }
   /** @param {number} value */
   const computePosition = (value) => 0.5 + Math.log(value) / (2 * Math.log(MAX_PLOTTED_RATIO));
   const track = createElement(
@@ -63,7 +66,7 @@ function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_up
     createSegment("marker muted", 0.5, 0.5),
   );
   const interval = `(${lower.toFixed(2)} to ${rate_ratio_upper?.toFixed(2) ?? "∞"})`;
-  if (ratio === null) {
+  if (ratio === null || control_event_count === 0) {
     return createElement("span", "", track, interval);
   }
   track.append(createSegment("marker", computePosition(ratio) - 0.015, computePosition(ratio) + 0.015));

@@ -1,4 +1,4 @@
-/** @import {Decision, RolloutStatus, TokenInfo} from "api-types" */
+/** @import {Decision, FleetSummary, RolloutStatus, TokenInfo} from "api-types" */
 import { renderActions } from "./actions.js";
 import { callApi, clearToken, setToken } from "./api.js";
 import { renderCluster } from "./cluster-view.js";
@@ -19,7 +19,7 @@ function openView() {
   renderSession();
   getElement("rollout").hidden = true;
   ["reasons", "evidence", "timeline", "progress"].forEach((id) => setContent(id));
-  cohortMap.setData([], []);
+  cohortMap.setDecisions([]);
   startPolling("cluster", async () => renderCluster(await fetchForView("cluster", signal)), signal);
   pollRollouts(signal);
 }
@@ -38,17 +38,23 @@ async function fetchForView(path, signal) {
 function pollRollouts(signal) {
   /** @type {RolloutStatus | undefined} */
   let selected;
+  let cohortsVersion = "";
   const refresh = async () => {
-    /** @type {[TokenInfo, {items: RolloutStatus[]}]} */
-    const [identity, { items: rollouts }] = await Promise.all([
+    /** @type {[TokenInfo, {items: RolloutStatus[]}, FleetSummary]} */
+    const [identity, { items: rollouts }, fleet] = await Promise.all([
       fetchForView("identity", signal),
       fetchForView("rollouts", signal),
+      fetchForView("fleet", signal),
     ]);
     const previous = selected;
     // The view stays on its rollout when a newer one starts, so that no button changes its target.
     const name = previous?.name ?? location.hash.slice(1);
     const rollout = rollouts.findLast((candidate) => candidate.name === name) ?? rollouts.at(-1);
     selected = rollout;
+    cohortsVersion = JSON.stringify([
+      fleet,
+      rollouts.filter((other) => other !== rollout).map((other) => other.revision),
+    ]);
     setContent("identity", `${identity.name} (${identity.role})`);
     renderRolloutList(rollouts, rollout);
     if (rollout) {
@@ -56,6 +62,7 @@ function pollRollouts(signal) {
       renderStatus(rollout);
       renderActions(rollout, identity.role !== "viewer");
       if (!previous) {
+        pollCohorts(() => cohortsVersion, signal);
         pollDetails(rollout, signal);
       }
     }
@@ -77,20 +84,33 @@ function pollDetails(rollout, signal) {
   );
   /** @type {Decision[]} */
   const decisions = [];
-  let drawnVersion = "";
   const refreshDecisions = async () => {
     const query = `decisions?rollout=${rollout.id}&after_sequence=${decisions.at(-1)?.sequence ?? 0}`;
-    const [{ items }, fleet] = await Promise.all([fetchForView(query, signal), fetchForView("fleet", signal)]);
-    decisions.push(...items);
-    // The cohort list is large, so it is fetched only after a decision or a change of the fleet's size.
-    const version = JSON.stringify([decisions.length, fleet]);
-    if (version !== drawnVersion) {
+    const { items } = await fetchForView(query, signal);
+    if (items.length > 0) {
+      decisions.push(...items);
       renderTimeline(decisions);
-      cohortMap.setData((await fetchForView("cohorts", signal)).items, decisions);
-      drawnVersion = version;
+      cohortMap.setDecisions(decisions);
     }
   };
   startPolling("decisions", refreshDecisions, signal);
+}
+
+/**
+ * The cohort list is large, so it is fetched again only when the fleet's size or another rollout changes.
+ * @param {() => string} getVersion
+ * @param {AbortSignal} signal
+ */
+function pollCohorts(getVersion, signal) {
+  let drawnVersion = "";
+  const refresh = async () => {
+    const version = getVersion();
+    if (version !== drawnVersion) {
+      cohortMap.setCohorts((await fetchForView("cohorts", signal)).items);
+      drawnVersion = version;
+    }
+  };
+  startPolling("cohorts", refresh, signal);
 }
 
 getElement("sign-in").onsubmit = (event) => {

@@ -4,6 +4,7 @@ import { formatAge, formatConstant, formatCount, formatDigest, formatTime } from
 
 /** The gate does not advance on older data. */
 const STALE_DATA_MILLIS = 5000;
+const MAX_ROBOT_ROW_COUNT = 100;
 
 /** @type {Record<RolloutStatus["state"] | Decision["kind"], string>} */
 const COLOR_CLASSES = {
@@ -154,7 +155,7 @@ export function renderProgress(rollout, progress) {
         ]
       : [];
   const rolledBackCount = progress.robot_count - progress.desired_candidate_count;
-  const rows = progress.divergent_robots.map((robot) => {
+  const rows = progress.divergent_robots.slice(0, MAX_ROBOT_ROW_COUNT).map((robot) => {
     const isUnreverted = robot.desired_model !== rollout.model_digest;
     return [
       createElement("span", isUnreverted ? "bad" : "", robot.robot_id),
@@ -177,10 +178,14 @@ export function renderProgress(rollout, progress) {
     createElement(
       "p",
       progress.unreverted_count > 0 ? "bad" : "muted",
-      `${formatCount(progress.unreverted_count)} not reverted, ${formatCount(progress.unreachable_count)} unreachable`,
+      (rolledBackCount > 0 ? `${formatCount(progress.unreverted_count)} have not confirmed the rollback, ` : "") +
+        `${formatCount(progress.unreachable_count)} unreachable`,
     ),
     ...(rows.length > 0
       ? [createTable(["Robot", "Site", "Condition", "Desired", "Observed", "Report age"], rows)]
+      : []),
+    ...(progress.divergent_robots.length > rows.length
+      ? [createElement("p", "caption", `'koru rollout status ${rollout.name} --json' lists more robots.`)]
       : []),
   );
 }

@@ -106,6 +106,15 @@ public record Endpoint<Q, R>(
                 kind, path.replace("{name}", name), role, requestType, responseClass, returnsList, summary);
     }
 
+    /** Returns this endpoint with a response that is not decoded. */
+    public Endpoint<Q, byte[]> withRawResponse() {
+        return new Endpoint<>(kind, path, role, requestType, byte[].class, false, summary);
+    }
+
+    public String getResponseContentType() {
+        return responseClass == byte[].class ? "application/octet-stream" : "application/json";
+    }
+
     public boolean hasNameParameter() {
         return path.contains("{name}");
     }

@@ -65,9 +65,11 @@ public final class OpenApiDocument {
                     kind.isUpload() ? byte[].class : endpoint.requestType());
         }
         ObjectNode responses = operation.putObject("responses");
-        String contentType = endpoint.responseClass() == byte[].class ? "application/octet-stream" : "application/json";
+
         describeContent(
-                responses.putObject("200").put("description", "Success"), contentType, endpoint.getResponseType());
+                responses.putObject("200").put("description", "Success"),
+                endpoint.getResponseContentType(),
+                endpoint.getResponseType());
         describeContent(
                 responses.putObject("default").put("description", "Failure"), "application/json", ErrorResponse.class);
     }

@@ -58,7 +58,9 @@ final class EndpointRouter {
             Timer.Sample sample = Timer.start(registry);
             String outcome = Json.formatEnum(ErrorCode.INTERNAL);
             try {
-                writeResponse(context, serveRequest(context, endpoint, handler));
+                writeResponse(
+                        context.contentType(endpoint.getResponseContentType()),
+                        serveRequest(context, endpoint, handler));
                 outcome = "success";
             } catch (ApiException e) {
                 outcome = Json.formatEnum(e.code());
@@ -78,7 +80,8 @@ final class EndpointRouter {
         return List.copyOf(endpoints);
     }
 
-    private <Q, R> R serveRequest(Context context, Endpoint<Q, R> endpoint, Handler<Q, R> handler) throws IOException {
+    private <Q, R> Object serveRequest(Context context, Endpoint<Q, R> endpoint, Handler<Q, R> handler)
+            throws IOException {
         InputStream body = RequestDecoder.openBody(context, endpoint.kind());
         TokenInfo caller = null;
         ApiCall<Q> call = null;
@@ -119,11 +122,16 @@ final class EndpointRouter {
         }
     }
 
-    private <Q, R> R forwardCall(Context context, Endpoint<Q, R> endpoint, ApiCall<Q> call, URI leaderUrl) {
+    private <Q, R> byte[] forwardCall(Context context, Endpoint<Q, R> endpoint, ApiCall<Q> call, URI leaderUrl) {
         Endpoint<Q, R> target = endpoint.hasNameParameter() ? endpoint.forName(call.name()) : endpoint;
         return leaderTransport.send(
                 leaderUrl,
-                ApiRequest.encode(target, call.request(), null, Authorizer.findSecret(context), call.idempotencyKey()),
+                ApiRequest.encode(
+                        target.withRawResponse(),
+                        call.request(),
+                        null,
+                        Authorizer.findSecret(context),
+                        call.idempotencyKey()),
                 getTimeout(endpoint));
     }
 
@@ -133,13 +141,13 @@ final class EndpointRouter {
 
     private static void writeResponse(Context context, Object response) throws IOException {
         if (response instanceof byte[] content) {
-            context.contentType("application/octet-stream").result(content);
+            context.result(content);
         } else {
             // Streamed, because a list of all robots can exceed 100 MB.
             Json.MAPPER
                     .writer()
                     .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
-                    .writeValue(context.contentType("application/json").outputStream(), response);
+                    .writeValue(context.outputStream(), response);
         }
     }
 }
