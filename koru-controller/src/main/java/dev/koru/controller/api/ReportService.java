@@ -99,23 +99,27 @@ public final class ReportService implements ReportApi {
                         }));
     }
 
-    /** Sends each partition its own cohorts, one batch at a time, so that no entry delays its summaries for long. */
     private CompletableFuture<?> sendHistory(ControllerState state, FleetHistory history) {
+        return CompletableFuture.allOf(PartitionCaller.listPartitionIds(state.getTopology()).stream()
+                .map(partitionId -> sendPartitionHistory(state, history, partitionId))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Sends one batch of cohorts at a time, so that no entry delays the partition's summaries for long. */
+    private CompletableFuture<?> sendPartitionHistory(ControllerState state, FleetHistory history, int partitionId) {
         FleetTable table = state.getInventory().getTable();
         CompletableFuture<?> sent = CompletableFuture.allOf();
-        for (int partitionId : PartitionCaller.listPartitionIds(state.getTopology())) {
-            List<Integer> cohortIds = IntStream.range(0, table.getCohortsCount())
-                    .filter(id -> Cohorts.getSite(table, id).getPartitionId() == partitionId
-                            && !history.getDays(id).isEmpty())
-                    .boxed()
-                    .toList();
-            for (int offset = 0; offset < cohortIds.size(); offset += COHORTS_PER_BATCH) {
-                List<Integer> batch = cohortIds.subList(offset, Math.min(cohortIds.size(), offset + COHORTS_PER_BATCH));
-                sent = sent.thenComposeAsync(
-                        previous -> partitions.sendRequest(
-                                partitionId, createImportRequest(state, history, batch), PartitionCaller.QUERY_TIMEOUT),
-                        requests.getBulkWorker());
-            }
+        List<Integer> cohortIds = IntStream.range(0, table.getCohortsCount())
+                .filter(id -> Cohorts.getSite(table, id).getPartitionId() == partitionId
+                        && !history.getDays(id).isEmpty())
+                .boxed()
+                .toList();
+        for (int offset = 0; offset < cohortIds.size(); offset += COHORTS_PER_BATCH) {
+            List<Integer> batch = cohortIds.subList(offset, Math.min(cohortIds.size(), offset + COHORTS_PER_BATCH));
+            sent = sent.thenComposeAsync(
+                    previous -> partitions.sendRequest(
+                            partitionId, createImportRequest(state, history, batch), PartitionCaller.QUERY_TIMEOUT),
+                    requests.getBulkWorker());
         }
         return sent;
     }
