@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,6 +30,9 @@ import picocli.CommandLine.Option;
         description = "Staged rollout and automatic rollback of control models for robot fleets.",
         synopsisSubcommandLabel = "COMMAND")
 public final class Koru {
+    private static final Set<String> API_GROUPS =
+            Set.of("audit", "cluster", "fleet", "model", "node", "report", "rollout", "token", "webhook");
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -41,8 +45,12 @@ public final class Koru {
 
     private Koru() {}
 
-    public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments).execute(arguments));
+    public static void main(String[] arguments) throws InterruptedException, ExecutionException {
+        boolean callsApi = arguments.length > 0 && API_GROUPS.contains(arguments[0]);
+        CommandLine commandLine = callsApi
+                ? ClientPreloader.callWhilePreloading(() -> createCommandLine(arguments))
+                : createCommandLine(arguments);
+        System.exit(commandLine.execute(arguments));
     }
 
     /** Creates the parser for {@code arguments}. It has every command group unless the first argument names one. */

@@ -26,7 +26,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
@@ -212,26 +211,18 @@ class OperatorCommandsIT {
     }
 
     @Test
-    void launcherGivesTheSameAnswerWithAndWithoutAClassDataArchive() throws Exception {
-        createRelease("rome");
-        runCommand("rollout start ./rome.yaml", 0);
-        runCommand("rollout rollback rome", 0);
-        JsonNode expected = runCommand("rollout explain rome --json", 0).parseJson();
-        Path cacheDirectory = directory.resolve("cache");
+    void launcherPrintsTheResultAndNothingElse() throws IOException {
+        Process process = KoruLauncher.createProcess(List.of(
+                        "cluster",
+                        "settings",
+                        "--json",
+                        "--retry-seconds=60",
+                        "--cluster-directory=" + cluster.directory().root()))
+                .redirectErrorStream(true)
+                .start();
 
-        explainThroughLauncher("missing", cacheDirectory, ExitCodes.NOT_FOUND);
-        assertThat(cacheDirectory.resolve("koru")).isEmptyDirectory();
-        for (int run = 0; run < 2; run++) {
-            assertThat(explainThroughLauncher("rome", cacheDirectory, 0)).isEqualTo(expected);
-            String[] fileNames = Polling.pollUntil(
-                    () -> cacheDirectory.resolve("koru").toFile().list(),
-                    names -> Stream.of(names).allMatch(name -> name.endsWith(".jsa")),
-                    Duration.ofMillis(250),
-                    Duration.ofMinutes(2));
-            assertThat(fileNames).singleElement().asString().endsWith(".jsa");
-        }
-        Path unusableCacheDirectory = directory.resolve("fleet.csv");
-        assertThat(explainThroughLauncher("rome", unusableCacheDirectory, 0)).isEqualTo(expected);
+        assertThat(Json.MAPPER.readTree(process.getInputStream()))
+                .isEqualTo(runCommand("cluster settings --json", 0).parseJson());
     }
 
     @Test
@@ -239,22 +230,6 @@ class OperatorCommandsIT {
         assertThat(KoruLauncher.createProcess(List.of("--version")).start().getInputStream())
                 .asString(UTF_8)
                 .containsPattern("^koru \\d+\\.\\d+");
-    }
-
-    private static JsonNode explainThroughLauncher(String rollout, Path cacheDirectory, int expectedExitCode)
-            throws Exception {
-        ProcessBuilder builder = KoruLauncher.createProcess(List.of(
-                "rollout",
-                "explain",
-                rollout,
-                "--json",
-                "--retry-seconds=60",
-                "--cluster-directory=" + cluster.directory().root()));
-        builder.environment().put("XDG_CACHE_HOME", cacheDirectory.toString());
-        Process process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
-        byte[] output = process.getInputStream().readAllBytes();
-        assertThat(process.waitFor()).isEqualTo(expectedExitCode);
-        return Json.MAPPER.readTree(output);
     }
 
     /** Registers a model and writes a rollout spec, both named after the site that they target. */

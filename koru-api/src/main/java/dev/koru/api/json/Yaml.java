@@ -19,7 +19,9 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 /** Reads and writes records as YAML files, with the conventions of {@link Json}. Unknown fields are errors. */
 public final class Yaml {
     private static final int MAX_FILE_BYTES = 1 << 20;
-    private static final ObjectMapper MAPPER =
+
+    /** Thread-safe; callers must not reconfigure it. */
+    public static final ObjectMapper MAPPER =
             Json.configure(YAMLMapper.builder().disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER));
 
     private Yaml() {}

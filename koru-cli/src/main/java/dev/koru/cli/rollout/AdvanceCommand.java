@@ -2,21 +2,17 @@ package dev.koru.cli.rollout;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.AdvanceRequest;
-import dev.koru.cli.common.ReasonOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "advance", description = "Begin the next stage, or promote the model after the last one.")
-final class AdvanceCommand extends RolloutTargetCommand {
+final class AdvanceCommand extends DecisionCommand {
     @Option(names = "--override", description = "Advance although the gate holds. Requires --reason.")
     boolean override;
 
     @Mixin
     RevisionOption revision;
-
-    @Mixin
-    ReasonOption reason;
 
     @Override
     protected void execute(KoruClient client) {

@@ -3,17 +3,13 @@ package dev.koru.cli.rollout;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.Endpoints;
 import dev.koru.api.rollout.ApprovalRequest;
-import dev.koru.cli.common.ReasonOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "approve", description = "Let the rollout leave its current stage once the gate passes.")
-final class ApproveCommand extends RolloutTargetCommand {
+final class ApproveCommand extends DecisionCommand {
     @Mixin
     RevisionOption revision;
-
-    @Mixin
-    ReasonOption reason;
 
     @Override
     protected void execute(KoruClient client) {

@@ -3,14 +3,10 @@ package dev.koru.cli.rollout;
 import dev.koru.api.ActionRequest;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.Endpoints;
-import dev.koru.cli.common.ReasonOption;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 @Command(name = "pause", description = "Stop advances. The gate can still roll back.")
-final class PauseCommand extends RolloutTargetCommand {
-    @Mixin
-    ReasonOption reason;
+final class PauseCommand extends DecisionCommand {
 
     @Override
     protected void execute(KoruClient client) {

@@ -3,14 +3,10 @@ package dev.koru.cli.rollout;
 import dev.koru.api.ActionRequest;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.Endpoints;
-import dev.koru.cli.common.ReasonOption;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 @Command(name = "resume", description = "Allow a paused rollout to advance again.")
-final class ResumeCommand extends RolloutTargetCommand {
-    @Mixin
-    ReasonOption reason;
+final class ResumeCommand extends DecisionCommand {
 
     @Override
     protected void execute(KoruClient client) {

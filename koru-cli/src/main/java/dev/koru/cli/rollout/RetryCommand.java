@@ -4,18 +4,14 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.Endpoints;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RolloutStatus;
-import dev.koru.cli.common.ReasonOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "retry", description = "Start a new rollout with the spec of one that was rolled back.")
-final class RetryCommand extends RolloutTargetCommand {
+final class RetryCommand extends DecisionCommand {
     @Option(names = "--name", paramLabel = "NAME", required = true, description = "Name of the new rollout.")
     String name;
-
-    @Mixin
-    ReasonOption reason;
 
     @Mixin
     WaitOptions wait;

@@ -3,7 +3,6 @@ package dev.koru.cli.rollout;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutStatus;
-import dev.koru.cli.common.ReasonOption;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -11,12 +10,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "rollback", description = "Return a rollout, or some of its cohorts, to the known-good model.")
-final class RollbackCommand extends RolloutTargetCommand {
+final class RollbackCommand extends DecisionCommand {
     @Option(names = "--cohort", paramLabel = "ID", split = ",", description = "Roll back only these cohorts.")
     List<Integer> cohortIds = new ArrayList<>();
-
-    @Mixin
-    ReasonOption reason;
 
     @Mixin
     WaitOptions wait;
