@@ -23,6 +23,30 @@ recall. So the robot reverts at once and withholds its status until the fsync. T
 that a power loss could undo. Without that rule, 51 of the 300 seeds of `AgentFaultTest` fail. With it, 10,000 seeds pass
 (`-Dkoru.agent.seeds=10000`).
 
+The first version compared the current known-good model with the last fsynced one. When a recall overtook the write of
+the promotion, both were the old model, so the robot confirmed while a write of the recalled model was still in flight. It
+now counts the unsaved changes of that slot (`ModelSlotTest`).
+
+## When a robot counts as reverted
+
+**Problem.** The progress counted robots whose last status named the model. A switch that was in progress or unreported
+looked like a completed revert, so `rollback --wait` could return early.
+
+- *Send a status when a switch completes* (the earlier fix). It costs a frame, and only narrows the window.
+- *Wait `grant_ttl` plus the revert timeout.* Every rollback would take 21 s to report, and a disconnected robot is still missed.
+- *A confirmed stamp in the status* (chosen). A revert changes the status anyway, so it adds no frame, and the earlier
+  fix's frame is gone.
+
+The agent has the same problem one level down: the control process may begin a switch just before it reads the withdrawal
+of the permit. Assignments therefore number their withdrawals, and `running` returns the number.
+
+Requiring every confirmation would make `--wait` hang on one robot in repair, or on a site cache's inventory row. Those
+stay listed, but do not block once they cannot hold a lease. The first draft judged that by silence alone. A trial with a
+frozen control process showed that a connected robot can be silent too, so it must also be offline.
+
+The whole-cluster seeds now compare the progress with what each robot ran. With the earlier rules, 25 of the seeds 810001 to
+810060 fail. With confirmations, none of 810001 to 810150 does.
+
 ## The previous model is not always older
 
 After a move to a cohort that is behind, the previous slot holds a model that the new cohort never approved. A slot
@@ -36,3 +60,21 @@ the last deadline passes.
 
 The first end-to-end test of hooks never switched. It sent no reports, and a gateway grants a candidate only to a robot
 whose data reaches the gate. That behaviour is right, and the manual now says so.
+
+## Trial with real processes
+
+One run on a three-node local cluster, with the Python example or hooks as the control process.
+
+| Case | Result |
+|---|---|
+| Agent killed on a candidate | Known-good model after 0.1 s |
+| Agent frozen, with hooks | The watchdog reverted after 118.3 s; the candidate returned 10.8 s after the agent resumed |
+| Control process frozen during a rollback | Listed by name, `--wait` timed out, safe stop after about 20 s |
+| The revert's hook hangs | Safe stop; listed until a later attempt succeeded |
+| Recall while the agent is dead | Listed; reverted 2.0 s after the agent was started |
+| 1 GiB model through a site cache, agent killed at 303 MB | Resumed at that offset; peak RSS 103 MiB |
+| Join during a rollout, retry, three concurrent rollouts, overlap, freeze window | As documented |
+
+Reading the code found three faults that the trial did not. The Python client never attached again after a refusal, so a quick
+restart could leave it without assignments. A recall did not reach cohorts of a class that was imported later. And
+`installed_model` was ignored when it was added after the first start.

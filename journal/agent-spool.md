@@ -27,3 +27,16 @@ The same code runs thousands of times in one simulator process.
 - A revert first sent three frames at once: the status at its start, and the open summary and the status at its end. They
   competed with the gateway's fan-out and aligned the report phase of the whole fleet. All three now ride on the next
   regular frame (`SummaryTest`). The effect on the rollback time was not measured by itself.
+
+## Reports at a crash
+
+**Problem.** The recorder in `tools/promise_check` lost 140 to 216 reports per run, all just before a SIGKILL of their agent,
+and the totals showed no gap. Only the last option was built.
+
+- *Fsync each report.* That is ten times the flash writes at 10 reports a second, and the lines in the socket's buffer are
+  still lost.
+- *The client resends, and the spool records each client's position.* A block leaves for the cluster while it is being written.
+  After a crash between the two, the resent reports get a new identity and count twice. Sending only fsynced blocks avoids
+  that, but a robot with a full disk would then deliver no raw reports at all.
+- *Confirm after the regular fsync, and declare the rest as a gap.* Nothing counts twice, and it also covers the reports made
+  while no agent runs. It costs one line a second on the socket. The content of the unconfirmed reports is still lost.

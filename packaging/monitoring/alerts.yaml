@@ -56,7 +56,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} robots last reported the rolled-back model. See 'koru rollout status {{ $labels.rollout }}'."
+          summary: "{{ $value }} robots have not confirmed the rollback. See 'koru rollout status {{ $labels.rollout }}'."
       - alert: KoruStageOverdue
         expr: max by (rollout) (koru_rollout_overdue) == 1
         labels: {severity: warning}

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.control.MemoryControlProcess;
 import dev.koru.agent.fencing.SignatureVerifier;
-import dev.koru.agent.model.ModelSource;
 import dev.koru.agent.storage.AgentStorage;
 import dev.koru.agent.storage.DiskStorage;
 import dev.koru.protocol.report.HealthReport;
@@ -66,7 +65,10 @@ public final class SimulatedRobot {
                     environment.createRandom(),
                     config,
                     new AgentPorts(
-                            storage, ModelSource.createDelayed(eventLoop, Duration.ofMillis(200)), control, VERIFIER));
+                            storage,
+                            (manifest, listener) -> eventLoop.schedule(Duration.ofMillis(200), listener::onStored),
+                            control,
+                            VERIFIER));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

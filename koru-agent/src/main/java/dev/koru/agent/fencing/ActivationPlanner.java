@@ -54,7 +54,7 @@ final class ActivationPlanner {
 
     /** Returns why the control process may not preload {@code target} yet, or null if it may. */
     @Nullable
-    Condition findObstacle(Activation target) {
+    Condition findBlockingCondition(Activation target) {
         if (retryPolicy.isExhausted(target)) {
             return Condition.CONDITION_RETRIES_EXHAUSTED;
         }
@@ -98,6 +98,6 @@ final class ActivationPlanner {
         }
         return targetRunning
                 ? Condition.CONDITION_NORMAL
-                : Objects.requireNonNullElse(findObstacle(target), Condition.CONDITION_AWAITING_GRANT);
+                : Objects.requireNonNullElse(findBlockingCondition(target), Condition.CONDITION_AWAITING_GRANT);
     }
 }

@@ -206,7 +206,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         }
         Activation target = planner.findTarget();
         endInvalidLease(target);
-        boolean preload = target != null && planner.findObstacle(target) == null && (lease == null || !lease.isUsed());
+        boolean preload =
+                target != null && planner.findBlockingCondition(target) == null && (lease == null || !lease.isUsed());
         String preloadDigest = target != null && preload ? target.getDigest() : null;
         if (!Objects.equals(preloadDigest, safePointDigest)) {
             safePointDigest = null;
@@ -231,7 +232,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     /** Under a lease, the only grant that the robot needs is the one for the promotion of the running candidate. */
     private boolean isReadyForGrant(Activation target) {
         return lease == null
-                ? target.getDigest().equals(safePointDigest) && planner.findObstacle(target) == null
+                ? target.getDigest().equals(safePointDigest) && planner.findBlockingCondition(target) == null
                 : lease.isUsed() && !target.getCandidate();
     }
 

@@ -3,7 +3,6 @@ package dev.koru.agent.local;
 import dev.koru.agent.Agent;
 import dev.koru.api.json.Json;
 import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.wire.RobotStatus;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -15,16 +14,13 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HexFormat;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves the Unix domain socket. Each client has its own threads and one request on the event loop at a time, so a
+ * Serves the Unix domain socket. Each client has its own threads and at most one request waiting for the event loop, so a
  * flooding or frozen client delays only itself. A ninth client waits until another one disconnects.
  */
 public final class ControlSocket implements Closeable {
@@ -33,16 +29,14 @@ public final class ControlSocket implements Closeable {
 
     private final ServerSocketChannel server;
     private final EventLoop eventLoop;
-    private final Agent agent;
-    private final LocalControlProcess control;
-    private final Map<SocketClient, ReportConfirmer> confirmers = new LinkedHashMap<>();
+    private final RequestDispatcher dispatcher;
+
     private final Semaphore clientPermits = new Semaphore(MAX_CLIENTS);
 
-    private ControlSocket(ServerSocketChannel server, EventLoop eventLoop, Agent agent, LocalControlProcess control) {
+    private ControlSocket(ServerSocketChannel server, EventLoop eventLoop, RequestDispatcher dispatcher) {
         this.server = server;
         this.eventLoop = eventLoop;
-        this.agent = agent;
-        this.control = control;
+        this.dispatcher = dispatcher;
     }
 
     /** Replaces the socket at {@code path}, which only the agent's user and group may use. */
@@ -52,8 +46,8 @@ public final class ControlSocket implements Closeable {
         ServerSocketChannel server =
                 ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(UnixDomainSocketAddress.of(path));
         Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));
-        ControlSocket socket = new ControlSocket(server, eventLoop, agent, control);
-        eventLoop.execute(() -> agent.setSaveListener(socket::confirmReports));
+        ControlSocket socket = new ControlSocket(server, eventLoop, new RequestDispatcher(agent, control));
+        eventLoop.execute(socket.dispatcher::start);
         startThread("control-accept", socket::acceptClients);
         return socket;
     }
@@ -105,7 +99,7 @@ public final class ControlSocket implements Closeable {
                     eventLoop.execute(() -> {
                         requestPermit.release();
                         if (server.isOpen()) {
-                            runOrRefuse(client, () -> handleRequest(client, request));
+                            runOrRefuse(client, () -> dispatcher.handleRequest(client, request));
                         }
                     });
                 });
@@ -115,46 +109,9 @@ public final class ControlSocket implements Closeable {
             client.send(new ControlResponse.Refusal(String.valueOf(e.getMessage())));
         }
         runOnEventLoop(() -> {
-            confirmers.remove(client);
-            control.onClientClosed(client);
+            dispatcher.onClientClosed(client);
             client.finishWriting();
         });
-    }
-
-    private void handleRequest(SocketClient client, ControlRequest request) {
-        if (request instanceof ControlRequest.Report report) {
-            agent.submitReport(report.toHealthReport());
-            if (report.confirm()) {
-                requestConfirmation(client, 1);
-            }
-        } else if (request instanceof ControlRequest.Gap gap) {
-            agent.submitGap(gap.reportCount());
-            requestConfirmation(client, gap.reportCount());
-        } else if (request instanceof ControlRequest.GetStatus) {
-            client.send(createStatus());
-        } else {
-            control.handleRequest(client, request);
-        }
-    }
-
-    private void requestConfirmation(SocketClient client, int reportCount) {
-        confirmers.computeIfAbsent(client, ReportConfirmer::new).addReports(reportCount, agent.getLastSequence());
-    }
-
-    private void confirmReports(long durableSequence) {
-        confirmers.values().forEach(confirmer -> confirmer.confirmReports(durableSequence));
-    }
-
-    private ControlResponse.Status createStatus() {
-        RobotStatus status = agent.getStatus();
-        return new ControlResponse.Status(
-                agent.findGateway()
-                        .map(gateway -> gateway.host() + ":" + gateway.basePort())
-                        .orElse(null),
-                Json.formatEnum(status.getCondition()).replace("condition_", ""),
-                HexFormat.of().toHexDigits(status.getRunningModelId()),
-                HexFormat.of().toHexDigits(status.getKnownGoodModelId()),
-                agent.getUnacknowledgedReportCount());
     }
 
     private void runOnEventLoop(Runnable task) {

@@ -2,9 +2,7 @@ package dev.koru.agent.model;
 
 import dev.koru.protocol.model.ModelDownloader;
 import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.ModelManifest;
-import java.time.Duration;
 import java.util.List;
 
 /** Puts verified model files on the robot. All calls in both directions are on the agent's event loop, and never nested. */
@@ -15,9 +13,4 @@ public interface ModelSource {
 
     /** Deletes all other models. */
     default void retainModels(List<String> digests) {}
-
-    /** Returns a source that transfers nothing, and succeeds after {@code downloadTime}. */
-    static ModelSource createDelayed(EventLoop eventLoop, Duration downloadTime) {
-        return (manifest, listener) -> eventLoop.schedule(downloadTime, listener::onStored);
-    }
 }

@@ -6,7 +6,7 @@ import java.util.List;
  * Totals of the stored, deduplicated raw reports.
  *
  * @param reportCount includes the late reports
- * @param gapReportCount reports that robots declared lost because their spool was full
+ * @param gapReportCount reports that robots declared lost because their spool was full or their agent was not running
  */
 public record ReportTotals(
         long reportCount, long lateReportCount, long gapReportCount, EventCounts events, List<RobotTotals> robots) {

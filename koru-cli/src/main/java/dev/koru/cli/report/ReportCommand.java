@@ -54,7 +54,7 @@ public final class ReportCommand {
                     .addColumn("ROBOT", row -> row.robotId())
                     .addColumn("REPORTS", row -> row.reportCount())
                     .addColumn("LATE", row -> row.lateReportCount())
-                    .addColumn("SPOOL GAPS", row -> row.gapReportCount());
+                    .addColumn("GAPS", row -> row.gapReportCount());
             return addEventColumns(table, ReportTotals.RobotTotals::events).format(rows);
         }
     }

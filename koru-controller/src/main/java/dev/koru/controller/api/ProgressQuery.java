@@ -62,6 +62,7 @@ final class ProgressQuery {
         var unreverted =
                 queryUnrevertedRobots(RobotStatusQuery.newBuilder().setLimit(RolloutProgress.MAX_LISTED_ROBOTS));
         var expired = queryUnrevertedRobots(RobotStatusQuery.newBuilder()
+                .setConnected(false)
                 .setMinLastSeenAgeMillis(
                         withdrawals.stream().allMatch(Withdrawal::leased)
                                 ? state.getSettings().getLeaseMillis() + LEASE_MARGIN_MILLIS

@@ -14,6 +14,7 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.StartValidator;
 import dev.koru.controller.state.StoredJson;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.plan.CohortProfile;
@@ -59,7 +60,7 @@ final class RolloutPlanner {
         Validation.require(
                 !targets.isEmpty(),
                 "the selector matches no robots, or they already run model '" + model.getName() + "'");
-        Rollouts.checkStart(state, spec.name(), model.getDigest(), targets, retry);
+        StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry);
     }
 
     RolloutRecord createRollout(FleetHistory history, long rolloutId, long seed) {

@@ -38,25 +38,25 @@ public final class Generations {
     }
 
     /**
-     * Returns the state with which the cluster continues after the decisions that followed {@code survivor} were lost.
+     * Returns the state with which the cluster continues after the decisions that followed {@code lastKnownState} were lost.
      *
      * <p>Any of those may have been a rollback or a recall, so the result assigns no model to any cohort: active rollouts
      * are rolled back and known-good models are cleared. Each robot keeps the known-good model that it has.
      *
      * <p>The generation is the time in seconds, so that two restores of one backup get different generations.
      */
-    public static ControllerState createRecoveredState(ControllerState survivor, Instant time) {
-        Stamp last = survivor.getStamp();
+    public static ControllerState createRecoveredState(ControllerState lastKnownState, Instant time) {
+        Stamp last = lastKnownState.getStamp();
         long generation = Math.max(last.getGeneration() + 1, time.getEpochSecond());
         String reason = "the controllers were recovered from index %d of generation %d, and later decisions are lost"
                 .formatted(last.getIndex(), last.getGeneration());
-        String detail = reason + "; the known-good models at that index were " + listKnownGoodNames(survivor);
+        String detail = reason + "; the known-good models at that index were " + listKnownGoodNames(lastKnownState);
         Command command = Commands.createCommand(createOrigin(time))
                 .setOperation(Commands.createOperation(
-                        "cluster.recover", survivor.getSettings().getClusterId(), detail))
+                        "cluster.recover", lastKnownState.getSettings().getClusterId(), detail))
                 .setReason(reason)
                 .build();
-        Transaction transaction = new Transaction(survivor, command);
+        Transaction transaction = new Transaction(lastKnownState, command);
         ControllerState.Builder state = transaction.getState();
         state.setStamp(createFirstStamp(generation))
                 .clearDefaultModelDigest()

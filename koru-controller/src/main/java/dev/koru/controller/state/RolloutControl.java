@@ -17,7 +17,7 @@ final class RolloutControl {
         long nowMillis = transaction.getOrigin().getEpochMillis();
         RolloutRecord.Builder rollout =
                 command.getRollout().toBuilder().setStartEpochMillis(nowMillis).setStageStartEpochMillis(nowMillis);
-        Rollouts.checkStart(
+        StartValidator.checkStart(
                 state,
                 rollout.getName(),
                 rollout.getModel().getDigest(),

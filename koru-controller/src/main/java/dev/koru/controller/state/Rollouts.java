@@ -5,7 +5,6 @@ import dev.koru.api.Validation;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
-import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -74,35 +73,6 @@ public final class Rollouts {
                 : removeRolledBack(collectCohorts(List.of(rollout.getStages(nextIndex))), rollout);
     }
 
-    /** Throws {@link ApiException} unless a rollout with these properties may start. */
-    public static void checkStart(
-            ControllerStateOrBuilder state, String name, String digest, BitSet targets, boolean retry) {
-        ModelManifest model = Models.getUsableModel(state, digest);
-        if (state.getRolloutsList().stream()
-                .anyMatch(rollout ->
-                        rollout.getName().equals(name) || formatId(rollout).equals(name))) {
-            throw ApiException.conflict("rollout '" + name + "' already exists");
-        }
-        for (RolloutRecord active : listActive(state)) {
-            BitSet overlap = getTargetCohorts(active);
-            overlap.and(targets);
-            if (!overlap.isEmpty()) {
-                throw ApiException.conflict("the targets overlap with active rollout '%s' in %d cohorts, such as %s"
-                        .formatted(
-                                active.getName(),
-                                overlap.cardinality(),
-                                Cohorts.formatName(state.getInventory().getTable(), overlap.nextSetBit(0))));
-            }
-        }
-        checkKnownGoodModels(state, targets);
-        Optional<RolloutRecord> rejecting = retry ? Optional.empty() : findRejectingRollout(state, digest, targets);
-        if (rejecting.isPresent()) {
-            throw ApiException.conflict(
-                    "model '%s' was rolled back in rollout '%2$s'; to try it again, run: koru rollout retry %2$s"
-                            .formatted(model.getName(), rejecting.get().getName()));
-        }
-    }
-
     /** Throws {@link ApiException} unless the rollout is running and has {@code expectedRevision}. */
     public static void checkAdvance(RolloutRecordOrBuilder rollout, long expectedRevision) {
         checkActive(rollout);
@@ -138,38 +108,6 @@ public final class Rollouts {
         return state.getRolloutsList().stream()
                 .filter(rollout -> hasModel(rollout, digest))
                 .reduce((earlier, later) -> later);
-    }
-
-    private static void checkKnownGoodModels(ControllerStateOrBuilder state, BitSet targets) {
-        int[] cohortIds = targets.stream()
-                .filter(cohortId -> Lineages.findKnownGood(Lineages.getLineage(state.getLineages(), cohortId))
-                        .isEmpty())
-                .toArray();
-        if (cohortIds.length > 0) {
-            throw ApiException.conflict(
-                    ("%d target cohorts, such as %s, have no known-good model to roll back to; declare the model "
-                                    + "that they run with 'koru model register FILE --name NAME --known-good' or 'koru model baseline MODEL'")
-                            .formatted(
-                                    cohortIds.length,
-                                    Cohorts.formatName(state.getInventory().getTable(), cohortIds[0])));
-        }
-    }
-
-    /** Finds the rollout whose rollback of the model no later promotion has superseded. */
-    private static Optional<RolloutRecord> findRejectingRollout(
-            ControllerStateOrBuilder state, String digest, BitSet targets) {
-        BitSet revokedTargets = new BitSet();
-        targets.stream()
-                .filter(cohortId -> Lineages.getLineage(state.getLineages(), cohortId)
-                        .getRevokedDigestsList()
-                        .contains(digest))
-                .forEach(revokedTargets::set);
-        return findLatest(state, digest)
-                .filter(latest -> latest.getState() == RolloutRecord.State.ROLLED_BACK)
-                .or(() -> state.getRolloutsList().stream()
-                        .filter(rollout -> hasModel(rollout, digest)
-                                && getTargetCohorts(rollout).intersects(revokedTargets))
-                        .reduce((earlier, later) -> later));
     }
 
     private static BitSet collectCohorts(List<RolloutRecord.Stage> stages) {

@@ -228,6 +228,19 @@ class RolloutServiceTest {
                 .isEqualTo(RolloutState.ROLLED_BACK);
     }
 
+    @Test
+    void connectedRobotWithAFrozenControlProcessStaysPending() {
+        cluster.startRelease();
+        cluster.await(cluster.requestRollback(cluster.awaitLeader()));
+        cluster.getEdge()
+                .setQueryHandler(request -> IngestResponse.newBuilder()
+                        .setRobotStatusPage(RobotStatusPage.newBuilder()
+                                .setMatchCount(request.getRobotStatusQuery().hasConnected() ? 0 : 1)));
+
+        assertThat(cluster.call(api -> api.rollouts().getProgress("release")).countPendingReverts())
+                .isEqualTo(1);
+    }
+
     private RolloutStatus advanceRelease(AdvanceRequest request) {
         return cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, "release", request));
     }

@@ -1,11 +1,9 @@
 package dev.koru.simulator.history;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Counts every violation, and keeps the descriptions of the first few of each rule. */
 public final class Violations {
@@ -32,10 +30,6 @@ public final class Violations {
 
     public long getCount(Rule rule) {
         return counts.getOrDefault(rule, 0L);
-    }
-
-    public Set<Rule> getBrokenRules() {
-        return Collections.unmodifiableSet(counts.keySet());
     }
 
     public List<String> getExamples() {

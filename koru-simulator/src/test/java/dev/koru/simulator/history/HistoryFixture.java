@@ -15,6 +15,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Builds the history of one robot in cohort 7. The rollout starts at stamp (epoch 1, index 10). */
 public final class HistoryFixture {
@@ -133,6 +135,9 @@ public final class HistoryFixture {
     }
 
     Set<Rule> findBrokenRules() {
-        return checkHistory().getBrokenRules();
+        Violations violations = checkHistory();
+        return Stream.of(Rule.values())
+                .filter(rule -> violations.getCount(rule) > 0)
+                .collect(Collectors.toSet());
     }
 }

@@ -1,0 +1,74 @@
+package dev.koru.controller.state;
+
+import dev.koru.api.ApiException;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.wire.ModelManifest;
+import java.util.BitSet;
+import java.util.Optional;
+
+/** The preconditions of a new rollout. */
+public final class StartValidator {
+    private StartValidator() {}
+
+    /** Throws {@link ApiException} unless a rollout with these properties may start. */
+    public static void checkStart(
+            ControllerStateOrBuilder state, String name, String digest, BitSet targets, boolean retry) {
+        ModelManifest model = Models.getUsableModel(state, digest);
+        if (state.getRolloutsList().stream()
+                .anyMatch(rollout -> rollout.getName().equals(name)
+                        || Rollouts.formatId(rollout).equals(name))) {
+            throw ApiException.conflict("rollout '" + name + "' already exists");
+        }
+        for (RolloutRecord active : Rollouts.listActive(state)) {
+            BitSet overlap = Rollouts.getTargetCohorts(active);
+            overlap.and(targets);
+            if (!overlap.isEmpty()) {
+                throw ApiException.conflict("the targets overlap with active rollout '%s' in %d cohorts, such as %s"
+                        .formatted(
+                                active.getName(),
+                                overlap.cardinality(),
+                                Cohorts.formatName(state.getInventory().getTable(), overlap.nextSetBit(0))));
+            }
+        }
+        checkKnownGoodModels(state, targets);
+        Optional<RolloutRecord> rejecting = retry ? Optional.empty() : findRejectingRollout(state, digest, targets);
+        if (rejecting.isPresent()) {
+            throw ApiException.conflict(
+                    "model '%s' was rolled back in rollout '%2$s'; to try it again, run: koru rollout retry %2$s"
+                            .formatted(model.getName(), rejecting.get().getName()));
+        }
+    }
+
+    private static void checkKnownGoodModels(ControllerStateOrBuilder state, BitSet targets) {
+        int[] cohortIds = targets.stream()
+                .filter(cohortId -> Lineages.findKnownGood(Lineages.getLineage(state.getLineages(), cohortId))
+                        .isEmpty())
+                .toArray();
+        if (cohortIds.length > 0) {
+            throw ApiException.conflict(
+                    ("%d target cohorts, such as %s, have no known-good model to roll back to; declare the model "
+                                    + "that they run with 'koru model register FILE --name NAME --known-good' or 'koru model baseline MODEL'")
+                            .formatted(
+                                    cohortIds.length,
+                                    Cohorts.formatName(state.getInventory().getTable(), cohortIds[0])));
+        }
+    }
+
+    /** Finds the rollout whose rollback of the model no later promotion has superseded. */
+    private static Optional<RolloutRecord> findRejectingRollout(
+            ControllerStateOrBuilder state, String digest, BitSet targets) {
+        BitSet revokedTargets = new BitSet();
+        targets.stream()
+                .filter(cohortId -> Lineages.getLineage(state.getLineages(), cohortId)
+                        .getRevokedDigestsList()
+                        .contains(digest))
+                .forEach(revokedTargets::set);
+        return Rollouts.findLatest(state, digest)
+                .filter(latest -> latest.getState() == RolloutRecord.State.ROLLED_BACK)
+                .or(() -> state.getRolloutsList().stream()
+                        .filter(rollout -> Rollouts.hasModel(rollout, digest)
+                                && Rollouts.getTargetCohorts(rollout).intersects(revokedTargets))
+                        .reduce((earlier, later) -> later));
+    }
+}
