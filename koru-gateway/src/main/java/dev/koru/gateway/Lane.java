@@ -21,10 +21,12 @@ import java.util.function.Supplier;
  * size; items beyond them wait. Waiting items are bounded by each robot's credit and by {@link LaneItem#isObsolete}.
  */
 final class Lane<W extends BatchWriter> {
-    private static final int MAX_BATCH_BYTES = 256 * 1024;
-    private static final int MAX_BATCHES_IN_FLIGHT = 8;
+
     private static final long PURGE_PERIOD_MILLIS = 1000;
 
+    record Limits(int batchBytes, int batchesInFlight) {}
+
+    private final Limits limits;
     private final EventLoop eventLoop;
     private final PartitionClient client;
     private final Supplier<W> writerFactory;
@@ -37,11 +39,13 @@ final class Lane<W extends BatchWriter> {
     private long purgeTimeMillis;
 
     Lane(
+            Limits limits,
             EventLoop eventLoop,
             PartitionClient client,
             Supplier<W> writerFactory,
             BiFunction<IngestRequest.Builder, Batch, IngestRequest.Builder> bodySetter,
             Consumer<IngestResponse> responseListener) {
+        this.limits = limits;
         this.eventLoop = eventLoop;
         this.client = client;
         this.writerFactory = writerFactory;
@@ -64,7 +68,7 @@ final class Lane<W extends BatchWriter> {
     void flush(boolean sendsEmptyBatch) {
         long nowMillis = eventLoop.getTimeMillis();
         boolean hasMore = !items.isEmpty() || sendsEmptyBatch;
-        while (hasMore && generation != 0 && inFlightCount < MAX_BATCHES_IN_FLIGHT) {
+        while (hasMore && generation != 0 && inFlightCount < limits.batchesInFlight()) {
             hasMore = sendBatch(nowMillis);
         }
         if (hasMore && nowMillis - purgeTimeMillis >= PURGE_PERIOD_MILLIS) {
@@ -79,7 +83,7 @@ final class Lane<W extends BatchWriter> {
         Map<EventLoop, List<LaneItem<W>>> itemsByOwner = new LinkedHashMap<>();
 
         long batchGeneration = generation;
-        while (writer.estimateSizeBytes() < MAX_BATCH_BYTES
+        while (writer.estimateSizeBytes() < limits.batchBytes()
                 && !items.isEmpty()
                 && items.element().getGeneration() <= batchGeneration) {
             LaneItem<W> item = items.remove();
@@ -96,7 +100,7 @@ final class Lane<W extends BatchWriter> {
         inFlightCount++;
         client.send(() -> createRequest(batch, nowMillis))
                 .thenAccept(response -> completeBatch(itemsByOwner, response));
-        return writer.estimateSizeBytes() >= MAX_BATCH_BYTES;
+        return writer.estimateSizeBytes() >= limits.batchBytes();
     }
 
     private IngestRequest.Builder createRequest(Batch.Builder batch, long sealMillis) {

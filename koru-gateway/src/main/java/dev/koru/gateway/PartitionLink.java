@@ -9,7 +9,7 @@ import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 
-/** The two lanes to one partition, and whether its summaries reach the gate. Any thread may call the getters. */
+/** The lanes to one partition, and whether its summaries reach the gate. Any thread may call the getters. */
 final class PartitionLink {
     /**
      * The time from an acknowledgement to the next flush. One replication round acknowledges the batches of several
@@ -23,9 +23,16 @@ final class PartitionLink {
     /** Longer than a partition election, so that a failover does not send robots to other gateways. */
     private static final long HEALTH_TIMEOUT_MILLIS = 4000;
 
+    private static final Lane.Limits LIMITS = new Lane.Limits(256 << 10, 8);
+    /** About 1.2 MB/s, so that a replay does not lengthen the rounds that carry summaries. */
+    private static final Lane.Limits BACKLOG_LIMITS = new Lane.Limits(128 << 10, 1);
+    /** An older block is flagged late anyway. */
+    private static final long BACKLOG_AGE_MILLIS = 10_000;
+
     private final EventLoop eventLoop;
     private final Lane<SummaryBatchWriter> summaryLane;
     private final Lane<ReportBatchWriter> bulkLane;
+    private final Lane<ReportBatchWriter> backlogLane;
     private final DeadlineTimer flushTimer;
     private long flushDeadlineMillis;
     private volatile long healthySinceMillis;
@@ -35,17 +42,15 @@ final class PartitionLink {
         this.eventLoop = eventLoop;
         flushTimer = new DeadlineTimer(eventLoop, this::flushLanes);
         summaryLane = new Lane<>(
+                LIMITS,
                 eventLoop,
                 new PartitionClient(context, eventLoop, partitionId),
                 () -> new SummaryBatchWriter(gatewayBootId),
                 IngestRequest.Builder::setSummaryBatch,
                 this::recordSummaryResponse);
-        bulkLane = new Lane<>(
-                eventLoop,
-                new PartitionClient(context, eventLoop, partitionId),
-                ReportBatchWriter::new,
-                IngestRequest.Builder::setReportBatch,
-                response -> {});
+        PartitionClient bulkClient = new PartitionClient(context, eventLoop, partitionId);
+        bulkLane = createBlockLane(LIMITS, bulkClient);
+        backlogLane = createBlockLane(BACKLOG_LIMITS, bulkClient);
     }
 
     void start() {
@@ -55,14 +60,16 @@ final class PartitionLink {
     void setGeneration(long generation) {
         summaryLane.setGeneration(generation);
         bulkLane.setGeneration(generation);
+        backlogLane.setGeneration(generation);
     }
 
     Lane<SummaryBatchWriter> getSummaryLane() {
         return summaryLane;
     }
 
-    Lane<ReportBatchWriter> getBulkLane() {
-        return bulkLane;
+    /** Current reports do not queue behind a replay, which would make them late too. */
+    Lane<ReportBatchWriter> selectBlockLane(long ageMillis) {
+        return ageMillis > BACKLOG_AGE_MILLIS ? backlogLane : bulkLane;
     }
 
     boolean isHealthy(long nowMillis) {
@@ -73,12 +80,23 @@ final class PartitionLink {
         return isHealthy(nowMillis) ? Math.max(0, nowMillis - healthySinceMillis) : 0;
     }
 
+    private Lane<ReportBatchWriter> createBlockLane(Lane.Limits limits, PartitionClient client) {
+        return new Lane<>(
+                limits,
+                eventLoop,
+                client,
+                ReportBatchWriter::new,
+                IngestRequest.Builder::setReportBatch,
+                response -> {});
+    }
+
     /** An empty summary batch advances the partition's watermark. */
     private void flushLanes() {
         flushDeadlineMillis = eventLoop.getTimeMillis() + MAX_FLUSH_INTERVAL_MILLIS;
         flushTimer.setDeadline(flushDeadlineMillis);
         summaryLane.flush(true);
         bulkLane.flush(false);
+        backlogLane.flush(false);
     }
 
     private void recordSummaryResponse(IngestResponse response) {

@@ -64,7 +64,7 @@ final class ReportForwarder {
             HealthReport.checkRange(
                     "the cost of the unacknowledged blocks", unacknowledgedBytes, RobotLimits.BULK_WINDOW_BYTES);
             getSitePartition(shard, block.getSiteId())
-                    .getBulkLane()
+                    .selectBlockLane(block.getAgeMillis())
                     .addItem(new BlockItem(markRemovedSite(block, viewIsCurrent), nowMillis));
         }
     }

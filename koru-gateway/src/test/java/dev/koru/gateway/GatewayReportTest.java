@@ -6,6 +6,7 @@ import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.runtime.Port;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.IngestRequest;
+import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.ViewUpdate;
@@ -100,6 +101,23 @@ class GatewayReportTest {
         assertThat(robot.getAcknowledgements())
                 .extracting(Acknowledgement::getSummarySequence)
                 .containsExactly(35L, 36L, 37L);
+    }
+
+    @Test
+    void sendsCurrentReportsWhileBacklogWaits() {
+        fixture.bulkLaneStopped = true;
+        for (int sequence = 1; sequence <= 12; sequence++) {
+            ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(sequence);
+            frame.getBlocksBuilder(0).setAgeMillis(sequence < 12 ? 60_000 : 0);
+            robot.sendFrame(frame);
+            fixture.runForMillis(200);
+        }
+
+        assertThat(fixture.ingestRequests)
+                .flatMap(request -> ReportBatch.parseFrom(
+                                request.getReportBatch().getBody())
+                        .getFirstSequencesList())
+                .containsOnly(1L, 12L);
     }
 
     @Test

@@ -29,12 +29,6 @@ class ReplicaRecoveryTest {
         cluster.getMachine(cluster.getStatus().getLeaderName()).kill();
 
         CompletableFuture<IngestResponse> response = cluster.client.send(IngestRequest::newBuilder);
-        int n = 0;
-        while (!response.isDone()) {
-            n++;
-            cluster.simulation.runFor(Duration.ofMillis(1));
-        }
-        System.out.println("FAILOVER " + n);
         cluster.simulation.runFor(Duration.ofMillis(150));
 
         assertThat(response).isCompleted();

@@ -1,14 +1,11 @@
 package dev.koru.simulator.robot;
 
-import dev.koru.protocol.report.HealthReport;
-import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.SequenceRange;
 import dev.koru.simulator.wire.ReportCounts;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -62,19 +59,7 @@ final class ReportRecorder {
 
     void recordSent(ReportBlock block, long currentBootId, long nowMillis) {
         SequenceSet sent = sentByBoot.computeIfAbsent(block.getBootId(), unused -> new SequenceSet());
-        List<HealthReport> reports = new ArrayList<>();
-        ReportCodec.decode(block.getReports(), reports::add);
-        long ageMillis = block.getAgeMillis();
-        for (int index = reports.size() - 1; index >= 0; index--) {
-            HealthReport report = reports.get(index);
-            if (!sent.contains(block.getFirstSequence() + index)) {
-                boolean late = block.getBootId() != currentBootId || ageMillis > LATE_AGE_MILLIS;
-                counts.setSentLateCount(counts.getSentLateCount() + (late ? 1 : 0))
-                        .setSentTakeoverCount(counts.getSentTakeoverCount() + report.takeoverCount())
-                        .setSentPickAttemptCount(counts.getSentPickAttemptCount() + report.pickAttemptCount());
-            }
-            ageMillis += report.intervalMillis();
-        }
+        long ageMillis = countNewReports(block, block.getBootId() != currentBootId, sent);
         if (block.getGap()) {
             counts.setSentGapCount(counts.getSentGapCount() + block.getReportCount());
         } else if (block.getBootId() == currentBootId) {
@@ -101,5 +86,29 @@ final class ReportRecorder {
             counts.setTimelyCount(counts.getTimelyCount() + newCount);
         }
         host.onReportsAcknowledged(newCount);
+    }
+
+    /** Returns the age of the start of the block. */
+    private long countNewReports(ReportBlock block, boolean earlierBoot, SequenceSet sent) {
+        ReportCursor report = new ReportCursor(block.getReports().toByteArray());
+        long startAgeMillis = block.getAgeMillis();
+        while (report.hasRemaining()) {
+            report.readReport();
+            startAgeMillis += report.getIntervalMillis();
+        }
+        report.selectRange(0, block.getReports().size());
+        boolean resent = sent.overlapsRange(block.getFirstSequence(), block.getReportCount());
+        long ageMillis = startAgeMillis;
+        for (long sequence = block.getFirstSequence(); report.hasRemaining(); sequence++) {
+            report.readReport();
+            ageMillis -= report.getIntervalMillis();
+            if (!resent || !sent.contains(sequence)) {
+                counts.setSentLateCount(
+                                counts.getSentLateCount() + (earlierBoot || ageMillis > LATE_AGE_MILLIS ? 1 : 0))
+                        .setSentTakeoverCount(counts.getSentTakeoverCount() + report.getTakeoverCount())
+                        .setSentPickAttemptCount(counts.getSentPickAttemptCount() + report.getPickAttemptCount());
+            }
+        }
+        return startAgeMillis;
     }
 }

@@ -13,6 +13,11 @@ final class SequenceSet {
         return range != null && sequence < range.getValue();
     }
 
+    boolean overlapsRange(long first, long count) {
+        Map.Entry<Long, Long> range = ranges.lowerEntry(first + count);
+        return range != null && first < range.getValue();
+    }
+
     /** Adds {@code count} consecutive numbers, and returns how many of them were new. */
     long addRange(long first, long count) {
         long start = first;
