@@ -47,3 +47,16 @@ versions of the probe were wrong.
 
 **Not tried.** A receive-only second connection for the canaries of narrow stages would cost 1% to 10% more sockets, and
 leave the failover of reports identical for canaries and controls.
+
+## A degraded standby
+
+With the standby always on, a robot can hold it on a gateway that is cut off from the controllers. When the active gateway
+then failed, the robot backed off as if it had already tried another one, and its next attempt could go to the failed gateway
+or to the standby's. Now a failover to the standby resets the backoff and puts the failed gateway last, and attempts skip the
+standby's gateway. `GatewayLinkTest` gives the virtual time until all of 150 robots are on the one healthy gateway of three:
+
+| One gateway degraded for | Then another is | Before | Limit that the test now meets |
+|---|---|---|---|
+| 60 s | killed | 10.0 s | 1 s |
+| 1,300 s | killed | 29.6 s | 1 s |
+| 1,300 s | degraded | 20.9 s | 12.1 s |

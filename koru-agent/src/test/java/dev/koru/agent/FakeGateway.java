@@ -29,6 +29,7 @@ public final class FakeGateway {
 
     private final FakeCluster cluster;
     private final List<Connection<GatewayMessage>> connections = new ArrayList<>();
+    private final List<Connection<GatewayMessage>> standbyConnections = new ArrayList<>();
     private EventLoop eventLoop;
     private long healthySinceMillis;
 
@@ -41,6 +42,7 @@ public final class FakeGateway {
     public void start() {
         Environment environment = machine.start();
         connections.clear();
+        standbyConnections.clear();
         eventLoop = environment.createEventLoop("gateway");
         healthySinceMillis = eventLoop.getTimeMillis();
         environment.getNetwork().listen(Services.ROBOT, List.of(eventLoop), Session::new);
@@ -50,9 +52,17 @@ public final class FakeGateway {
         connections.forEach(connection -> connection.send(createUpdate(directive)));
     }
 
+    public void rejectStandbyConnections() {
+        standbyConnections.forEach(FakeGateway::rejectConnection);
+    }
+
     public void rejectConnections() {
-        connections.forEach(connection -> connection.send(
-                GatewayMessage.newBuilder().setRejection("too few sockets").build()));
+        connections.forEach(FakeGateway::rejectConnection);
+    }
+
+    private static void rejectConnection(Connection<GatewayMessage> connection) {
+        connection.send(
+                GatewayMessage.newBuilder().setRejection("too few sockets").build());
     }
 
     private GatewayMessage createUpdate(Directive directive) {
@@ -99,6 +109,9 @@ public final class FakeGateway {
         private void admitRobot() {
             scheduleHeartbeat();
             connections.add(connection);
+            if (standby) {
+                standbyConnections.add(connection);
+            }
             connection.send(createUpdate(cluster.directive));
         }
 
@@ -117,6 +130,7 @@ public final class FakeGateway {
         public void onMessage(RobotMessage message) {
             if (message.hasHello() && standby) {
                 standby = false;
+                standbyConnections.remove(connection);
                 scheduleHeartbeat();
                 connection.send(createUpdate(cluster.directive));
             } else if (standby) {
@@ -126,7 +140,6 @@ public final class FakeGateway {
                 standby = message.getHello().getStandby();
                 eventLoop.schedule(cluster.helloDelay, this::admitRobot);
             } else if (message.hasFrame()) {
-
                 cluster.frames.add(message.getFrame());
                 sendAcknowledgement(message.getFrame());
             } else if (cluster.granting && !degraded) {
@@ -146,6 +159,7 @@ public final class FakeGateway {
         @Override
         public void onClose(String reason) {
             connections.remove(connection);
+            standbyConnections.remove(connection);
             heartbeatTimer.cancel();
         }
     }

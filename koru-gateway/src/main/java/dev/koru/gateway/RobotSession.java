@@ -45,7 +45,6 @@ final class RobotSession {
         this.connection = connection;
         this.shard = shard;
         this.placement = placement;
-
         this.standby = hello.getStandby();
         this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
     }
@@ -100,7 +99,10 @@ final class RobotSession {
     }
 
     void acceptFrame(ReportFrame frame, long nowMillis) {
-        receiveTimeMillis = nowMillis;
+        // Only a healthy answer leads to an activation, so only that postpones the eviction of a standby.
+        if (!standby || !isDegraded(nowMillis)) {
+            receiveTimeMillis = nowMillis;
+        }
         if (!standby) {
             forwarder.forwardFrame(frame, awaitedStamp == null, nowMillis);
         }

@@ -78,7 +78,7 @@ final class GatewayFixture {
     boolean gateReachable = true;
     boolean bulkLaneStopped;
 
-    private final SimulatedMachine gatewayMachine = simulation.addMachine("gateway");
+    final SimulatedMachine gatewayMachine = simulation.addMachine("gateway");
     private Connection<ControllerResponse> subscriber;
     private ViewUpdate view = ViewUpdate.getDefaultInstance();
 

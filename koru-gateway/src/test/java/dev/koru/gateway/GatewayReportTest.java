@@ -135,7 +135,8 @@ class GatewayReportTest {
             robot.sendFrame(ReportFrame.newBuilder());
         }
         control.sendEverySecond(1, 2);
-        control.waitForHeartbeat();
+        control.sendFrame(ReportFrame.newBuilder());
+        fixture.runForMillis(10);
 
         assertThat(robot.getRejections()).containsExactly("more than 50 messages per second");
         assertThat(control.getAcknowledgements())
@@ -151,6 +152,17 @@ class GatewayReportTest {
         fixture.runForMillis(500);
 
         assertThat(robot.getRejections()).containsExactly("report_count is 4000, but the block has 1 reports");
+        assertThat(fixture.ingestRequests).noneMatch(IngestRequest::hasReportBatch);
+    }
+
+    @Test
+    void rejectsAGapThatHasReports() {
+        ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(1);
+        frame.getBlocksBuilder(0).setGap(true);
+        robot.sendFrame(frame);
+        fixture.runForMillis(500);
+
+        assertThat(robot.getRejections()).hasSize(1);
         assertThat(fixture.ingestRequests).noneMatch(IngestRequest::hasReportBatch);
     }
 

@@ -44,6 +44,26 @@ class GatewayStandbyTest {
     }
 
     @Test
+    void isEvictedNearTheConnectionLimitUnlikeAnActiveConnection() {
+        GatewayFixture.Robot control = fixture.connectRobot("control");
+        fixture.gatewayMachine.setNearConnectionLimit(true);
+        fixture.runForMillis(1500);
+
+        assertThat(robot.getRejections()).singleElement().asString().contains("open-file limit");
+        assertThat(control.connection.isOpen()).isTrue();
+    }
+
+    @Test
+    void isEvictedAlthoughItRequestsTheHealthOfADegradedGateway() {
+        fixture.hasMajority = false;
+        robot.sendEverySecond(1, 3);
+        fixture.gatewayMachine.setNearConnectionLimit(true);
+        robot.sendEverySecond(4, 5);
+
+        assertThat(robot.connection.isOpen()).isFalse();
+    }
+
+    @Test
     void becomesActiveWithTheCurrentDirectiveFirst() {
         robot.messages.clear();
         fixture.publishView(false);

@@ -12,6 +12,7 @@ public final class SimulatedMachine {
     private final SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private double clockRate = 1;
+    private boolean nearConnectionLimit;
     private Duration wallClockOffset = Duration.ZERO;
     private Duration workerDelay = Duration.ofMillis(1);
     private Consumer<Throwable> haltHandler = cause -> {
@@ -84,6 +85,14 @@ public final class SimulatedMachine {
     /** Replaces the default reaction to {@link Environment#halt}, which fails the simulation. */
     public void setHaltHandler(Consumer<Throwable> handler) {
         haltHandler = handler;
+    }
+
+    public void setNearConnectionLimit(boolean nearConnectionLimit) {
+        this.nearConnectionLimit = nearConnectionLimit;
+    }
+
+    boolean isNearConnectionLimit() {
+        return nearConnectionLimit;
     }
 
     Duration getWallClockOffset() {

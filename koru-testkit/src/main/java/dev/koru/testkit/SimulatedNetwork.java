@@ -83,8 +83,13 @@ public final class SimulatedNetwork {
         latencies.put(machineName, latency);
     }
 
-    Network createInterface(SimulatedProcess process) {
+    Network createInterface(SimulatedMachine machine, SimulatedProcess process) {
         return new Network() {
+            @Override
+            public boolean isNearConnectionLimit() {
+                return machine.isNearConnectionLimit();
+            }
+
             @Override
             public <Q extends MessageLite, R extends MessageLite> Cancellable listen(
                     Service<Q, R> service,

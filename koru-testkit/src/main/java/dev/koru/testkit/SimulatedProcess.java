@@ -47,7 +47,7 @@ final class SimulatedProcess implements Environment {
 
     @Override
     public Network getNetwork() {
-        return simulation.getNetwork().createInterface(this);
+        return simulation.getNetwork().createInterface(machine, this);
     }
 
     @Override

@@ -39,7 +39,6 @@ public final class GatewayLink {
     private static final long RETRY_JITTER_MILLIS = 500;
     private static final long MAX_RETRY_JITTER_MILLIS = 3000;
     private static final long PROBE_JITTER_MILLIS = 500;
-
     private static final long PROBE_BACKOFF_MILLIS = 5000;
     private static final long MAX_PROBE_BACKOFF_MILLIS = 10_000;
     private static final long REBALANCE_DELAY_MILLIS = 600_000;
@@ -70,7 +69,6 @@ public final class GatewayLink {
     private final RandomGenerator random;
     private final List<NodeAddress> gateways = new ArrayList<>();
     private final Listener listener;
-
     private final DeadlineTimer connectTimer;
     private @Nullable Session activeSession;
     private @Nullable Session pendingSession;
@@ -87,7 +85,6 @@ public final class GatewayLink {
         this.network = network;
         this.random = random;
         this.listener = listener;
-
         config.gateways().forEach(address -> gateways.add(random.nextInt(gateways.size() + 1), address));
         connectTimer = new DeadlineTimer(eventLoop, this::connectToNextGateway);
     }
@@ -118,7 +115,7 @@ public final class GatewayLink {
     }
 
     private void connectToNextGateway() {
-        if (activeSession != null && activeSession.gatewayIndex == nextGatewayIndex) {
+        while (isAttemptRedundant(nextGatewayIndex)) {
             nextGatewayIndex = (nextGatewayIndex + 1) % gateways.size();
         }
         int gatewayIndex = nextGatewayIndex;
@@ -129,6 +126,16 @@ public final class GatewayLink {
         } else {
             pendingSession = new Session(gatewayIndex);
         }
+    }
+
+    /** Each message of a degraded gateway already requests the standby's health, so attempts go to a third gateway. */
+    private boolean isAttemptRedundant(int gatewayIndex) {
+        if (activeSession == null) {
+            return false;
+        }
+        boolean hasStandby = standbySession != null && standbySession.gatewayIndex == gatewayIndex;
+        return activeSession.gatewayIndex == gatewayIndex
+                || (hasStandby && !activeSession.isHealthy() && gateways.size() > 2);
     }
 
     private void scheduleNextAttempt() {
@@ -197,9 +204,11 @@ public final class GatewayLink {
     private void onSessionClosed(Session session, String reason) {
         if (session == standbySession) {
             standbySession = null;
-
         } else if (session == activeSession && standbySession != null) {
             activateSession(standbySession);
+            // The standby can be degraded, so the next attempt has no backoff, and the failed gateway comes last.
+            failedAttemptCount = 0;
+            nextGatewayIndex = (session.gatewayIndex + 1) % gateways.size();
         } else if (session == activeSession) {
             activeSession = null;
             failedAttemptCount = 0;

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayLinkTest {
     private static final int ROBOT_COUNT = 150;
@@ -33,8 +35,10 @@ class GatewayLinkTest {
         cluster.helloCount = 0;
     }
 
-    @Test
-    void leavesKilledGatewayAtOnceAndReturnsAfterItsRestart() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesKilledGatewayAtOnceAndReturnsAfterItsRestart(boolean hasStandby) {
+        configureStandby(hasStandby);
         firstGateway.machine.kill();
         assertFailoverWithin(Duration.ofMillis(100));
         firstGateway.start();
@@ -42,20 +46,26 @@ class GatewayLinkTest {
         assertEvenSpread();
     }
 
-    @Test
-    void leavesFrozenGatewayAfterTheSilenceTimeout() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesFrozenGatewayAfterTheSilenceTimeout(boolean hasStandby) {
+        configureStandby(hasStandby);
         firstGateway.machine.pause();
         assertFailoverWithin(Duration.ofMillis(3100));
     }
 
-    @Test
-    void leavesDegradedGateway() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesDegradedGateway(boolean hasStandby) {
+        configureStandby(hasStandby);
         firstGateway.degraded = true;
         assertFailoverWithin(Duration.ofMillis(2300));
     }
 
-    @Test
-    void movesAsSoonAsAProbedGatewayRecovers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void movesAsSoonAsAProbedGatewayRecovers(boolean hasStandby) {
+        configureStandby(hasStandby);
         cluster.gateways.forEach(gateway -> gateway.degraded = true);
         cluster.runSeconds(2);
         cluster.gateways.subList(1, 3).forEach(gateway -> gateway.degraded = false);
@@ -65,6 +75,7 @@ class GatewayLinkTest {
 
     @Test
     void probeOutlastsALongQueueOfHandshakes() {
+        configureStandby(false);
         cluster.helloDelay = Duration.ofSeconds(6);
         firstGateway.degraded = true;
         assertFailoverWithin(Duration.ofSeconds(8));
@@ -85,7 +96,6 @@ class GatewayLinkTest {
 
     @Test
     void standbyConnectionDeliversARollbackWhileTheGatewayIsFrozen() {
-
         cluster.publishState(createCanaryState(MODEL_A, MODEL_B, ROLLOUT_ID));
         cluster.runSeconds(30);
         cluster.helloCount = 0;
@@ -132,6 +142,48 @@ class GatewayLinkTest {
         assertThat((long) cluster.helloCount).isGreaterThan(activeCount);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 60, 1300})
+    void findsTheHealthyGatewayWhenOneIsDegradedAndAnotherIsKilled(int degradedSeconds) {
+        firstGateway.degraded = true;
+        cluster.runSeconds(degradedSeconds);
+        cluster.gateways.get(1).machine.kill();
+        long startMillis = cluster.simulation.getTimeMillis();
+        cluster.simulation.runUntil(() -> countRobots(cluster.gateways.get(2)) == ROBOT_COUNT, Duration.ofSeconds(60));
+
+        assertThat(cluster.simulation.getTimeMillis() - startMillis).isLessThan(1000);
+    }
+
+    @Test
+    void findsTheHealthyGatewayWhenTheStandbyFrozeBeforeTheActiveGateway() {
+        firstGateway.machine.pause();
+        cluster.runSeconds(5);
+        cluster.gateways.get(1).machine.pause();
+        long startMillis = cluster.simulation.getTimeMillis();
+        cluster.simulation.runUntil(() -> countRobots(cluster.gateways.get(2)) == ROBOT_COUNT, Duration.ofSeconds(60));
+
+        assertThat(cluster.simulation.getTimeMillis() - startMillis).isLessThan(7000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1300})
+    void findsTheHealthyGatewayWhenTheOtherTwoBecomeDegraded(int intervalSeconds) {
+        firstGateway.degraded = true;
+        cluster.runSeconds(intervalSeconds);
+        cluster.gateways.get(1).degraded = true;
+        long startMillis = cluster.simulation.getTimeMillis();
+        cluster.simulation.runUntil(() -> countRobots(cluster.gateways.get(2)) == ROBOT_COUNT, Duration.ofSeconds(60));
+
+        assertThat(cluster.simulation.getTimeMillis() - startMillis).isLessThan(12100);
+    }
+
+    private void configureStandby(boolean hasStandby) {
+        if (!hasStandby) {
+            cluster.gateways.forEach(FakeGateway::rejectStandbyConnections);
+            cluster.simulation.runFor(Duration.ofMillis(10));
+        }
+    }
+
     private void assertFailoverWithin(Duration timeout) {
         cluster.simulation.runFor(timeout);
         assertThat(countRobots(firstGateway)).isZero();
@@ -145,6 +197,8 @@ class GatewayLinkTest {
     }
 
     private long countRobots(FakeGateway gateway) {
-        return robots.stream().filter(robot -> robot.getGateway() == gateway).count();
+        return robots.stream()
+                .filter(robot -> robot.agent.findGateway().isPresent() && robot.getGateway() == gateway)
+                .count();
     }
 }
