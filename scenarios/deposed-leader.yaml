@@ -2,6 +2,7 @@ description: >
   The leader advances to stage 3 and is cut off. Its successor rolls back. Only then do the old leader's directive and
   grants reach more than 5,000 robots, half of which have not heard of the new epoch.
 live:
+  cluster: {partitions: 3}
   start_stage: 2
   timeout: 10m
   expected_outcomes: [rolled_back]

@@ -3,7 +3,7 @@ description: >
   reverts by itself.
 live:
   # The surviving gateways must hold the whole fleet.
-  cluster: {extra_gateways: 2}
+  cluster: {extra_gateways: 2, partitions: 3}
   start_stage: 2
   until: actions
   timeout: 10m

@@ -2,6 +2,7 @@ description: >
   Robots reboot, agents crash and robots change cohort while stage 2 activates. Some canaries are offline during the
   rollback.
 live:
+  cluster: {partitions: 3}
   timeout: 10m
   expected_outcomes: [rolled_back]
   actions:

@@ -30,7 +30,9 @@ class ClusterRecoveryIT {
 
     @BeforeEach
     void startRollout() throws IOException {
-        cluster = LocalCluster.create(directory.resolve("cluster"), ClusterSpec.createLocal(3, 0));
+        cluster = LocalCluster.create(
+                directory.resolve("cluster"),
+                new ClusterSpec(ClusterSpec.createLocal(3, 0).nodes(), 3));
         nodes = cluster.listNodes();
         cluster.start();
         runCommand(
@@ -68,7 +70,7 @@ class ClusterRecoveryIT {
         awaitHealthyCluster();
         cluster.stop();
 
-        runOnFirstNode("cluster", "recover", "--controller", "--partitions=0");
+        runOnFirstNode("cluster", "recover", "--controller", "--partitions=0,1,2");
         nodes.get(0).start();
 
         runCommand("node", "replace", "node-2", "node-4", "--host=127.0.0.1", "--base-port=" + basePorts.get(0));

@@ -50,7 +50,9 @@ class OperatorCommandsIT {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = LocalCluster.create(directory.resolve("cluster"), ClusterSpec.createLocal(3, 0));
+        cluster = LocalCluster.create(
+                directory.resolve("cluster"),
+                new ClusterSpec(ClusterSpec.createLocal(3, 0).nodes(), 3));
         cluster.start();
         List<InventoryRow> robots = Stream.of("bonn", "lyon", "oslo", "riga", "rome")
                 .flatMap(site ->
@@ -211,7 +213,7 @@ class OperatorCommandsIT {
     }
 
     @Test
-    void launcherPrintsTheResultAndNothingElse() throws IOException {
+    void launcherPrintsTheResultAndNothingElse() throws Exception {
         Process process = KoruLauncher.createProcess(List.of(
                         "cluster",
                         "settings",
@@ -223,6 +225,20 @@ class OperatorCommandsIT {
 
         assertThat(Json.MAPPER.readTree(process.getInputStream()))
                 .isEqualTo(runCommand("cluster settings --json", 0).parseJson());
+        assertThat(process.waitFor()).isZero();
+    }
+
+    @Test
+    void launcherReturnsTheExitCodeOfAFailedCommand() throws Exception {
+        Process process = KoruLauncher.createProcess(List.of(
+                        "rollout",
+                        "explain",
+                        "missing",
+                        "--retry-seconds=60",
+                        "--cluster-directory=" + cluster.directory().root()))
+                .start();
+
+        assertThat(process.waitFor()).isEqualTo(ExitCodes.NOT_FOUND);
     }
 
     @Test

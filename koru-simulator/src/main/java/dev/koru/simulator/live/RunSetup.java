@@ -123,9 +123,12 @@ record RunSetup(
 
     private LocalCluster createCluster() throws IOException {
         LiveRun settings = model.getScenario().live();
-        ClusterSpec spec = ClusterSpec.createLocal(
-                settings.cluster().nodes(),
-                settings.cluster().countExtraGateways(model.getLayout().getRobotCount()));
+        int extraGatewayCount =
+                settings.cluster().countExtraGateways(model.getLayout().getRobotCount());
+        ClusterSpec spec = new ClusterSpec(
+                ClusterSpec.createLocal(settings.cluster().nodes(), extraGatewayCount)
+                        .nodes(),
+                settings.cluster().partitions());
         clock.printProgress("Starting a cluster of " + spec.nodes().size() + " nodes in " + workDirectory);
         LocalCluster cluster = LocalCluster.create(workDirectory.resolve("cluster"), spec);
         if (settings.actions().stream().map(Action::kind).anyMatch(NodeFaults.LINK_KINDS::contains)) {

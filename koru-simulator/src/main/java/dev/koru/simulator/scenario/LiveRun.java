@@ -68,8 +68,12 @@ public record LiveRun(
      *
      * @param nodes the number of nodes with all roles
      * @param extraGateways the number of gateway-only nodes, or null for enough to lose one gateway
+     * @param partitions the number of ingest partitions, or null for the default of a new cluster
      */
-    public record Cluster(int nodes, @Nullable Integer extraGateways) {
+    public record Cluster(
+            int nodes,
+            @Nullable Integer extraGateways,
+            @Nullable Integer partitions) {
         /** Leaves room for standby connections and model downloads under a limit of 20,000 open files. */
         private static final double ROBOTS_PER_GATEWAY = 8_400;
 

@@ -61,7 +61,7 @@ evaluation:
 
 # docs/simulator.md describes these keys.
 live:
-  cluster: {nodes: 3, extra_gateways: null}
+  cluster: {nodes: 3, extra_gateways: null, partitions: null}
   robots: {switch_time: 200ms, min_round_trip: 0s, max_round_trip: 0s, clock_skew_ppm: 100,
            max_wall_clock_offset: 1h, roaming_gaps_per_hour: 0, max_roaming_gap: 4s}
   warm_up: 10s
