@@ -34,24 +34,17 @@ async function measureConnectedFleet(cluster, client) {
     fleet: { robots: Number(options.robots), site_size_sigma: 0.6, cohort_size_sigma: 0.6 },
     live: { warm_up: "2s", start_stage: WIDEST_GATED_STAGE, timeout: "10m" },
   };
-  const scenarioFile = await cluster.createFile("scenario.yaml", JSON.stringify(scenario));
-  const simulation = cluster.startCommand("sim", "run", scenarioFile, "--cluster-directory", ".koru");
-  const simulationEnd = Promise.allSettled([simulation]);
-  simulation.child.stderr.pipe(process.stderr);
-  try {
-    while (!(await client.callApi("decisions")).items.some(({ stage }) => stage === WIDEST_GATED_STAGE)) {
-      assert.equal(simulation.child.exitCode, null, "the simulator exited");
-      await setTimeout(2000);
-    }
-    await setTimeout(ACTIVATION_MILLIS);
-    await measureQueries(client, "target/dashboard-connected.png");
-    assert.equal((await client.callApi(`rollouts/${ROLLOUT}`)).state, "running");
-    const { nodes } = await client.callApi("cluster");
-    return `${nodes.reduce((sum, node) => sum + node.connected_robot_count, 0)} connected robots`;
-  } finally {
-    simulation.child.kill();
-    await simulationEnd;
+  const simulator = await cluster.startSimulation(scenario);
+  simulator.stderr.pipe(process.stderr);
+  while (!(await client.callApi("decisions")).items.some(({ stage }) => stage === WIDEST_GATED_STAGE)) {
+    assert.equal(simulator.exitCode ?? simulator.signalCode, null, "the simulator exited");
+    await setTimeout(2000);
   }
+  await setTimeout(ACTIVATION_MILLIS);
+  await measureQueries(client, "target/dashboard-connected.png");
+  assert.equal((await client.callApi(`rollouts/${ROLLOUT}`)).state, "running");
+  const { nodes } = await client.callApi("cluster");
+  return `${nodes.reduce((sum, node) => sum + node.connected_robot_count, 0)} connected robots`;
 }
 
 async function measureLargeInventory(cluster, client) {

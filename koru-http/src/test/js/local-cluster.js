@@ -25,6 +25,8 @@ export class LocalCluster {
   }
 
   async stop() {
+    this.simulation?.child.kill();
+    await Promise.allSettled([this.simulation]);
     await this.runCommand("cluster", "stop");
     await rm(this.directory, { recursive: true });
   }
@@ -43,6 +45,14 @@ export class LocalCluster {
   async createFile(name, content) {
     await writeFile(join(this.directory, name), content);
     return join(this.directory, name);
+  }
+
+  /** Connects a simulated fleet, which starts the rollout "release-1". Returns the simulator's process. */
+  async startSimulation(scenario) {
+    const scenarioFile = await this.createFile("scenario.yaml", JSON.stringify(scenario));
+    this.simulation = this.startCommand("sim", "run", scenarioFile, "--cluster-directory", ".koru");
+    this.simulation.catch((error) => error.killed || console.error(error.message));
+    return this.simulation.child;
   }
 
   async createToken(role) {

@@ -15,7 +15,12 @@ let prometheusAddress;
 
 before(async () => {
   await cluster.start();
-  await cluster.startRollout(600);
+  await cluster.startSimulation({
+    fleet: { robots: 200, sites: 3, cohorts: 12 },
+    nuisance: { enabled: false },
+    rollout: { stages: [{ percent: 25, require_approval: true }, { percent: 100 }] },
+    live: { warm_up: "2s", timeout: "10m" },
+  });
   const config = {
     global: { scrape_interval: "2s", evaluation_interval: "1s" },
     rule_files: [join(MONITORING_DIRECTORY, "alerts.yaml")],
@@ -70,10 +75,11 @@ function waitForSeries(query) {
   return waitUntilPassing(async () => assert.notEqual((await evaluateQuery(query)).length, 0, `no series: ${query}`));
 }
 
-test("every Grafana query returns series", async () => {
+test("every Grafana query returns series, and every panel has a finite value above zero", async () => {
   const { panels } = JSON.parse(await readFile(join(MONITORING_DIRECTORY, "grafana.json"), "utf8"));
-  for (const { expr } of panels.flatMap((panel) => panel.targets)) {
-    await waitForSeries(expr);
+  for (const { targets } of panels) {
+    await waitForSeries(`(${targets[0].expr}) > 0 < +Inf`);
+    await Promise.all(targets.map(({ expr }) => waitForSeries(expr)));
   }
 });
 
@@ -88,7 +94,7 @@ test("every alert rule evaluates, and names only metrics that the servers export
 test("alerts follow a pending approval, a rollback and an outage", async () => {
   await waitForSeries('ALERTS{alertname="KoruApprovalPending"}');
   assert.deepEqual(await evaluateQuery('ALERTS{alertname=~"KoruRollback|KoruNoLeader",alertstate="firing"}'), []);
-  await cluster.runCommand("rollout", "rollback", "picker");
+  await cluster.runCommand("rollout", "rollback", "release-1");
   await waitForSeries('ALERTS{alertname="KoruRollback",alertstate="firing"}');
   await cluster.runCommand("cluster", "stop");
   await waitForSeries('ALERTS{alertname="KoruNoLeader",alertstate="firing"}');

@@ -5,15 +5,28 @@ import dev.koru.api.Validation;
 import java.text.Normalizer;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One data row. Its accessors throw {@link ApiException} with the line, the column and the value. */
 record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
     private static final Pattern HEX_ID = Pattern.compile("\\p{XDigit}{16}");
-    private static final Pattern COUNT = Pattern.compile("[0-9]{1,12}");
+
+    /** Data frames write 8 as "8.0". "8.000" could mean 8,000, and an exponent could hide rounding. */
+    private static final Pattern COUNT = Pattern.compile("([0-9]{1,12})(?:\\.00?)?");
+
+    private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .appendPattern("[XXX][X]")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
 
     String getText(String column) {
         int index = columns.indexOf(column);
@@ -40,10 +53,11 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
 
     long getCount(String column) {
         String value = getLabel(column);
-        if (!COUNT.matcher(value).matches()) {
+        Matcher count = COUNT.matcher(value);
+        if (!count.matches()) {
             throw createError(column, value, "must be a non-negative integer of at most 12 digits, without separators");
         }
-        return Long.parseLong(value);
+        return Long.parseLong(count.group(1));
     }
 
     String getHexId(String column) {
@@ -66,7 +80,7 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
     Instant getTime(String column) {
         String value = getLabel(column);
         try {
-            return OffsetDateTime.parse(value.replace(' ', 'T')).toInstant();
+            return OffsetDateTime.parse(value.replace(' ', 'T'), TIME).toInstant();
         } catch (DateTimeParseException e) {
             throw createError(column, value, "must be an ISO 8601 time with an offset, such as 2027-01-31T08:00:00Z");
         }

@@ -23,6 +23,7 @@ import dev.koru.controller.proto.Operation;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.replica.TokenCache;
 import dev.koru.controller.state.AuditLog;
+import dev.koru.controller.state.Commands;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.security.CertificateAuthority;
 import dev.koru.protocol.security.ClusterAuthority;
@@ -49,6 +50,7 @@ public final class AccessService implements AccessApi {
     private final TokenCache tokenCache;
     private final TrustRoots trustRoots;
     private final CertificateAuthority robotAuthority;
+    private final RobotIndex robotIndex = new RobotIndex();
 
     public AccessService(
             RequestExecutor requests,
@@ -104,14 +106,15 @@ public final class AccessService implements AccessApi {
                         selectTokens(state.getTokensList(), token -> true).toList());
     }
 
+    /** Every attempt issues a certificate and is audited, so the command has no idempotency key to look up. */
     @Override
     public CompletableFuture<Enrollment> enrollRobot(MutationContext context, EnrollmentRequest request) {
         return requests.readState().thenCompose(state -> {
             PublicKey key = parsePem("public_key_pem", request.publicKeyPem(), Pem::parsePublicKey);
             checkRobot(state, request.robotId());
             String detail = "public key SHA-256 " + ModelDigests.computeDigest(key.getEncoded());
-            return requests.saveCommand(
-                            requests.createCommand(context, AuditLog.ENROLL_ACTION, request.robotId(), detail))
+            return requests.saveCommand(Commands.createCommand(context.actor())
+                            .setOperation(Commands.createOperation(AuditLog.ENROLL_ACTION, request.robotId(), detail)))
                     .thenApply(saved -> issueCertificate(saved, request.robotId(), key));
         });
     }
@@ -131,7 +134,7 @@ public final class AccessService implements AccessApi {
         Command.Builder command = requests.createDecision(context, "robot.revoke", request.robotId(), request.reason())
                 .setRevokeRobot(request.robotId());
         return requests.readState()
-                .thenApply(state -> FleetService.getRobot(state, request.robotId()))
+                .thenApply(state -> robotIndex.getRobot(state, request.robotId()))
                 .thenCompose(robot -> requests.saveCommand(command)
                         .thenApply(saved -> new Robot(robot.id(), robot.robotId(), robot.cohortId(), true)));
     }
@@ -174,8 +177,8 @@ public final class AccessService implements AccessApi {
                         .toList());
     }
 
-    private static void checkRobot(ControllerState state, String robotName) {
-        if (FleetService.getRobot(state, robotName).revoked()) {
+    private void checkRobot(ControllerState state, String robotName) {
+        if (robotIndex.getRobot(state, robotName).revoked()) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN,
                     "robot " + Validation.quote(robotName) + " is revoked; enroll the machine under a new robot id");

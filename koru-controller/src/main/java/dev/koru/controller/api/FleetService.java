@@ -3,7 +3,6 @@ package dev.koru.controller.api;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
-import dev.koru.api.Validation;
 import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.FleetApi;
 import dev.koru.api.fleet.FleetSummary;
@@ -77,14 +76,6 @@ public final class FleetService implements FleetApi {
     @Override
     public CompletableFuture<List<Robot>> listRobots(RobotQuery query) {
         return requests.readState().thenApplyAsync(state -> selectRobots(state, query), requests.getBulkWorker());
-    }
-
-    /** Returns the robot of the inventory with this name, or throws {@link ApiException}. */
-    static Robot getRobot(ControllerState state, String robotName) {
-        return selectRobots(state, new RobotQuery(null, null, robotName)).stream()
-                .findFirst()
-                .orElseThrow(() ->
-                        ApiException.notFound("robot " + Validation.quote(robotName) + " is not in the inventory"));
     }
 
     /** Saves one fragment at a time, so that a rollback waits behind one fragment at most. */

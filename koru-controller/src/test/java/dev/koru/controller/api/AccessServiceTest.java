@@ -13,6 +13,8 @@ import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.access.TokenSecrets;
+import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.fleet.InventoryRow;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.security.ClusterAuthority;
 import dev.koru.protocol.security.Identity;
@@ -22,6 +24,7 @@ import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AccessServiceTest {
@@ -98,6 +101,21 @@ class AccessServiceTest {
         assertThat(cluster.awaitView().revocations().getRobotNamesList()).containsExactly("robot-7");
         assertFails(ErrorCode.FORBIDDEN, "is revoked", () -> renewCertificate(pem));
         assertFails(ErrorCode.FORBIDDEN, "is revoked", () -> enrollRobot("robot-7", Pem.formatPublicKey(robotKey)));
+    }
+
+    @Test
+    void enrollmentFollowsInventoryChanges() {
+        String key = Pem.formatPublicKey(robotKey);
+        assertFails(ErrorCode.NOT_FOUND, "not in the inventory", () -> enrollRobot("Aa", key));
+
+        InventoryImport replacement =
+                new InventoryImport(List.of(new InventoryRow("Aa", "site-0", "rev-0", "pick")), true);
+        cluster.mutate((api, context) -> api.fleet().importInventory(context, replacement));
+
+        assertThat(enrollRobot("Aa", key).robotId()).isEqualTo("Aa");
+        assertFails(ErrorCode.NOT_FOUND, "not in the inventory", () -> enrollRobot("robot-7", key));
+        // "BB" has the hash code of "Aa".
+        assertFails(ErrorCode.NOT_FOUND, "not in the inventory", () -> enrollRobot("BB", key));
     }
 
     @Test
