@@ -17,6 +17,19 @@ from other jobs. CPU is the second minute after the start, so it includes some c
 and ahead of the stage. C2 exceeds the CPU budget while it compiles, and the memory budget of 128 MB (122 MiB) during a
 download.
 
+**Slack.** At 10 reports a second, the event loop took 44% of the CPU time, the socket's reader 31% and the compiler 16%. The
+reader now hands a request over without waiting for its completion, and `/proc/uptime` stays open. The two changes were
+measured only together, and with the new report confirmations. The first two rows ran alternately, at a load average of about 30.
+
+| Version | CPU | Peak RSS |
+|---|---|---|
+| Before | 0.98%, 0.93%, 0.95% | 95 MiB |
+| After | 0.83%, 0.85%, 0.77% | 95 MiB |
+| After, with `-XX:CompileThresholdScaling=0.1` | 0.62%, 0.57%, 0.57% | 100 to 102 MiB |
+| After, in the eleventh minute | 0.60% | 99 MiB |
+
+The option was not adopted: the last row shows that it only shortens the warm-up.
+
 **Worst case.** An offline agent was flooded through its socket at 28,000 to 37,000 reports a second until its spool was
 full, and killed and restarted three times. Its peak was 115 MiB.
 
