@@ -29,7 +29,7 @@ class ReplicaRecoveryTest {
         cluster.getMachine(cluster.getStatus().getLeaderName()).kill();
 
         CompletableFuture<IngestResponse> response = cluster.client.send(IngestRequest::newBuilder);
-        cluster.simulation.runFor(Duration.ofMillis(150));
+        cluster.simulation.runFor(Duration.ofMillis(250));
 
         assertThat(response).isCompleted();
     }

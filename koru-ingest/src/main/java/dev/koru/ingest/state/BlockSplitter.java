@@ -3,8 +3,7 @@ package dev.koru.ingest.state;
 import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.EncodedBlock;
-import dev.koru.protocol.report.HealthReport;
-import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.ReportCursor;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,9 +22,8 @@ final class BlockSplitter {
                             ByteString.EMPTY))
                     .toList();
         }
-        List<HealthReport> reports = new ArrayList<>();
-        ReportCodec.decode(ByteString.copyFrom(block.bytes(), block.offset(), block.sizeBytes()), reports::add);
-        long[] ages = computeAges(reports, block.ageMillis());
+        int[] offsets = new int[block.reportCount() + 1];
+        long[] ages = indexReports(block, offsets);
         List<EncodedBlock> parts = new ArrayList<>();
         for (RangeSet.Range range : ranges) {
             int startIndex = (int) (range.first() - block.firstSequence());
@@ -36,7 +34,9 @@ final class BlockSplitter {
                             block.firstSequence() + startIndex,
                             index - startIndex + 1,
                             ages[index],
-                            ReportCodec.encode(reports.subList(startIndex, index + 1))));
+                            block.bytes(),
+                            offsets[startIndex],
+                            offsets[index + 1] - offsets[startIndex]));
                     startIndex = index + 1;
                 }
             }
@@ -44,13 +44,23 @@ final class BlockSplitter {
         return parts;
     }
 
-    private static long[] computeAges(List<HealthReport> reports, long lastAgeMillis) {
-        long[] ages = new long[reports.size()];
-        long ageMillis = lastAgeMillis;
+    /** Returns the age of each report, and fills {@code offsets} with the start of each and the end of the last. */
+    private static long[] indexReports(EncodedBlock block, int[] offsets) {
+        ReportCursor cursor = new ReportCursor(block.bytes());
+        cursor.selectRange(block.offset(), block.sizeBytes());
+        long[] ages = new long[block.reportCount()];
+        offsets[0] = block.offset();
+        for (int index = 0; index < ages.length; index++) {
+            cursor.readReport();
+            ages[index] = cursor.getIntervalMillis();
+            offsets[index + 1] = cursor.getOffset();
+        }
+        long ageMillis = block.ageMillis();
         for (int index = ages.length - 1; index >= 0; index--) {
+            long intervalMillis = ages[index];
             ages[index] = ageMillis;
-            // Saturates, because the robot chooses lastAgeMillis.
-            ageMillis = Math.max(ageMillis, ageMillis + reports.get(index).intervalMillis());
+            // Saturates, because the robot chooses the block's age.
+            ageMillis = Math.max(ageMillis, ageMillis + intervalMillis);
         }
         return ages;
     }

@@ -28,7 +28,7 @@ final class ReportApplier {
     private final RobotRows robotRows;
     private final ReportBatch batch;
     private final byte[] reports;
-    private final ReportCursor batchCursor;
+    private final ReportCursor cursor;
     private final int[] slots;
     private final long batchAgeMillis;
     private final long epochMillis;
@@ -39,7 +39,7 @@ final class ReportApplier {
         this.epochMillis = epochMillis;
         robotRows = state.robots.rows;
         reports = batch.getReports().toByteArray();
-        batchCursor = new ReportCursor(reports);
+        cursor = new ReportCursor(reports);
         slots = state.useSlots(envelope, batch.getRobotIdsCount(), batch::getRobotIds);
         batchAgeMillis = Integer.toUnsignedLong(envelope.getAgeMillis());
     }
@@ -92,8 +92,7 @@ final class ReportApplier {
                 offset,
                 batch.getSizeBytes(row));
         ReportCounters counters = new ReportCounters();
-        long spanMillis =
-                hasValidHeader(block, batch.getSiteIds(row)) ? countReports(block, batchCursor, counters) : -1;
+        long spanMillis = hasValidHeader(block, batch.getSiteIds(row)) ? countReports(block, counters) : -1;
         if (slot == RobotRows.NO_SLOT || spanMillis < 0) {
             return false;
         }
@@ -134,7 +133,7 @@ final class ReportApplier {
         duplicates.duplicateReportCount = block.isGap() ? 0 : block.reportCount();
         for (EncodedBlock part : BlockSplitter.splitBlock(block, newRanges, getMaxTimelyAge(row))) {
             ReportCounters counters = new ReportCounters();
-            countReports(part, new ReportCursor(part.bytes()), counters);
+            countReports(part, counters);
             storeBlock(row, part, counters);
             duplicates.duplicateReportCount -= counters.reportCount;
         }
@@ -199,7 +198,7 @@ final class ReportApplier {
     }
 
     /** Returns the time from the end of the block's first report to the end of its last, or -1 if it is malformed. */
-    private static long countReports(EncodedBlock block, ReportCursor cursor, ReportCounters counters) {
+    private long countReports(EncodedBlock block, ReportCounters counters) {
         cursor.selectRange(block.offset(), block.sizeBytes());
         int reportCount = block.isGap() ? 0 : block.reportCount();
         long spanMillis = 0;

@@ -28,10 +28,6 @@ public final class PartitionClient {
     private static final int MAX_SILENT_PERIODS = 5;
 
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
-    /** How often a replica that is waiting for an election is asked again, which saves the TLS handshakes of a search. */
-    private static final Duration ELECTION_POLL_PERIOD = Duration.ofMillis(20);
-
-    private static final int MAX_ELECTION_POLL_COUNT = 25;
     private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(500);
 
     private record PendingRequest(
@@ -45,7 +41,6 @@ public final class PartitionClient {
     private long lastRequestId;
     private String targetName = "";
     private String leaderHint = "";
-    private String failedName = "";
 
     public PartitionClient(NodeContext context, EventLoop eventLoop, int partitionId) {
         this.context = context;
@@ -104,8 +99,6 @@ public final class PartitionClient {
         private final Cancellable probeTimer;
         private boolean leaderFound;
         private int silentPeriods;
-        private int electionPollCount;
-        private boolean redirected;
 
         Attempt(NodeAddress address) {
             connection = context.environment().getNetwork().connect(Services.INGEST, address, eventLoop, this);
@@ -124,7 +117,11 @@ public final class PartitionClient {
             long requestId = response.getRequestId();
             PendingRequest request = pendingRequests.get(requestId);
             if (response.getStatus() == IngestResponse.Status.STATUS_NOT_LEADER) {
-                followRedirect(response.getLeaderName());
+                leaderHint = context.directory()
+                        .findAddress(response.getLeaderName())
+                        .map(NodeAddress::name)
+                        .orElse("");
+                connection.close();
             } else if (!leaderFound) {
                 leaderFound = true;
                 pendingRequests.forEach(this::transmit);
@@ -138,11 +135,7 @@ public final class PartitionClient {
         @Override
         public void onClose(String reason) {
             probeTimer.cancel();
-            failedName = redirected ? "" : targetName;
-            // Other failures can recur at once, so they are followed by a delay.
-            eventLoop.schedule(
-                    (leaderFound && !redirected) || electionPollCount > 0 ? Duration.ZERO : RECONNECT_DELAY,
-                    PartitionClient.this::connect);
+            eventLoop.schedule(RECONNECT_DELAY, PartitionClient.this::connect);
         }
 
         void transmit(long requestId, PendingRequest request) {
@@ -151,21 +144,6 @@ public final class PartitionClient {
                     .setRequestId(requestId)
                     .setPartitionId(partitionId)
                     .build());
-        }
-
-        private void followRedirect(String leaderName) {
-            boolean awaitsElection =
-                    leaderName.isEmpty() || leaderName.equals(targetName) || leaderName.equals(failedName);
-            if (awaitsElection && !leaderFound && electionPollCount++ < MAX_ELECTION_POLL_COUNT) {
-                eventLoop.schedule(ELECTION_POLL_PERIOD, this::sendProbe);
-                return;
-            }
-            redirected = true;
-            leaderHint = context.directory()
-                    .findAddress(leaderName)
-                    .map(NodeAddress::name)
-                    .orElse("");
-            connection.close();
         }
 
         private void checkLiveness() {

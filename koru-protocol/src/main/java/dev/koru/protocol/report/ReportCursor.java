@@ -26,6 +26,10 @@ public final class ReportCursor {
         endOffset = startOffset + sizeBytes;
     }
 
+    public int getOffset() {
+        return offset;
+    }
+
     public boolean hasRemaining() {
         return offset < endOffset;
     }
