@@ -96,10 +96,11 @@ record FleetActions(RunContext context, LoadFigures figures, String rollout, Sta
         return () -> replayBacklog(robots);
     }
 
-    private void replayBacklog(BitSet robots) throws InterruptedException {
+    private void replayBacklog(BitSet robots) throws IOException, InterruptedException {
         RunClock clock = context.clock();
         clock.waitUntil(() -> context.workers().sumCounters().getPendingBacklogCount() == 0, TIMEOUT);
         long startMillis = clock.getMillis();
+        RunContext.OpenWindow window = context.openWindow();
         clock.printProgress("Ended the outage; the robots replay their backlog");
         sendEvent(robots, FleetEvent.newBuilder().setOutage(false));
         Thread.sleep(STATUS_DELAY.toMillis());
@@ -107,6 +108,7 @@ record FleetActions(RunContext context, LoadFigures figures, String rollout, Sta
             throw new IllegalStateException("the replay of the backlog has stalled");
         }
         figures.replayDrainMillis.add(clock.getMillis() - startMillis);
+        figures.replays.add(window.close());
         clock.printProgress("The backlog is stored");
     }
 

@@ -8,14 +8,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** What the actions of a run have measured. With several storms, the one with the worst freshness is kept. Thread-safe. */
+/** What the actions of a run have measured. Thread-safe. */
 final class LoadFigures {
     final List<LoadWindow.Figures> storms = new CopyOnWriteArrayList<>();
+    final List<LoadWindow.Figures> replays = new CopyOnWriteArrayList<>();
     final List<Long> replayDrainMillis = new CopyOnWriteArrayList<>();
     final List<Long> reconnectMillis = new CopyOnWriteArrayList<>();
 
-    Optional<LoadWindow.Figures> findWorstStorm() {
-        return storms.stream()
-                .max(Comparator.comparingLong(storm -> requireNonNullElse(storm.freshnessP99Millis(), Long.MAX_VALUE)));
+    /** Returns the window with the worst freshness. */
+    static Optional<LoadWindow.Figures> findWorst(List<LoadWindow.Figures> windows) {
+        return windows.stream()
+                .max(Comparator.comparingLong(
+                        window -> requireNonNullElse(window.freshnessP99Millis(), Long.MAX_VALUE)));
     }
 }

@@ -80,8 +80,9 @@ record RunEvaluator(
 
     private RunResult createResult(Violations violations, List<RolloutResult> results, Optional<ReportTotals> totals)
             throws IOException {
-        Optional<LoadWindow.Figures> storm = figures.findWorstStorm();
-        LoadWindow.Figures load = storm.orElse(overallLoad);
+        Optional<LoadWindow.Figures> storm = LoadFigures.findWorst(figures.storms);
+        LoadWindow.Figures load =
+                storm.or(() -> LoadFigures.findWorst(figures.replays)).orElse(overallLoad);
         List<String> unmetExpectations = listUnmetExpectations();
         return new RunResult(
                 results.get(results.size() - 1).outcome(),
