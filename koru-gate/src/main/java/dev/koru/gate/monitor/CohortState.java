@@ -105,7 +105,6 @@ final class CohortState {
     /** Records a raw event, after it has been scored if it {@code counts}. */
     void addRawEvent(RobotState robot, Metric metric, boolean counts, long nowMillis) {
         eventCounts[metric.ordinal()] += counts ? 1 : 0;
-        robot.eventCounts[metric.ordinal()] += counts ? 1 : 0;
         filters[metric.ordinal()].addRawEvent(robot, activeCount, nowMillis);
         robot.crashed |= metric == Metric.CRASH;
         if (counts && metric == Metric.SILENCE) {
@@ -124,8 +123,7 @@ final class CohortState {
      * @param pickAttemptRate the attempt rate at which {@code baselineRate} was measured; 0 if unknown
      */
     double computeExpectedRate(Metric metric, double baselineRate, double pickAttemptRate, long nowMillis) {
-        double rate = baselineRate
-                * (metric == Metric.TAKEOVER ? sumAtRiskWeights(metric, nowMillis) : countAtRisk(metric, nowMillis));
+        double rate = baselineRate * countAtRisk(metric, nowMillis);
         if (metric != Metric.PICK_FAILURE || pickAttemptRate == 0) {
             return rate;
         }
@@ -269,18 +267,6 @@ final class CohortState {
         for (int metric = 0; metric < Metric.COUNT && robot.blockedBits != 0; metric++) {
             filters[metric].countRobot(robot, activeChange, nowMillis);
         }
-    }
-
-    /** Weighs each robot by its own rate, with a gamma prior whose coefficient of variation is 0.3. */
-    private double sumAtRiskWeights(Metric metric, long nowMillis) {
-        double total = 0;
-        double atRisk = 0;
-        for (RobotState robot : robots) {
-            double weight = robot.eventCounts[metric.ordinal()] + 1 / (0.3 * 0.3);
-            total += weight;
-            atRisk += isAtRisk(robot, metric, nowMillis) ? weight : 0;
-        }
-        return total > 0 ? robots.size() * atRisk / total : 0;
     }
 
     private void integrateTime(long nowMillis) {

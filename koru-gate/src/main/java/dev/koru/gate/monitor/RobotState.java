@@ -1,7 +1,5 @@
 package dev.koru.gate.monitor;
 
-import dev.koru.gate.Metric;
-
 /** What the monitor knows about one robot. Its {@link CohortState} keeps the counts that depend on these fields. */
 final class RobotState {
     /** Ordinals are part of the snapshot format. */
@@ -25,9 +23,6 @@ final class RobotState {
     double windowAttemptCount;
     /** Whether the robot has crashed since it last started its cohort's desired model. */
     boolean crashed;
-
-    /** Counted events by metric. Not part of snapshots. */
-    final int[] eventCounts = new int[Metric.COUNT];
 
     RobotState(int id, CohortState cohort) {
         this.id = id;
