@@ -10,7 +10,6 @@ import dev.koru.gate.proto.GateCheckpoint.Partition;
 import dev.koru.gate.proto.PooledScore;
 import dev.koru.gate.proto.ScopeTotals;
 import dev.koru.gate.proto.Scores;
-import dev.koru.gate.stats.ChangeDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,17 +28,12 @@ public final class RolloutGate {
     private final GatePlan plan;
     private final List<PooledTest> tests;
     private final PartitionScores partitions = new PartitionScores();
-    /** The product of the fleet's behavioral likelihood ratios. Not part of checkpoints. */
-    private final ChangeDetector combined;
-
     private int stage;
     private Set<Integer> rolledBackCohortIds = Set.of();
 
     /** Creates a gate in stage 0. */
     public RolloutGate(GatePlan plan) {
         this.plan = plan;
-        combined = new ChangeDetector(
-                plan.getDesign(0).getPooledDesigns().get(0).rollbackBets().scaleWeights(bet -> 0.5));
         tests = plan.getDesign(0).getPooledDesigns().stream()
                 .map(PooledTest::new)
                 .toList();
@@ -97,26 +91,11 @@ public final class RolloutGate {
                 .setScores(scores)
                 .build());
         long elapsedMillis = partitions.getElapsedMillis();
-        double[] increments = new double[combined.getBets().getCount()];
         for (int test = 0; test < tests.size(); test++) {
             PooledScore previousScore = previous == null
                     ? PooledScore.getDefaultInstance()
                     : previous.getScores().getPooledScores(test);
             tests.get(test).addScores(previousScore, scores.getPooledScores(test), elapsedMillis);
-            for (int bet = 0;
-                    test < Metric.BEHAVIORAL.size()
-                            && bet < scores.getPooledScores(test).getRollbackScoresCount();
-                    bet++) {
-                increments[bet] += (scores.getPooledScores(test).getRollbackScores(bet)
-                                - (previousScore.getRollbackScoresCount() > 0
-                                        ? previousScore.getRollbackScores(bet)
-                                        : 0))
-                        / tests.get(test).getDesign().dispersion();
-            }
-        }
-        combined.addScores(elapsedMillis, increments);
-        if (combined.hasAlarm()) {
-            tests.get(0).raiseAlarm();
         }
         if (plan.getStages().get(stage).releasesHoldback()) {
             tests.forEach(test -> compareWithHistory(test, previous, scores, elapsedMillis));
