@@ -9,15 +9,15 @@ import java.util.stream.IntStream;
 
 /** Divides the probability of a false rollback among stages, metrics, scopes and effect sizes. */
 final class ErrorBudget {
-    static final double TOTAL = 0.005;
+    static final double TOTAL = 0.003;
 
     /** The first stage has the fewest events per second, so budget shortens its delay the most. Others weigh 1. */
     private static final double FIRST_STAGE_WEIGHT = 15;
 
     private static final double FINAL_STAGE_WEIGHT = 0.05;
     private static final double TAKEOVER_SHARE = 0.7;
-    private static final double FLEET_SHARE = 0.46;
-    private static final double COHORT_SHARE = 0.2;
+    private static final double FLEET_SHARE = 0.5;
+    private static final double COHORT_SHARE = 0.13;
 
     private static final double[] ROLLBACK_LOG_EFFECTS = {0.22, 0.65, 1.15, 2.25};
     private static final double[] ROLLBACK_PRIORS = {0.03, 0.3, 0.3, 0.37};
