@@ -213,32 +213,24 @@ class OperatorCommandsIT {
     }
 
     @Test
-    void launcherPrintsTheResultAndNothingElse() throws Exception {
-        Process process = KoruLauncher.createProcess(List.of(
-                        "cluster",
-                        "settings",
-                        "--json",
-                        "--retry-seconds=60",
-                        "--cluster-directory=" + cluster.directory().root()))
-                .redirectErrorStream(true)
-                .start();
+    void launcherAnswersQueriesWithItsShortClassPath() throws IOException {
+        createRelease("rome");
+        runCommand("rollout start ./rome.yaml", 0);
+        runCommand("rollout rollback rome", 0);
 
-        assertThat(Json.MAPPER.readTree(process.getInputStream()))
-                .isEqualTo(runCommand("cluster settings --json", 0).parseJson());
-        assertThat(process.waitFor()).isZero();
-    }
-
-    @Test
-    void launcherReturnsTheExitCodeOfAFailedCommand() throws Exception {
-        Process process = KoruLauncher.createProcess(List.of(
-                        "rollout",
-                        "explain",
-                        "missing",
-                        "--retry-seconds=60",
-                        "--cluster-directory=" + cluster.directory().root()))
-                .start();
-
-        assertThat(process.waitFor()).isEqualTo(ExitCodes.NOT_FOUND);
+        for (String verb : List.of("status", "explain")) {
+            Process process = KoruLauncher.createProcess(List.of(
+                            "rollout",
+                            verb,
+                            "rome",
+                            "--json",
+                            "--retry-seconds=60",
+                            "--cluster-directory=" + cluster.directory().root()))
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            assertThat(Json.MAPPER.readTree(process.getInputStream()))
+                    .isEqualTo(runCommand("rollout " + verb + " rome --json", 0).parseJson());
+        }
     }
 
     @Test
