@@ -18,7 +18,7 @@ quadratic in the audit log, so that log is paged.
 ## Time on the thread
 
 Thread CPU time from temporary instrumentation, one run each, on a 32-core machine with a load average near 100. The first
-row is from `GateRunnerTest` (40 cohorts), the others from `benchmarks/controller.py` with 1,000,000 robots and 60,000
+row is from `GateRunnerTest` (40 cohorts), the others from the predecessor of `benchmarks/response-times` with 1,000,000 robots and 60,000
 cohorts.
 
 | Task | Median | Maximum |

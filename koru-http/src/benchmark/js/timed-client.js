@@ -34,14 +34,14 @@ export class TimedClient {
     return this.#timeCall(`CLI ${label}`, () => this.#cluster.startCommand(...commandArguments));
   }
 
-  /** Times a new browser from the start of navigation until it has painted every panel with data. */
+  /** Times a new browser from the start of navigation until the first animation frame in which every panel has data. */
   async timeDashboard(screenshotFile) {
     const browser = await launchBrowser();
     try {
       const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1440, height: 1100 } });
       await page.addInitScript((token) => sessionStorage.setItem("koru.token", token), this.#cluster.adminToken);
       await page.goto(this.#cluster.followerUrl, { waitUntil: "commit" });
-      const paintTime = await page.waitForFunction(
+      const loadTime = await page.waitForFunction(
         () =>
           ["cluster", "figures", "evidence", "timeline", "progress"].every(
             (id) => document.getElementById(id)?.textContent,
@@ -49,7 +49,7 @@ export class TimedClient {
           /[1-9]/.test(document.getElementById("map-legend").textContent) &&
           performance.now(),
       );
-      this.#recordTime("dashboard", await paintTime.jsonValue());
+      this.#recordTime("dashboard", await loadTime.jsonValue());
       await page.screenshot({ path: screenshotFile, fullPage: true });
     } finally {
       await browser.close();
