@@ -37,7 +37,7 @@ cores, at a p99 of 43 to 48 ms.
 
 ## Kafka
 
-The target of twice Kafka's efficiency is **missed**: the ratio of medians is 1.12 (docs/reports.md). Single runs on one
+The target of twice Kafka's efficiency is **missed**: the ratio of medians was 1.12 before the redesign below. Single runs on one
 faster machine, in cores:
 
 | Input | Koru | Kafka |
@@ -65,3 +65,85 @@ refusal overtook the acknowledgements of earlier batches, so the client reconnec
 backlog confirmed it, with 0 of 81 batches acknowledged. Summary responses now keep their order. The unlimited generator
 still overloaded that machine afterwards, so it got the gateways' window of 8 batches. With both changes the totals are
 correct on the 32-vCPU host. The run was not repeated on the small machine.
+
+## Redesign: columns, array rows and shared rounds
+
+The whole cluster had to fit three cores, which left ingest about 0.6. My roofline for one replica's bulk lane was 0.035
+cores: 0.015 for moving 3 MB/s through TLS and the log, 0.01 for 42,000 blocks at 0.25 µs, and 0.01 for zstd and wake-ups.
+The result is 0.09.
+
+Each row compares simultaneous runs of the `koru` variant, one each, on a host at a load average of 30 to 90. Differences
+under 0.03 cores are noise.
+
+| Change by itself | Cores | Kept |
+|---|---|---|
+| Gateway batches every 100 ms and in phase, instead of every 40 ms | 0.50 to 0.51, but not simultaneous, and the new workload also shuffled the robots' arrival order | Yes, for the gateways' fewer requests. Its own gain is unproven |
+| One partition instead of three | 0.61 to 0.42 | Yes, as the default for three nodes |
+| No hash table of streams, and a counting sort in the segment encoder | 0.51 to 0.47 | Yes |
+| Columnar batches, one array row per robot, and a decoder that does not allocate | 0.38 to 0.30 | Yes |
+| Transparent huge pages | 0.30 to 0.33 | No |
+| Raft ticks and heartbeats at half the rate | 0.23 to 0.24 | No |
+| The commit index only with the next append or heartbeat | 0.23 to 0.24 | No |
+| A snapshot every 96 MiB instead of 32 | 0.23 to 0.24 | No |
+
+With summaries, three simultaneous pairs of the old and the new version used 0.91, 0.84 and 0.90 cores against 0.52, 0.43
+and 0.52. The price is freshness: its p99 in a 10,000-robot storm is about 150 ms. The old version had 89 ms at 42,000.
+
+Leaving a segment's streams in arrival order took 3.96 bytes per report. Sorting them by robot id gives 3.70. The earlier
+3.4 came from a test whose robots reported in id order.
+
+I expected this to reach twice Kafka's efficiency. But Kafka gains as much from the same partition count, batch format and
+decoder, and its consumer now deduplicates with one array lookup. It fell to 0.26 cores, so the ratio is 0.98. Simultaneous
+runs on saturated cores gave 1.2 and 1.35. A linger of 0 or 10 ms, and lz4 or no compression, all used 0.29 to 0.31 there.
+
+A profile of the bulk lane after 95 s, in millicores over three replicas: partition thread 150, JIT compilers 70, segment
+encoding 34, Raft sockets 34, garbage collection 29, log writes 17, gateway sockets 12. Twice Kafka means 130 in all, which
+only applying and compressing on a single replica could approach. That gives up immediate failover, so it was not built.
+Neither was an immediate round for summaries with events: in a wide stage every batch has one, and in a narrow stage it
+would save about 50 ms of a delay of seconds.
+
+Higher loads were not measured reliably. At a load average of 29, 4,200,000 reports/s took 1.23 cores (p99 129 ms), and
+125,000 robots in one partition 1.84 (176 ms). In three other runs of each, at low priority beside other jobs, the p99 was
+0.7 to 14 s, and two of the three fell behind the offered rate. CPU starvation is the likely cause. Totals were exact.
+
+## Stalls at 1,000,000 robots
+
+The start of a rollout caused elections. A harness applied a 4.4 MB plan of 60,000 cohorts to a partition of 63,750 robots.
+The table has the partition thread's CPU time in milliseconds, from one run on the loaded host.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| History export | 63 | 19 | A worker parses and serializes the days |
+| Start of a rollout | 324 | 125 | A worker parses the plan once per node, before the view is published |
+| Next stages | 155, 217 | 52, 38 | The plan is no longer parsed for every configuration |
+| First snapshot capture | 438 | 231 | |
+| Later captures | 94 to 215 | 24 to 47 | An array copy, and cached robots, history and plan |
+
+All are now below the shortest election timeout of 300 ms. They were not repeated on a cluster of that size.
+
+## Replay
+
+With 3,000 of 10,000 robots replaying 32.4 million reports, freshness p99 at the robots was 2.7 s with a node killed. The
+following runs have neither the kill nor lost acknowledgements. Each is one run at a load average of 40 to 70.
+
+| Version | p99 at the robots | Worst second's p99 at the leader | Replay |
+|---|---|---|---|
+| One bulk queue | 1,447 ms | | 7.0 s |
+| A paced backlog queue, and a cheaper simulator | 1,263 ms | 833 ms | 12.7 s |
+| Partly late blocks are sliced instead of re-encoded | 591 ms | 365 ms | 10.5 s |
+
+The target of 250 ms is **missed** in the first three seconds, while the robots reconnect, send their whole backlog and
+make the simulator lag by 0.3 s. For the rest of the replay the leader's p99 is 130 to 160 ms.
+
+## Failover
+
+With the leader killed in the benchmark, the slowest batch took 269 and 328 ms (0.9 and 1.6 s on saturated cores). A client
+that polls a follower during the election, instead of reconnecting, gave 269 and 327 ms. It is in `5b38dc9` and was removed.
+The 2.1 s of `ingest-killed.yaml` at 10,000 robots has another cause: the killed node also led the controllers, whose
+successor waits 1.1 s for old grants to expire.
+
+## Memory under faults
+
+I suspected send queues for a missing peer. With a pre-touched 1,400 MB heap and a follower frozen for 30 s in a storm, direct
+memory rose from at most 62 MB to 82 MB with three partitions, and from 42 MB to 52 MB with one. Peak RSS was 1.71 GB. So a
+full heap explains 1.65 GB, and ingest does not explain the 2.2 to 2.4 GB of nodes with all roles.
