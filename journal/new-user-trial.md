@@ -56,4 +56,15 @@ file before it renames it, and only `status` and `explain` use it: a rollback ne
 showed the rest of the time spread over picocli, Jackson and TLS set-up, with no single large item.
 
 With the finished launcher, nine alternating runs at a load average of 60 gave a median of 1.27 s (1.13 to 1.48) without the
-archive and 0.87 s (0.79 to 1.09) with it.
+archive and 0.87 s (0.79 to 1.09) with it. We later [replaced the archive](response-times.md#command-start-up).
+
+## Second trial
+
+At 69d87e8, the tutorial's shell blocks ran unchanged from the unpacked archive in 6 minutes. The runbooks ran on loopback
+addresses: an empty disk, adding, replacing and removing nodes, the restart override, suspend, forced recovery, backup and
+restore. None needed a change. Earlier runs in this trial had these results:
+
+| Check | Result |
+|---|---|
+| The units' commands as unprivileged users | Both work. The server exits with 143 on SIGTERM, which its unit now lists as success |
+| 244 variants of an inventory, a spec, a history and two replay files | None was misread. `86400.0` and the offset `+0000` were refused, and are now accepted. Exponents stay refused, because they can hide rounding |
