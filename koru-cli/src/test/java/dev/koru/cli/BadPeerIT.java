@@ -24,6 +24,7 @@ import dev.koru.server.local.LocalCluster;
 import dev.koru.server.local.LocalNode;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A server process refuses a misbehaving robot. After each test it must still serve another one, with exact totals. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BadPeerIT {
+    private static final int POLL_INTERVAL_MILLIS = 100;
     private static final ModelChunkRequest CHUNK_REQUEST =
             ModelChunkRequest.newBuilder().setDigest("0".repeat(64)).build();
 
@@ -243,8 +245,12 @@ class BadPeerIT {
         RawRobotConnection connection = openSession("bad");
         connection.sendBytes(encodeFrame(body));
         try {
+            // The gateway sends an acknowledgement in response to a later frame.
+            while (!connection.awaitInput(POLL_INTERVAL_MILLIS)) {
+                connection.sendMessage(wrapFrame(ReportFrame.newBuilder()));
+            }
             return connection.readMessage().hasAcknowledgement();
-        } catch (EOFException closed) {
+        } catch (EOFException | SocketException closed) {
             return false;
         }
     }

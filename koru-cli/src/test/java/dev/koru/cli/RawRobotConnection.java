@@ -3,6 +3,7 @@ package dev.koru.cli;
 import com.google.protobuf.MessageLite;
 import dev.koru.protocol.security.Credentials;
 import dev.koru.protocol.wire.GatewayMessage;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -34,7 +35,7 @@ final class RawRobotConnection implements Closeable {
         parameters.setApplicationProtocols(new String[] {"koru/1"});
         socket.setSSLParameters(parameters);
         socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-        input = new DataInputStream(socket.getInputStream());
+        input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     }
 
     static byte[] encodeFrame(byte[] body) {
@@ -50,6 +51,21 @@ final class RawRobotConnection implements Closeable {
 
     void sendMessage(MessageLite.Builder message) throws IOException {
         sendBytes(encodeFrame(message.build().toByteArray()));
+    }
+
+    /** Returns whether a byte or the end of the stream arrives within {@code timeoutMillis}. Consumes nothing. */
+    boolean awaitInput(int timeoutMillis) throws IOException {
+        socket.setSoTimeout(timeoutMillis);
+        input.mark(1);
+        try {
+            input.read();
+            return true;
+        } catch (SocketTimeoutException e) {
+            return false;
+        } finally {
+            input.reset();
+            socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+        }
     }
 
     byte[] readFrame() throws IOException {
