@@ -54,3 +54,13 @@ A noisier fleet gets holds instead of false rollbacks. With twice the cohort dri
 drift almost none passes stage 2, because a class's own drift is then as large as the limit of 1.5 allows. Such a fleet needs wider limits or a manual advance.
 Imported daily totals cannot show bursts, so a new installation runs on defaults until it has observed 500 cohort-days.
 With no history at all and `allow_unwatched`, fleet x10 still takes 14 s, and all 300 good trials held. With one hour of history it takes 10 s, and 1 of 300 was rolled back.
+
+## Estimating the false rollback rate in the plan
+
+Counting alarms in replayed splits cannot resolve 0.3% from seven days. The plan instead draws the baseline error of random canaries from each
+left-out day, and averages each test's Chernoff bound at those errors. That takes 0.2 to 0.7 s for 2,500 cohorts. At a budget of 0.5% it gave 0.74% for the standard fleet,
+where trials gave 0.30%. It adds up bets and scopes that alarm together, and knows nothing of changes within a day at single sites. So it detects a history whose
+tails the margins do not cover, but does not rank fleets that they do cover. The cohort burst term is the fitted tail's own level, which is no independent check.
+
+The delay estimates were about 1.4 times too long until they modelled the site pool. The first warning about tight limits, at 2.75 standard deviations of drift,
+appeared in half of the standard plans, of which 0.5% hold. It now appears at 1.9, and recommends limits for 3.

@@ -6,6 +6,8 @@ The first production gate (commit 29f2612, the preliminary gate study's rules) n
 single test with a known scope and onset would need 4.6. The rest pays for splitting the error budget, and for an allowance
 of two events against local bursts.
 
+[gate-site-pool.md](gate-site-pool.md) continues this entry, and changed several of its constants.
+
 ## Method
 
 Each row changes one thing in the gate of commit 3526665. Cells are the median / p95 delay in seconds: stage 1, 1 takeover
@@ -49,11 +51,14 @@ a changed constant or a few changed lines. They are tuning results; the reported
   is about 1.6 times faster. It rolled back 31 of 1,000 good models in stage 1, and 991 of 1,000 under a fleet-wide surge. The
   conditional test had 1 in each. The estimate lags every site shock, and a class with six sites notices.
 - **Sharing the budget between scopes** by summing wealth is valid and gains nothing: one test has nearly all the wealth at the alarm.
-- **Per-robot baselines** were not built. A fleet with no differences between robots, which is the error that they would remove, gains 0% to 8%.
+- **Per-robot baselines** (commit 9ce039d) weigh each at-risk robot by its own rate, learned over 20 h. Task x3 took 276 s instead of 281 s,
+  and cohort x10 570 s instead of 593 s (100 paired trials), for 1.4 times the run time. Harm that multiplies every rate makes the identity of the
+  robot uninformative, so only the sum of the at-risk rates improves. A fleet with no differences between robots, which is the error that they would remove, gains 0% to 8%.
   The plan would grow from one row per cohort to one per robot.
-- **A combined metric** was not built, only bounded. With all four metrics at x3 the gate takes 61 s. One test on their sum with half
-  the budget would take 32 s (measured as one metric at four times the rate). That gain needs independent metrics that are harmed
-  together. On real robots one incident tends to cause several metrics at once, which gives less, and harm in one metric would get slower.
+- **A combined metric** (commit 7c7f40c) multiplies the fleet's four likelihood ratios, with an extra budget of half the takeover test's.
+  With all four metrics at x3 it took 18 s instead of 41 s, and with takeovers alone 53 s instead of 55 s (100 paired trials). Its false
+  rollback rate was not measured, because the fleet model's metrics are nearly independent. That gain needs independent metrics that are harmed
+  together. On real robots one incident tends to cause several metrics at once, which the product would count twice, and no calibration measures that.
 
 ## Time to advance
 

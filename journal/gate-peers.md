@@ -35,4 +35,13 @@ False rollbacks in 2,000 new good trials, and the geometric mean delay over the 
 - Wrong guess: the gate would be twice as fast as every peer. The SPRT is faster on fleet-wide harm that starts with the
   stage, which is the onset that it assumes. With harm after one hour, its ratio is 6.27, and the best peer's is 2.54.
 - Every selected rule uses a debounce. Raw counts, the natural input of these tools, were never chosen.
-- Not measured: the tuned peers under the harsher nuisance models, or with their budget shared among all metrics and stages.
+
+## Several tunings per peer
+
+One tuning rate cannot be made to realize 1%, because 20 expected alarms have a standard deviation of 4.5. `gate compare` now reports five. Tuned to 0.4%, 0.55%, 0.7%,
+0.85% and 1%, the SPRT had 18, 21, 23, 28 and 32 false rollbacks in 2,000 new trials, and geometric means of 702, 610, 573, 552 and 529 s. The gate
+with the [site pool](gate-site-pool.md) has 344 s. The peers do not get the controls of sites without a canary; their rules against history play that part.
+
+Those rules are why the SPRT is fast, and they roll back every good model in a x3 surge at the start of the stage. Only the Mann-Whitney judge survives that,
+and it takes 2.9 times as long as the gate. The rows for two onsets and harsher models came from a scratch build that skipped the gate's trials, had three tuning rates
+and ran 300 trials per harsher model; `gate evaluate` gave the gate's delays.
