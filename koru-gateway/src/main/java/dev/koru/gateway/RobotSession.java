@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.runtime.Connection;
 import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Acknowledgement;
@@ -79,9 +80,10 @@ final class RobotSession {
 
     /** Sends {@code message}, or closes the connection if the robot has stopped reading. */
     void send(GatewayMessage message) {
-        if (connection.isWritable()) {
+        long nowMillis = getEventLoop().getTimeMillis();
+        if (connection.isWritable() && !hasRobotTimedOut(nowMillis)) {
             connection.send(message);
-            sendTimeMillis = getEventLoop().getTimeMillis();
+            sendTimeMillis = nowMillis;
         } else {
             connection.close();
         }
@@ -89,6 +91,7 @@ final class RobotSession {
 
     /** Answers the first Hello, or the one that makes a standby session active. */
     void acceptHello(Hello hello, long nowMillis) {
+        sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;
         if (standby && !hello.getStandby()) {
             standby = false;
@@ -99,6 +102,11 @@ final class RobotSession {
     }
 
     void acceptFrame(ReportFrame frame, long nowMillis) {
+        if (hasRobotTimedOut(nowMillis)) {
+            // The frame waited in the socket, so its ages are too low. The robot resends it.
+            connection.close();
+            return;
+        }
         // Only a healthy answer leads to an activation, so only that postpones the eviction of a standby.
         if (!standby || !isDegraded(nowMillis)) {
             receiveTimeMillis = nowMillis;
@@ -191,6 +199,11 @@ final class RobotSession {
         if (!superseded) {
             forwarder.forwardDisconnection(getHealthyMillis(nowMillis) < FAULT_WINDOW_MILLIS, nowMillis);
         }
+    }
+
+    /** Returns true after a pause of this gateway that made the robot close the connection. */
+    private boolean hasRobotTimedOut(long nowMillis) {
+        return !standby && nowMillis - sendTimeMillis > RobotLimits.SILENCE_TIMEOUT_MILLIS;
     }
 
     private boolean isDegraded(long nowMillis) {

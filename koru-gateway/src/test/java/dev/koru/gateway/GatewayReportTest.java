@@ -121,6 +121,17 @@ class GatewayReportTest {
     }
 
     @Test
+    void discardsAFrameThatWaitedInTheSocketDuringAPause() {
+        fixture.gatewayMachine.pause();
+        robot.sendEverySecond(1, 5);
+        fixture.gatewayMachine.resume();
+        fixture.runForMillis(2000);
+
+        assertThat(fixture.ingestRequests).noneMatch(IngestRequest::hasReportBatch);
+        assertThat(robot.connection.isOpen()).isFalse();
+    }
+
+    @Test
     void rejectsARobotThatExceedsItsCredit() {
         fixture.bulkLaneStopped = true;
         robot.sendEverySecond(1, 70);

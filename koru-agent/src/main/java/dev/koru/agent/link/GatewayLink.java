@@ -1,5 +1,7 @@
 package dev.koru.agent.link;
 
+import static dev.koru.protocol.report.RobotLimits.SILENCE_TIMEOUT_MILLIS;
+
 import dev.koru.agent.AgentConfig;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.Stamps;
@@ -33,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class GatewayLink {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLink.class);
-    private static final long SILENCE_TIMEOUT_MILLIS = 3000;
+
     private static final long MAX_CONNECT_TIMEOUT_MILLIS = 9000;
     private static final long FAILOVER_JITTER_MILLIS = 50;
     private static final long RETRY_JITTER_MILLIS = 500;

@@ -94,13 +94,11 @@ final class EvidenceFactory {
         if (controlCohortCount > 0) {
             comparison = String.format(
                     Locale.ROOT,
-                    "%d in %s on %d control cohorts; rate ratio %.2f (95%% interval %.2f to %.2f)",
+                    "%d in %s on %d control cohorts; rate ratio %s",
                     controlCount,
                     formatHours(controlHours),
                     controlCohortCount,
-                    interval.estimate(),
-                    interval.lower(),
-                    interval.upper());
+                    interval.formatText());
             if (rollbackProgress >= MIN_NOTABLE_PROGRESS && observation.leadingEffect() > interval.upper()) {
                 comparison += String.format(
                         Locale.ROOT,

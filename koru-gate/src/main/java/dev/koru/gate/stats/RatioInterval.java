@@ -1,6 +1,7 @@
 package dev.koru.gate.stats;
 
 import dev.koru.gate.proto.EventCounts;
+import java.util.Locale;
 import java.util.function.DoublePredicate;
 
 /**
@@ -35,6 +36,13 @@ public record RatioInterval(double estimate, double lower, double upper) {
                 toRatio(mode),
                 toRatio(mode - Math.hypot(Math.sqrt(dispersion) * lowerWidth, driftWidth)),
                 toRatio(mode + Math.hypot(Math.sqrt(dispersion) * upperWidth, driftWidth)));
+    }
+
+    /** Formats the interval for operators. A value at the limit is not a bound, so it is omitted. */
+    public String formatText() {
+        return upper < MAX_RATIO
+                ? String.format(Locale.ROOT, "%.2f (95%% interval %.2f to %.2f)", estimate, lower, upper)
+                : String.format(Locale.ROOT, "%.2f or more (95%% interval)", lower);
     }
 
     private static double toRatio(double logRatio) {

@@ -41,5 +41,6 @@ class RatioIntervalTest {
 
         assertThat(interval.lower()).isBetween(2.0, 20.0);
         assertThat(interval.upper()).isEqualTo(100);
+        assertThat(interval.formatText()).contains(" or more").doesNotContain("100");
     }
 }

@@ -21,6 +21,9 @@ public final class RobotLimits {
 
     private static final int BLOCK_OVERHEAD_BYTES = 256;
 
+    /** A robot closes its active connection after this long without a message. */
+    public static final long SILENCE_TIMEOUT_MILLIS = 3000;
+
     private RobotLimits() {}
 
     public static int getBlockCost(ReportBlock block) {
