@@ -9,6 +9,7 @@ from robot import Robot
 GRANT_TTL_SECONDS = 1
 REVERT_SECONDS = 30
 LEASE_SECONDS = 120
+LATE_SECONDS = 10
 UNSYNCED_REPORT_SECONDS = 2
 
 
@@ -31,8 +32,8 @@ def check_lease(robot: Robot, digest: str, majority_loss_time: float) -> Iterato
         yield f"P5: {robot.name} did not revert within {LEASE_SECONDS} s after the loss of the majority"
 
 
-def check_reports(robot: Robot, rows: list[dict], late_interval: tuple[float, float]) -> Iterator[str]:
-    """Reports of `late_interval` must be flagged. Those just before a kill of the agent may be lost."""
+def check_reports(robot: Robot, rows: list[dict], late_intervals: list[tuple[float, float]]) -> Iterator[str]:
+    """Reports of `late_intervals` must be flagged. Unconfirmed ones just before a kill of the agent may be lost."""
     flags = collections.defaultdict(list)
     for row in rows:
         if row["robot_id"] == robot.name:
@@ -40,9 +41,27 @@ def check_reports(robot: Robot, rows: list[dict], late_interval: tuple[float, fl
     for index, time in enumerate(robot.report_times):
         copies = flags.pop(index, [])
         unsynced = any(abs(kill_time - time) < UNSYNCED_REPORT_SECONDS for kill_time in robot.kill_times)
-        if len(copies) > 1 or not (copies or unsynced):
+        may_be_lost = unsynced and index not in robot.confirmations.confirmed_indexes
+        if len(copies) > 1 or not (copies or may_be_lost):
             yield f"P3: report {index} of {robot.name} is stored {len(copies)} times"
-        elif copies == [False] and late_interval[0] < time < late_interval[1]:
+        elif copies == [False] and any(start < time < end for start, end in late_intervals):
             yield f"P3: report {index} of {robot.name} is not flagged as late"
     if flags:
         yield f"P3: the export has {len(flags)} reports that {robot.name} never sent"
+
+
+def check_timely_reports(robot: Robot, rows: list[dict], drain_time: float) -> Iterator[str]:
+    """Every report was acknowledged by `drain_time`, which bounds the age of the last ones."""
+    start_time = max([drain_time - LATE_SECONDS] + [time + UNSYNCED_REPORT_SECONDS for time in robot.kill_times])
+    indexes = {index for index, time in enumerate(robot.report_times) if time > start_time}
+    for row in rows:
+        if row["robot_id"] == robot.name and row["late"] == "true" and int(row["pick_attempts"]) in indexes:
+            yield f"P3: timely report {row['pick_attempts']} of {robot.name} is flagged as late"
+
+
+def check_gaps(robot: Robot, totals: dict) -> Iterator[str]:
+    """A gap whose confirmation was lost is declared again, so it may count twice."""
+    minimum = max(robot.confirmations.confirmed_gap_count, len(robot.report_times) - totals["report_count"])
+    maximum = robot.confirmations.declared_gap_count
+    if not minimum <= totals["gap_report_count"] <= maximum:
+        yield f"P3: gap_report_count of {robot.name} is {totals['gap_report_count']}, expected {minimum} to {maximum}"

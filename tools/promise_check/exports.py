@@ -1,4 +1,4 @@
-"""Checks that a CSV export agrees with the totals, and has no report twice and no missing sequence number.
+"""Checks that a CSV export agrees with the totals, and has no report twice and no missing sequence number but gaps.
 
 Against a running cluster whose robots have stopped: exports.py CLUSTER_DIRECTORY EXPORT_FILE [SITE]
 """
@@ -22,14 +22,17 @@ def find_export_violations(client: Client, export_file: Path, site: str | None =
             )
             sequences[row["robot_id"], row["session_id"]].append(int(row["sequence"]))
     violations = [
-        f"P3: the sequence numbers of {session} are not 1 to {len(numbers)}"
+        f"P3: the sequence numbers of {session} are not distinct and positive"
         for session, numbers in sequences.items()
-        if sorted(numbers) != list(range(1, len(numbers) + 1))
+        if len(set(numbers)) != len(numbers) or min(numbers) < 1
     ]
+    for (name, _), numbers in sequences.items():
+        exported[name]["gaps"] += max(numbers) - len(numbers)
     call = client.send_request("/reports/totals?per_robot=true" + (f"&site={site}" if site else ""), timeout_seconds=60)
     totals = {
         robot["robot_id"]: collections.Counter(
             reports=robot["report_count"],
+            gaps=robot["gap_report_count"],
             late=robot["late_report_count"],
             pick_attempts=robot["events"]["pick_attempts"],
         )

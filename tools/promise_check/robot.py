@@ -13,12 +13,50 @@ from client import get_time
 REPORT_PERIOD_MILLIS = 20
 
 
+class ConfirmationRecord:
+    """Records which reports and gaps the agent's `saved` messages have confirmed."""
+
+    def __init__(self) -> None:
+        self.confirmed_indexes: set[int] = set()
+        self.confirmed_gap_count = 0
+        self.declared_gap_count = 0
+        # One entry per report of the current connection: its index, or None if it is part of a gap.
+        self._entries: list[int | None] = []
+        self._saved_count = 0
+
+    def start_connection(self) -> int:
+        """Return the report count of the gap to declare."""
+        self._entries = [None] * self.count_unconfirmed_reports()
+        self._saved_count = 0
+        self.declared_gap_count += len(self._entries)
+        return len(self._entries)
+
+    def add_report(self, index: int) -> None:
+        self._entries.append(index)
+
+    def confirm_reports(self, saved_count: int) -> bool:
+        """Return False if `saved_count` has decreased or exceeds the number sent."""
+        if not self._saved_count <= saved_count <= len(self._entries):
+            return False
+        entries = [self._entries[position] for position in range(self._saved_count, saved_count)]
+        self.confirmed_indexes.update(index for index in entries if index is not None)
+        self.confirmed_gap_count += entries.count(None)
+        self._saved_count = saved_count
+        return True
+
+    def count_unconfirmed_reports(self) -> int:
+        return len(self._entries) - self._saved_count
+
+
 class Robot:
     """Each report's pick_attempt_count is its index in `report_times`, which identifies it in an export."""
 
     def __init__(self, launcher: Path, directory: Path):
         self.name = directory.name
         self.report_times: list[float] = []
+        self.confirmations = ConfirmationRecord()
+        self.switch_blocked_until = 0.0
+        self.unannounced_digests: set[str] = set()
         self.kill_times: list[float] = []
         self.switches: list[tuple[float, str | None]] = [(0, None)]
         self.permits: list[dict] = []
@@ -66,24 +104,29 @@ class Robot:
 
         send_message(type="attach", version=1)
         self._receive_message(connection)
+        if gap_count := self.confirmations.start_connection():
+            send_message(type="gap", report_count=gap_count)
         last_announcement = None
         while not self._stopped.wait(REPORT_PERIOD_MILLIS / 1000):
             while select.select([connection], [], [], 0)[0]:
                 self._receive_message(connection)
-            if (digest := self._select_digest()) != self.get_running_digest():
-                self.switches.append((get_time(), digest))
-            announcement = {"digest": digest, "revert_sequence": self._assignment["revert_sequence"]}
-            if announcement != last_announcement:
-                last_announcement = announcement
-                send_message(type="running", **announcement)
-            if self._assignment.get("preload_digest") not in (None, digest):
-                send_message(type="safe_point", digest=self._assignment["preload_digest"])
+            if get_time() >= self.switch_blocked_until:
+                if (digest := self._select_digest()) != self.get_running_digest():
+                    self.switches.append((get_time(), digest))
+                announcement = {"digest": digest, "revert_sequence": self._assignment["revert_sequence"]}
+                if announcement != last_announcement and digest not in self.unannounced_digests:
+                    last_announcement = announcement
+                    send_message(type="running", **announcement)
+                if self._assignment.get("preload_digest") not in (None, digest):
+                    send_message(type="safe_point", digest=self._assignment["preload_digest"])
             send_message(
                 type="report",
                 interval_millis=REPORT_PERIOD_MILLIS,
                 working=True,
                 pick_attempt_count=len(self.report_times),
+                confirm=True,
             )
+            self.confirmations.add_report(len(self.report_times))
             self.report_times.append(get_time())
         send_message(type="detach")
 
@@ -93,6 +136,8 @@ class Robot:
         if not line.endswith(b"\n"):
             raise EOFError
         message = json.loads(line)
+        if message["type"] == "saved" and self.confirmations.confirm_reports(message["report_count"]):
+            return
         if message["type"] != "assignment":
             self.errors.append(message)
             return

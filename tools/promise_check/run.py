@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
 """Checks P1 to P5 on real agent and server processes, without the simulator or its history checker.
 
-Usage: run.py [SEED]. It takes about 6 minutes, and keeps its temporary directory after a failure.
+Usage: run.py [SEED]. It takes about 8 minutes, and keeps its temporary directory after a failure.
 """
 
 import csv
 import hashlib
 import itertools
 import json
+import math
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -29,6 +31,7 @@ LAUNCHER = Path(os.environ.get("KORU_LAUNCHER", Path(__file__).parents[2] / "kor
 ROBOT_NAMES = [f"robot-{number}" for number in range(6)]
 NODE_NAMES = ["node-1", "node-2", "node-3"]
 FAULTS = ["kill leader", "pause leader", "kill follower", "pause follower", "restart all", "restart agent"]
+BLOCKED_SWITCH_SECONDS = 12
 
 
 def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
@@ -43,13 +46,29 @@ def require_condition(description: str, condition: Callable[[], object]) -> None
         raise TimeoutError(f"no {description} within 120 s")
 
 
+def remove_values(violation: str) -> str:
+    return re.sub(r"\S*\d\S*", "", violation)
+
+
+def write_nodes_file(nodes_file: Path) -> None:
+    """The ports are above those that `cluster init` selects, and below the ephemeral range."""
+    base_ports = random.SystemRandom().sample(range(16_000, 32_000, 10), len(NODE_NAMES))
+    nodes = [
+        {"name": name, "host": "127.0.0.1", "base_port": base_port, "roles": ["controller", "ingest", "gateway"]}
+        for name, base_port in zip(NODE_NAMES, base_ports)
+    ]
+    nodes_file.write_text(json.dumps({"nodes": nodes, "partition_count": 3}))
+
+
 class PromiseCheck:
     def __init__(self, directory: Path):
         self.directory = directory
         self.robots: list[Robot] = []
         self.rollback_times: dict[str, float] = {}
+        self.delayed_digests: set[str] = set()
         self.violations: list[str] = []
-        self.run_koru("cluster init")
+        write_nodes_file(directory / "nodes.yaml")
+        self.run_koru("cluster init nodes.yaml")
         self.client = Client(directory / ".koru")
 
     def run_koru(self, arguments: str) -> None:
@@ -83,11 +102,48 @@ class PromiseCheck:
         require_condition("activation", lambda: self.count_robots(digest) >= active_count)
         return digest
 
-    def roll_back(self, name: str, digest: str) -> None:
+    def save_rollback(self, name: str, digest: str) -> None:
         path = f"/rollouts/{name}/rollback"
         require_condition("rollback", lambda: self.client.send_request(path, {}, 0.5).outcome == "ok")
         self.rollback_times[digest] = get_time()
+
+    def roll_back(self, name: str, digest: str) -> None:
+        self.save_rollback(name, digest)
         wait_until(lambda: self.count_robots(digest) == 0, checks.REVERT_SECONDS + 1)
+
+    def roll_back_and_wait(self, name: str, digest: str) -> None:
+        """The first robot delays its revert, so that a premature return of `--wait` is visible."""
+        self.robots[0].switch_blocked_until = math.inf
+        self.save_rollback(name, digest)
+        self.robots[0].switch_blocked_until = get_time() + BLOCKED_SWITCH_SECONDS
+        self.run_koru(f"rollout rollback {name} --wait")
+        if robot_count := self.count_robots(digest):
+            self.violations.append(f"P4: rollback --wait returned while {robot_count} robots ran {name}")
+        print(f"rollback --wait returned after {get_time() - self.rollback_times[digest]:.1f} s")
+        self.delayed_digests.add(digest)
+
+    def check_rollback_confirmation(self) -> None:
+        """In the second round the first robot's agent never learns of the switch, as if it were still in progress."""
+        self.robots[0].unannounced_digests.add(hashlib.sha256(b"unannounced").hexdigest())
+        for name in ("announced", "unannounced"):
+            leader = self.recover_cluster()
+            digest = self.start_rollout(name, len(self.robots))
+            self.signal_nodes([leader], signal.SIGKILL)
+            self.roll_back_and_wait(name, digest)
+
+    def delay_reports(self, signal_number: int) -> tuple[float, float]:
+        """Return an interval whose reports are late because of their age alone."""
+        self.recover_cluster()
+        name = f"outage-{signal_number:d}"
+        self.roll_back(name, self.start_rollout(name, len(self.robots)))  # Every robot is now connected.
+        self.signal_nodes(NODE_NAMES, signal_number)
+        start_time = get_time()
+        time.sleep(checks.LATE_SECONDS + 3)
+        end_time = get_time() - checks.LATE_SECONDS
+        if signal_number == signal.SIGSTOP:
+            self.signal_nodes(NODE_NAMES, signal.SIGCONT)
+        self.recover_cluster()
+        return start_time, end_time
 
     def count_robots(self, digest: str) -> int:
         return sum(robot.get_running_digest() == digest for robot in self.robots)
@@ -142,26 +198,39 @@ class PromiseCheck:
         print(f"Last lease expiry: {self.find_last_revert_time(digest) - loss_time:.1f} s")
         self.recover_cluster()
         self.roll_back("lease", digest)
-        return (loss_time + end_time) / 2, end_time
+        # The surviving leader appends timely reports until it steps down, and they can be committed later.
+        return loss_time + checks.LATE_SECONDS, end_time
 
     def find_last_revert_time(self, digest: str) -> float:
         return max(checks.find_revert_time(robot, digest) for robot in self.robots)
 
-    def check_robots(self, late_interval: tuple[float, float]) -> None:
+    def check_robots(self, late_intervals: list[tuple[float, float]]) -> None:
+        drain_times = {}
         for robot in self.robots:
             robot.stop_reporting()
             require_condition("empty spool", lambda: self.count_unacknowledged_reports(robot) == 0)
+            drain_times[robot] = get_time()
         self.run_koru("report export reports.csv")
         self.violations += find_export_violations(self.client, self.directory / "reports.csv")
         rows = list(csv.DictReader((self.directory / "reports.csv").read_text().splitlines()))
+        totals = self.client.send_request("/reports/totals?per_robot=true", timeout_seconds=60).body
+        robot_totals = {entry["robot_id"]: entry for entry in totals["robots"]}
         for robot in self.robots:
-            self.violations += checks.check_reports(robot, rows, late_interval)
+            self.violations += checks.check_reports(robot, rows, late_intervals)
+            self.violations += checks.check_timely_reports(robot, rows, drain_times[robot])
+            self.violations += checks.check_gaps(robot, robot_totals[robot.name])
             self.violations += [f"{robot.name} got {message}" for message in robot.errors]
             for digest, saved_time in self.rollback_times.items():
                 self.violations += checks.check_rollback(robot, digest, saved_time)
-        delay = max(self.find_last_revert_time(digest) - time for digest, time in self.rollback_times.items())
+        delay = max(
+            self.find_last_revert_time(digest) - time
+            for digest, time in self.rollback_times.items()
+            if digest not in self.delayed_digests
+        )
         print(f"Slowest revert after the response to a rollback: {delay:.2f} s")
         print(f"Reports sent: {sum(len(robot.report_times) for robot in self.robots)}; exported: {len(rows)}")
+        confirmed_count = sum(len(robot.confirmations.confirmed_indexes) for robot in self.robots)
+        print(f"Confirmed: {confirmed_count}; late: {totals['late_report_count']}; gaps: {totals['gap_report_count']}")
 
     def count_unacknowledged_reports(self, robot: Robot) -> int:
         time.sleep(checks.UNSYNCED_REPORT_SECONDS)
@@ -176,11 +245,13 @@ def main() -> int:
     writes = WriteRecorder(check.client)
     try:
         check.start_fleet()
+        outage_intervals = [check.delay_reports(signal.SIGKILL), check.delay_reports(signal.SIGSTOP)]
+        check.check_rollback_confirmation()
         rounds = [(fault, active_count) for fault in FAULTS for active_count in (0, 1, len(ROBOT_NAMES))]
         for number, (fault, active_count) in enumerate(random.sample(rounds, len(rounds))):
             print(f"Fault: {fault}, once {active_count} robots run the candidate", flush=True)
             check.roll_back_during_fault(f"release-{number}", fault, active_count)
-        check.check_robots(check.lose_majority())
+        check.check_robots([*outage_intervals, check.lose_majority()])
         writes.stop()
         check.violations += writes.find_violations()
         print(f"Token requests: {dict(writes.count_outcomes())}")
@@ -190,7 +261,7 @@ def main() -> int:
             robot.kill_agent()
         check.run_koru("cluster stop")
     print(f"{len(check.violations)} violations")
-    for _, violations in itertools.groupby(sorted(check.violations), lambda violation: violation.split()[0]):
+    for _, violations in itertools.groupby(sorted(check.violations, key=remove_values), remove_values):
         print(*itertools.islice(violations, 5), sep="\n")
     if not check.violations:
         shutil.rmtree(check.directory)
