@@ -94,6 +94,11 @@ final class RobotSession {
         sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;
         if (standby && !hello.getStandby()) {
+            if (shard.mayReadStaleInput(nowMillis)) {
+                // The frames behind this Hello may have waited in the socket, so their ages would be too low.
+                connection.close();
+                return;
+            }
             standby = false;
             shard.getServices().sessions().recordActivation();
         }

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -21,6 +22,7 @@ final class Shard {
     private FleetView view = FleetView.EMPTY;
     private long confirmedRound;
     private long scanTimeMillis;
+    private long staleInputEndMillis = Long.MIN_VALUE;
     private long faultTimeMillis;
 
     Shard(EventLoop eventLoop, GatewayServices services) {
@@ -107,11 +109,23 @@ final class Shard {
         grantIssuer.answerRequests(confirmedRound, view);
     }
 
+    /** Returns true shortly after a pause that was long enough for robots to abandon what they sent during it. */
+    boolean mayReadStaleInput(long nowMillis) {
+        return isScanOverdue(nowMillis) || nowMillis < staleInputEndMillis;
+    }
+
+    private boolean isScanOverdue(long nowMillis) {
+        return nowMillis - scanTimeMillis > RobotLimits.SILENCE_TIMEOUT_MILLIS;
+    }
+
     private void scanSessions() {
         long nowMillis = eventLoop.getTimeMillis();
         boolean hasMajority = services.confirmer().hasMajority();
         if (!hasMajority || nowMillis - scanTimeMillis > PAUSE_THRESHOLD_MILLIS) {
             faultTimeMillis = nowMillis;
+        }
+        if (isScanOverdue(nowMillis)) {
+            staleInputEndMillis = nowMillis + RobotLimits.SILENCE_TIMEOUT_MILLIS;
         }
         scanTimeMillis = nowMillis;
         if (!hasMajority) {

@@ -80,6 +80,18 @@ class GatewayStandbyTest {
     }
 
     @Test
+    void discardsAnActivationThatWaitedInTheSocketDuringAPause() {
+        fixture.gatewayMachine.pause();
+        robot.sendHello(Hello.newBuilder());
+        robot.sendEverySecond(1, 5);
+        fixture.gatewayMachine.resume();
+        fixture.runForMillis(2000);
+
+        assertThat(fixture.ingestRequests).noneMatch(request -> request.hasReportBatch());
+        assertThat(robot.connection.isOpen()).isFalse();
+    }
+
+    @Test
     void repeatsTheDirectiveOnceItHasReachedTheStampOfTheSecondHello() {
         robot.sendHello(Hello.newBuilder().setHighestStamp(GatewayFixture.createStamp(2)));
         fixture.publishView(true);
