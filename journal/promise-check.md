@@ -115,3 +115,59 @@ each ran once.
 | `robot-restarts.yaml`, 5,000 robots | 7703 | 0.6 s from the saved rollback to the last reachable robot's revert; 5.0 million reports | 0 |
 | `maintenance.yaml`, 5,000 robots | 7704 | Good release not rolled back; 5.4 million reports | 0 |
 | `sim seeds` | 770001 to 770300 | 5,934 faults, 10,007 decisions | 0 |
+
+## Third check
+
+A third model that had written none of the code checked `69d87e8`, after the standby connection, the ingest redesign and the
+stronger promises on reports and reverts. The recorder could not fail on those promises, so it gained these checks. One build
+with all four mutations was reported for each of them (seed 9004).
+
+| Promise | Check | Mutation |
+|---|---|---|
+| A confirmed report is kept | It is in the export, even if its agent was killed | `saved` is sent before the fsync |
+| The others are a gap | The gap total covers the lost reports, and equals the missing sequence numbers | The agent ignores `gap` |
+| A report over 10 s old is flagged | All nodes are down for 13 s while the agents keep running | A limit of 180 s |
+| `--wait` returns after the last revert | One robot delays its revert by 12 s, once without having announced the candidate | No switch is ever pending |
+
+### Late reports without a flag
+
+Ages are relative, and each sender adds only its own queueing time. Time in a socket buffer is not counted. So a SIGSTOP of
+three nodes for 16 s, with six robots, broke P3's flag. No report was lost or counted twice.
+
+| Commit | Gateways | Unflagged reports over 10 s old |
+|---|---|---|
+| `69d87e8` | Paused too | 1,576 |
+| `96bc975`: a session that was silent for 3 s discards its frames | Paused too | 236 |
+| `92f8855`: a standby's activation is also refused after a pause | Paused too | 0 in three runs |
+| `96bc975` | One, on a fourth node that keeps running | **259; not fixed** |
+
+The first fix missed robots that failed over to a standby on another paused gateway. The last row needs a bound on the
+transit time from the gateway to the leader. A delay in the network has the same effect in principle, and was not tested.
+`run.py` now includes the pause of all nodes, but not the last row.
+
+### Runs
+
+They shared a machine with a load average of up to 157.
+
+| Run | Commit | Seed | Result | Violations |
+|---|---|---|---|---|
+| `run.py`, old checks | `69d87e8` | 9001 | 101,809 of 102,089 reports exported | 0 |
+| `run.py`, without the pause | `69d87e8` | 9002, 9003 | 301,942 confirmed reports; 578 lost, 578 in gaps | 0 |
+| `run.py` | `96bc975` | 9008 | Missing late flags | **816** |
+| `run.py` | `92f8855` | 9006, 9010 | 235,890 confirmed reports; 415 lost, 415 in gaps; slowest undelayed revert 1.5 s; last lease expiry 118.7 s | 0 |
+| `random-faults.yaml`, 3,000 robots, 30 faults | `69d87e8` | 9012 | Not rolled back; 13.0 million reports | 0 |
+| The same, 45 faults | `96bc975` | 9013 | Not rolled back; 20.4 million reports | 0 |
+| `quorum-loss.yaml`, 3,000 robots | `69d87e8`, `96bc975` | 9011, 9014 | Last revert after 118.2 s and 118.9 s | 0 |
+| `sim seeds` | `69d87e8` | 900000 to 902249 | 42,554 faults | 0 |
+| | `96bc975` | 903000 to 903499 | 9,483 faults | 0 |
+| | `92f8855` | 903500 to 903749 | 5,063 faults | 0 |
+
+Neither the scenarios nor the seeds found the missing flags. A run of seed 9012 with all 100 faults was too slow, and was
+stopped unchecked after 26.
+
+Seeds 9002 and 9003 first reported 78 and 121 violations, from two errors in the recorder. It expected no missing sequence
+numbers, but a gap takes some. And a draft expected flags from the instant of a majority loss, but for 0.75 s reports still
+reached the surviving leader's log in time. Flags are now required from 10 s after the loss; before this round it was 60 s.
+
+`48f6366` changed `BadPeerIT` to follow each mutated frame with empty ones. Its seed, trial count and assertion are the same.
+As before, a heartbeat counts as an acknowledgement, so the test shows that the session survives, not that the frame is stored.
