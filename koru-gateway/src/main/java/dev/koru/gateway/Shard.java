@@ -2,6 +2,7 @@ package dev.koru.gateway;
 
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.protocol.runtime.PauseDetector;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -19,16 +20,17 @@ final class Shard {
     private final GatewayServices services;
     private final Set<RobotSession> sessions = new LinkedHashSet<>();
     private final GrantIssuer grantIssuer;
+    private final PauseDetector pauseDetector;
     private FleetView view = FleetView.EMPTY;
     private long confirmedRound;
     private long scanTimeMillis;
-    private long staleInputEndMillis = Long.MIN_VALUE;
     private long faultTimeMillis;
 
     Shard(EventLoop eventLoop, GatewayServices services) {
         this.eventLoop = eventLoop;
         this.services = services;
         this.grantIssuer = new GrantIssuer(eventLoop, services);
+        this.pauseDetector = new PauseDetector(eventLoop);
         this.scanTimeMillis = eventLoop.getTimeMillis();
         this.faultTimeMillis = scanTimeMillis;
         eventLoop.scheduleRepeating(SCAN_PERIOD, this::scanSessions);
@@ -111,11 +113,7 @@ final class Shard {
 
     /** Returns true shortly after a pause that was long enough for robots to abandon what they sent during it. */
     boolean mayReadStaleInput(long nowMillis) {
-        return isScanOverdue(nowMillis) || nowMillis < staleInputEndMillis;
-    }
-
-    private boolean isScanOverdue(long nowMillis) {
-        return nowMillis - scanTimeMillis > RobotLimits.SILENCE_TIMEOUT_MILLIS;
+        return pauseDetector.hasPausedSince(nowMillis - RobotLimits.SILENCE_TIMEOUT_MILLIS);
     }
 
     private void scanSessions() {
@@ -123,9 +121,6 @@ final class Shard {
         boolean hasMajority = services.confirmer().hasMajority();
         if (!hasMajority || nowMillis - scanTimeMillis > PAUSE_THRESHOLD_MILLIS) {
             faultTimeMillis = nowMillis;
-        }
-        if (isScanOverdue(nowMillis)) {
-            staleInputEndMillis = nowMillis + RobotLimits.SILENCE_TIMEOUT_MILLIS;
         }
         scanTimeMillis = nowMillis;
         if (!hasMajority) {

@@ -13,6 +13,8 @@ import dev.koru.protocol.cluster.ClusterView;
 import dev.koru.protocol.cluster.NodeContext;
 import dev.koru.protocol.runtime.Disk;
 import dev.koru.protocol.runtime.Environment;
+import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.protocol.runtime.PauseDetector;
 import dev.koru.protocol.runtime.Port;
 import dev.koru.protocol.wire.Topology;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -94,12 +96,14 @@ public final class IngestNode {
         listStoredPartitions(dataDisk).forEach(node::addHost);
         listAssignedPartitions(context.directory().getTopology(), context.nodeName())
                 .forEach(node::addHost);
+        EventLoop serverLoop = environment.createEventLoop("ingest-server");
+        PauseDetector pauseDetector = new PauseDetector(serverLoop);
         environment
                 .getNetwork()
                 .listen(
                         Services.INGEST,
-                        List.of(environment.createEventLoop("ingest-server")),
-                        connection -> new ClientSession(connection, node.hosts));
+                        List.of(serverLoop),
+                        connection -> new ClientSession(connection, node.hosts, pauseDetector));
         controllers.start(node::onView);
         return node;
     }

@@ -49,6 +49,21 @@ class IngestNodeTest {
     }
 
     @Test
+    void flagsReportsThatWaitedForAPausedLeader() {
+        cluster.getAssignedNodes().forEach(name -> cluster.getMachine(name).pause());
+        long sendMillis = cluster.simulation.getTimeMillis();
+        CompletableFuture<IngestResponse> response = cluster.client.send(() -> IngestRequest.newBuilder()
+                .setReportBatch(TestFleet.createReportBatch(TestFleet.createReportFrame(0, 1, 1))
+                        .setGeneration(cluster.controller.view.getStamp().getGeneration())
+                        .setAgeMillis((int) (cluster.simulation.getTimeMillis() - sendMillis))));
+        cluster.simulation.runFor(Duration.ofSeconds(16));
+        cluster.getAssignedNodes().forEach(name -> cluster.getMachine(name).resume());
+        cluster.simulation.awaitResult(response, IngestCluster.TIMEOUT);
+
+        assertThat(cluster.verifyStoredReports(1)).allMatch(report -> report.getLate());
+    }
+
+    @Test
     void publishesScoresWithTheAcknowledgement() {
         cluster.controller.view.getRolloutsBuilder().addRollouts(TestFleet.createRollout(TestFleet.ROLLOUT_ID));
         cluster.controller.publishView();

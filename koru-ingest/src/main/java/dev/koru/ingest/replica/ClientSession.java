@@ -2,6 +2,7 @@ package dev.koru.ingest.replica;
 
 import dev.koru.protocol.runtime.Connection;
 import dev.koru.protocol.runtime.ConnectionListener;
+import dev.koru.protocol.runtime.PauseDetector;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import java.util.Map;
@@ -11,18 +12,29 @@ import java.util.concurrent.CompletableFuture;
 public final class ClientSession implements ConnectionListener<IngestRequest> {
     private final Connection<IngestResponse> connection;
     private final Map<Integer, PartitionHost> hosts;
+    private final PauseDetector pauseDetector;
+    private final long openMillis;
+
     /** After a summary batch fails, later ones are dropped, or they would overtake its retransmission. */
     private volatile boolean summaryLaneFailed;
 
     private volatile CompletableFuture<Void> lastSummaryResponse = CompletableFuture.allOf();
 
-    public ClientSession(Connection<IngestResponse> connection, Map<Integer, PartitionHost> hosts) {
+    public ClientSession(
+            Connection<IngestResponse> connection, Map<Integer, PartitionHost> hosts, PauseDetector pauseDetector) {
         this.connection = connection;
         this.hosts = hosts;
+        this.pauseDetector = pauseDetector;
+        this.openMillis = connection.getEventLoop().getTimeMillis();
     }
 
     @Override
     public void onMessage(IngestRequest request) {
+        if (pauseDetector.hasPausedSince(openMillis)) {
+            // The client resends its batches with their current ages.
+            connection.close();
+            return;
+        }
         PartitionHost host = hosts.get(request.getPartitionId());
         if (host == null) {
             sendResponse(request, Responses.createNotLeader(""));

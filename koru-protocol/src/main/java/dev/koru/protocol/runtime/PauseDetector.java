@@ -1,0 +1,36 @@
+package dev.koru.protocol.runtime;
+
+import java.time.Duration;
+
+/**
+ * Detects that an event loop did not run for a while. Input that waited in its sockets meanwhile is older than the ages
+ * that it states. Call it only on its event loop.
+ */
+public final class PauseDetector {
+    private static final Duration TICK_PERIOD = Duration.ofMillis(250);
+    private static final long MIN_PAUSE_MILLIS = 3000;
+
+    private final EventLoop eventLoop;
+    private long checkTimeMillis;
+    private long pauseEndMillis = Long.MIN_VALUE;
+
+    public PauseDetector(EventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+        checkTimeMillis = eventLoop.getTimeMillis();
+        eventLoop.scheduleRepeating(TICK_PERIOD, this::checkClock);
+    }
+
+    /** Returns true if a pause of more than 3 s ended after {@code timeMillis}. */
+    public boolean hasPausedSince(long timeMillis) {
+        checkClock();
+        return pauseEndMillis > timeMillis;
+    }
+
+    private void checkClock() {
+        long nowMillis = eventLoop.getTimeMillis();
+        if (nowMillis - checkTimeMillis > MIN_PAUSE_MILLIS) {
+            pauseEndMillis = nowMillis;
+        }
+        checkTimeMillis = nowMillis;
+    }
+}
