@@ -26,12 +26,30 @@ violation. Times are `saved_to_revert_ms` for seeds 2, 3 and 4.
 
 The 2,431 ms was not traced. A robot has no standby for 5 to 10 s after it reconnects, which would explain it.
 
-**Choice.** Reconnection is the default, and the standby is a setting. The standby is clearly faster, but it doubles the
+**First choice** (until commit `30741fb`). Reconnection was the default, and the standby a setting. The standby is clearly faster, but it doubles the
 sockets and the writes of every fan-out, also when nothing fails. With 20,000 file descriptors per process, 42,000 robots
 would need seven gateways instead of four to survive the loss of one.
 
 These runs moved only 2,000 robots. Reconnection cannot be faster than the stranded robots divided by the handshake rate of
-the other gateways, so a cluster with many robots and few cores per gateway should enable the standby.
+the other gateways.
+
+## The standby becomes the only design
+
+The first choice was wrong, because it rested on runs that were too small. At 42,000 robots, reconnection took 2.0 to 8.3 s
+after a gateway was killed, and up to 20 s on saturated servers. With the standby, the same scenario took 0.6 to 1.0 s
+(4.8 s in one run at a load average of 116). Three changes removed most of its cost:
+
+- A heartbeat every 30 s instead of every 1.25 s. The robot asks for the standby's health only when its active gateway says
+  that it is degraded. Pushing each change of health was considered and not built: gateways notice an election up to 250 ms
+  apart, so robots would swap gateways for nothing.
+- Directives follow 250 ms after those on active connections, so the duplicates do not delay a rollback.
+- A gateway that is short of sockets rejects standbys, so the setting is not needed.
+
+The delayed directive opens a gap: a standby can skip from state A to a later A while the robot got B on its active
+connection. So activation is a second `Hello` with the robot's highest stamp, which the gateway always answers.
+
+What remains is the robot that has no standby at that moment, such as one that has just reconnected. A frozen gateway holds it for the
+3 s of the silence timeout: in one run 99.9% of the robots reverted within 0.62 s, and the last after 2.97 s.
 
 ## Leaving a degraded gateway
 

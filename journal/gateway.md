@@ -29,6 +29,38 @@ The guess was that a collector or compiler option would matter, because the opti
 
 None beat the differences between machines. With 12,500 robots per gateway, the longest pause of each of five gateways was 178 to 372 ms with the parallel collector, and 43 to 104 ms with G1.
 
+## From 3.8 cores to 2.5
+
+Whole-cluster runs had hidden small gains in the differences between machines. These rows instead compare gateways side by side
+in one cluster of 42,000 robots, by the CPU time of their threads over 25 s or more. Each is one run. The largest gain
+came from [ingest](ingest-cpu.md).
+
+| Change by itself | Effect per node | Kept |
+|---|---|---|
+| Sleep 15 ms instead of 5 | Connection threads 0.286 to 0.239 cores | Yes |
+| No concurrent refinement in G1 | Refinement 0.038 cores to none | Yes, as large update buffers, an option that JDK 25 also accepts |
+| No uncommon traps | Compiler 0.132 to 0.082 cores early in the storm | Yes |
+| Four collector threads | 0.04 to 0.02 cores, between two runs | Yes |
+| A small initial heap, `GCTimeRatio=4` and a young generation of 256 MB | RSS 2.14 to 1.64 GB | Without the last, which changed nothing in a second run |
+| Huge pages | Connection threads 0.292 against 0.286 cores | No |
+| Pooled allocator | 0.302 against 0.286 | No |
+| First compiler tier only | 0.388 against 0.293 | No |
+
+The simulator also asked for the cluster status twice a second, and each answer takes several handshakes. It now does so
+every 5 s unless the scenario has node faults. That gain was not measured by itself.
+
+**Acknowledging with the next frame** (`16ee311`) keeps one message a second, so the silence timeout keeps its slack. The guess
+was that a write directly after a read would save a third of its cost. In three alternating runs, together with the
+heap options, the servers went from 2.70 cores (2.56 to 2.88) to 2.53 (2.47 to 2.67). The price is that a robot holds
+each report a second longer.
+
+## The last robot of a fan-out
+
+Temporary timestamps separated the shares of a whole-fleet rollback of 195 ms: the first directive left after 12 to 30 ms, and each
+gateway thread needed 35 to 127 ms. Earlier runs of 311 to 547 ms were mostly the simulator. Its collector stopped
+7,000 robots at once, for up to 249 ms on a busy machine, and it now uses ZGC and no uncommon traps. Those two were not measured apart. On a
+machine with other work, the same code took 346 to 897 ms.
+
 ## Pacing the fan-out: no gain
 
 On separate virtual machines, the first rollback took 1.8 s to reach the last robot, and each gateway's interface had dropped 11,000 to 19,000 packets during the run. The guess was that the burst of directives overflowed the interface queue. Commit `169a9f3` paces directives and sends those of canaries first. Three clusters of the same shape each rolled back 42,000 robots three times.

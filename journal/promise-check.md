@@ -139,11 +139,11 @@ three nodes for 16 s, with six robots, broke P3's flag. No report was lost or co
 | `69d87e8` | Paused too | 1,576 |
 | `96bc975`: a session that was silent for 3 s discards its frames | Paused too | 236 |
 | `92f8855`: a standby's activation is also refused after a pause | Paused too | 0 in three runs |
-| `96bc975` | One, on a fourth node that keeps running | **259; not fixed** |
+| `96bc975` | One, on a fourth node that keeps running | 259 |
+| `c4fec90`: an ingest node closes the connections that predate its pause | The same | 0 |
 
-The first fix missed robots that failed over to a standby on another paused gateway. The last row needs a bound on the
-transit time from the gateway to the leader. A delay in the network has the same effect in principle, and was not tested.
-`run.py` now includes the pause of all nodes, but not the last row.
+The first fix missed robots that failed over to a standby on another paused gateway. A delay in the network has the same effect in principle, and was not tested.
+`run.py` now includes the pause of all nodes, but not the last two rows.
 
 ### Runs
 

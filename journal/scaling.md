@@ -64,6 +64,15 @@ At 1,000,000 robots, those of the killed gateway had to reconnect at the same ti
 Only a unit test covers the change. The run that should have measured it killed a follower, because leadership had moved
 at the start of the rollout.
 
+## A second attempt at 1,000,000 robots, on too few cores
+
+The remaining machine time allowed about nine minutes of 688 cores, where the first run had about 1,200. A rehearsal with 42,000
+robots had used 2.5 cores of a gateway machine for 18,700 robots, so 4 cores for 15,500 seemed enough. That was wrong. In the storm the
+median machine had 1.4 idle cores, but during downloads it had 0.1, with 0.7 stolen by the host and up to 27% of TCP
+segments retransmitted. Connecting took 68 s and activation 114 s, which left no time for the rollout with killed nodes.
+The history check was still running when the time ended, and the simulator prints the revert times only after it.
+A run at 500,000 robots would have given a complete result.
+
 ## Open
 
 - In 1 of 17 rollouts, the second at 1,000,000 robots, the reference gate raised an alarm 1.5 s into stage 2, before any

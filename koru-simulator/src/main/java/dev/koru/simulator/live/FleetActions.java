@@ -115,7 +115,9 @@ record FleetActions(RunContext context, LoadFigures figures, String rollout, Sta
     private Undo reconnectRobots(BitSet robots) throws InterruptedException {
         long startMillis = context.clock().getMillis();
         sendEvent(robots, FleetEvent.newBuilder().setResetConnections(true));
-        Thread.sleep(STATUS_DELAY.toMillis());
+        // The count is still zero while the workers are closing their sockets.
+        context.clock()
+                .waitUntil(() -> context.workers().sumCounters().getConnectingRobotCount() > 0, Duration.ofSeconds(3));
         context.waitUntilConnected();
         figures.reconnectMillis.add(context.clock().getMillis() - startMillis);
         return Undo.NOTHING;
