@@ -61,7 +61,7 @@ public final class DesiredStates {
 
     private static DesiredState buildState(
             ControllerState state, Lineage lineage, @Nullable Participation participation) {
-        DesiredState.Builder desired = DesiredState.newBuilder();
+        DesiredState.Builder desired = DesiredState.newBuilder().setWithdrawnRolloutId(lineage.getWithdrawnRolloutId());
         Lineages.findKnownGood(lineage)
                 .ifPresent(promotion -> desired.setKnownGood(
                                 Models.getModel(state, promotion.getDigest()).getManifest())

@@ -52,6 +52,7 @@ public final class Lineages {
 
     static Lineage promoteModel(Lineage lineage, String digest, long rolloutId) {
         return Lineage.newBuilder()
+                .setWithdrawnRolloutId(lineage.getWithdrawnRolloutId())
                 .addAllPromotions(Lists.takeLast(lineage.getPromotionsList(), MAX_PROMOTION_COUNT - 1))
                 .addPromotions(Lineage.Promotion.newBuilder().setDigest(digest).setRolloutId(rolloutId))
                 .addAllRevokedDigests(Lists.removeMatches(lineage.getRevokedDigestsList(), digest::equals))
@@ -62,6 +63,7 @@ public final class Lineages {
     static Lineage revokeModel(Lineage lineage, String digest) {
         List<String> otherDigests = Lists.removeMatches(lineage.getRevokedDigestsList(), digest::equals);
         return Lineage.newBuilder()
+                .setWithdrawnRolloutId(lineage.getWithdrawnRolloutId())
                 .addAllPromotions(Lists.removeMatches(
                         lineage.getPromotionsList(),
                         promotion -> promotion.getDigest().equals(digest)))

@@ -83,7 +83,9 @@ final class RollbackControl {
         Lineages.changeCohorts(
                 transaction.getState(),
                 cohortIds::get,
-                lineage -> Lineages.revokeModel(lineage, rollout.getModel().getDigest()));
+                lineage -> Lineages.revokeModel(lineage, rollout.getModel().getDigest()).toBuilder()
+                        .setWithdrawnRolloutId(rollout.getId())
+                        .build());
         transaction.saveDecision(index, rollout, kind, cohortIds);
         ModelControl.clearDefault(transaction.getState(), rollout.getModel().getDigest());
         withdrawCohorts(

@@ -43,6 +43,32 @@ class DesiredStatesTest {
         }
     }
 
+    /** A gateway may skip any states, and a robot confirms a withdrawal only if it gets a later directive. */
+    @Property(tries = 1000, seed = "2")
+    void desiredStateNeverRecursAcrossAWithdrawal(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        StateFixture fixture = new StateFixture();
+        int cohortId = random.nextInt(COHORT_COUNT);
+        Set<DesiredState> earlierStates = new HashSet<>();
+        Set<DesiredState> statesBeforeWithdrawal = new HashSet<>();
+        for (int step = 0; step < 60; step++) {
+            earlierStates.add(fixture.getDesiredState(cohortId));
+            long withdrawalCount = countWithdrawals(fixture.getState(), cohortId);
+            applyRandomCommand(fixture, random, step);
+            if (countWithdrawals(fixture.getState(), cohortId) > withdrawalCount) {
+                statesBeforeWithdrawal.addAll(earlierStates);
+            }
+            assertThat(statesBeforeWithdrawal).doesNotContain(fixture.getDesiredState(cohortId));
+        }
+    }
+
+    private static long countWithdrawals(ControllerState state, int cohortId) {
+        return state.getRolloutsList().stream()
+                .flatMap(rollout -> Withdrawal.listWithdrawals(state, rollout).stream())
+                .filter(withdrawal -> withdrawal.cohortIds().get(cohortId))
+                .count();
+    }
+
     private static void trackDecision(ControllerState state, DecisionRecord decision, Set<String> forbiddenPairs) {
         RolloutRecord rollout = state.getRollouts(decision.getRolloutIndex());
         String digest = rollout.getModel().getDigest();
