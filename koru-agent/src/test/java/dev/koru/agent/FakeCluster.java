@@ -43,6 +43,7 @@ public final class FakeCluster {
     public boolean granting = true;
     public boolean acknowledging = true;
     public int helloCount;
+    public int handshakeCount;
 
     public FakeCluster(long seed) {
         simulation = new Simulation(seed);

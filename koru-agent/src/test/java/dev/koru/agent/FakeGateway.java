@@ -104,10 +104,15 @@ public final class FakeGateway {
 
         Session(Connection<GatewayMessage> connection) {
             this.connection = connection;
+            cluster.handshakeCount++;
         }
 
         private void admitRobot() {
             scheduleHeartbeat();
+            // As in a real gateway, a robot's new session supersedes its earlier one.
+            connections.stream()
+                    .filter(earlier -> earlier.getPeerName().equals(connection.getPeerName()))
+                    .forEach(Connection::close);
             connections.add(connection);
             if (standby) {
                 standbyConnections.add(connection);

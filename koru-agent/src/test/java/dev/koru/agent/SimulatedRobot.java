@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** An agent with disk storage on a simulated machine. Model A is installed. */
@@ -33,6 +34,12 @@ public final class SimulatedRobot {
     public Duration switchTime = Duration.ofMillis(50);
     public long spoolCapacityBytes = AgentConfig.DEFAULT_SPOOL_CAPACITY_BYTES;
 
+    public List<String> gatewayHosts;
+
+    /** The digest of each request to verify or download a model. */
+    public final List<String> fetchedDigests = new ArrayList<>();
+
+    public Function<ModelManifest, Duration> fetchTime = manifest -> Duration.ofMillis(200);
     public Agent agent;
     public MemoryControlProcess control;
 
@@ -40,6 +47,7 @@ public final class SimulatedRobot {
 
     public SimulatedRobot(FakeCluster cluster, String name) {
         this.cluster = cluster;
+        gatewayHosts = cluster.listGatewayNames();
         machine = cluster.simulation.addMachine(name);
     }
 
@@ -52,9 +60,8 @@ public final class SimulatedRobot {
             switchObserver.accept(digest);
             return switchTime;
         });
-        List<NodeAddress> gateways = cluster.listGatewayNames().stream()
-                .map(name -> new NodeAddress("", name, 0))
-                .toList();
+        List<NodeAddress> gateways =
+                gatewayHosts.stream().map(name -> new NodeAddress("", name, 0)).toList();
         AgentConfig config = new AgentConfig(
                 gateways, FakeCluster.MODEL_A.getDigest(), spoolCapacityBytes, AgentConfig.DEFAULT_REVERT_TIMEOUT);
         try {
@@ -66,7 +73,10 @@ public final class SimulatedRobot {
                     config,
                     new AgentPorts(
                             storage,
-                            (manifest, listener) -> eventLoop.schedule(Duration.ofMillis(200), listener::onStored),
+                            (manifest, listener) -> {
+                                fetchedDigests.add(manifest.getDigest());
+                                return eventLoop.schedule(fetchTime.apply(manifest), listener::onStored);
+                            },
                             control,
                             VERIFIER));
         } catch (IOException e) {

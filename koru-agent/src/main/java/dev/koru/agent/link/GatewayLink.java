@@ -77,6 +77,10 @@ public final class GatewayLink {
     private @Nullable Session standbySession;
     private int nextGatewayIndex;
     private int failedAttemptCount;
+
+    /** The consecutive attempts that reached the active gateway under another address. */
+    private int aliasAttemptCount;
+
     private long connectTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
     private long standbyDelayMillis;
     private String lastRejection = "";
@@ -176,6 +180,7 @@ public final class GatewayLink {
 
     private void onFirstDirective(Session session) {
         pendingSession = null;
+        aliasAttemptCount = 0;
         standbyDelayMillis = STANDBY_DELAY_MILLIS
                 + STANDBY_DELAY_PER_CONNECT_TIME * (eventLoop.getTimeMillis() - session.startMillis);
         if (isBetterThanActive(session)) {
@@ -224,19 +229,28 @@ public final class GatewayLink {
             }
             listener.onDisconnected();
         } else if (session == pendingSession) {
-            pendingSession = null;
-            // A timeout has already spaced the attempts, so it adds no backoff.
-            failedAttemptCount += session.timedOut && activeSession != null ? 0 : 1;
-            if (failedAttemptCount == 3 * gateways.size() && activeSession == null) {
-                LOG.info(
-                        "No gateway is reachable. Last error, from {}: {}",
-                        gateways.get(session.gatewayIndex).host(),
-                        reason);
-            }
+            onAttemptFailed(session, reason);
         } else {
             return;
         }
         scheduleNextAttempt();
+    }
+
+    private void onAttemptFailed(Session session, String reason) {
+        pendingSession = null;
+        // A timeout has already spaced the attempts, so it adds no backoff.
+        failedAttemptCount += session.timedOut && activeSession != null ? 0 : 1;
+        aliasAttemptCount = session.alias ? aliasAttemptCount + 1 : 0;
+        if (session.alias && aliasAttemptCount >= gateways.size() - 1) {
+            // Every address leads to one gateway, until DNS or a load balancer changes that.
+            standbyDelayMillis = REBALANCE_DELAY_MILLIS;
+        }
+        if (failedAttemptCount == 3 * gateways.size() && activeSession == null) {
+            LOG.info(
+                    "No gateway is reachable. Last error, from {}: {}",
+                    gateways.get(session.gatewayIndex).host(),
+                    reason);
+        }
     }
 
     private static void closeSession(@Nullable Session session) {
@@ -255,6 +269,7 @@ public final class GatewayLink {
         private boolean degraded;
         private boolean current;
         private boolean timedOut;
+        private boolean alias;
         private boolean healthRequested;
 
         Session(int gatewayIndex) {
@@ -307,6 +322,13 @@ public final class GatewayLink {
 
         @Override
         public void onOpen() {
+            alias = activeSession != null
+                    && activeSession.connection.getPeerName().equals(connection.getPeerName());
+            if (alias) {
+                // A Hello would make the gateway close the active session.
+                connection.close();
+                return;
+            }
             // The gateway is alive, and its half of the handshake may still be queued.
             silenceTimer.setDelay(MAX_CONNECT_TIMEOUT_MILLIS);
             sendHello();
