@@ -15,6 +15,7 @@ final class ActivationPlanner {
     private final FencingState state;
     private final RetryPolicy retryPolicy;
     private final ModelStager stager;
+    private final KnownGoodVerification knownGoodVerification;
     private Directive directive = Directive.getDefaultInstance();
 
     ActivationPlanner(EventLoop eventLoop, FencingState state, RetryPolicy retryPolicy, ModelStager stager) {
@@ -22,6 +23,11 @@ final class ActivationPlanner {
         this.state = state;
         this.retryPolicy = retryPolicy;
         this.stager = stager;
+        knownGoodVerification = new KnownGoodVerification(eventLoop, state);
+    }
+
+    void onKnownGoodFailed() {
+        knownGoodVerification.recordFailure();
     }
 
     Directive getDirective() {
@@ -62,7 +68,9 @@ final class ActivationPlanner {
                 || (target.getCandidate() && retryPolicy.isAwaitingContact())) {
             return Condition.CONDITION_BACKING_OFF;
         }
-        return stager.getStagedDigest().equals(target.getDigest()) ? null : Condition.CONDITION_DOWNLOADING;
+        boolean staged = stager.getStagedDigest().equals(target.getDigest())
+                && !knownGoodVerification.isDue(directive.getDesired());
+        return staged ? null : Condition.CONDITION_DOWNLOADING;
     }
 
     void stageModels(@Nullable Activation target, @Nullable String runningDigest) {
@@ -76,7 +84,10 @@ final class ActivationPlanner {
                     desired.getCandidate().getDigest(),
                     desired.getPrefetch().getDigest()));
         }
-        if (target == null) {
+        knownGoodVerification.recordStagedModel(stager.getStagedDigest(), desired);
+        if (knownGoodVerification.isDue(desired)) {
+            stager.stageModel(desired.getKnownGood());
+        } else if (target == null) {
             stager.stageModel(desired.getPrefetch());
         } else {
             stager.stageModel(target.getCandidate() ? desired.getCandidate() : desired.getKnownGood());

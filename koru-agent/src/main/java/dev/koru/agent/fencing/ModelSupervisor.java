@@ -191,6 +191,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
             failActivation(target);
         } else if (digest.equals(state.getKnownGoodDigest())) {
             ports.controlProcess().stopSafely("the known-good model failed");
+            planner.onKnownGoodFailed();
         }
         reconcile();
     }

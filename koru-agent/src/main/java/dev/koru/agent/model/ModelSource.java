@@ -8,7 +8,10 @@ import java.util.List;
 /** Puts verified model files on the robot. All calls in both directions are on the agent's event loop, and never nested. */
 @FunctionalInterface
 public interface ModelSource {
-    /** Retries until the model is stored or the result is cancelled. The agent has verified the manifest's signature. */
+    /**
+     * Verifies the stored file, or else downloads the model, until it succeeds or the result is cancelled. The agent has
+     * verified the manifest's signature.
+     */
     Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener);
 
     /** Deletes all other models. */

@@ -76,12 +76,10 @@ public final class ModelStore {
     public long importModel(String digest, InputStream input) throws IOException {
         String name = checkDigest(digest) + "." + importCount.incrementAndGet() + IMPORT_SUFFIX;
         try (DiskFile file = disk.openFile(name)) {
-            byte[] buffer = new byte[CHUNK_BYTES];
             long sizeBytes = 0;
-            int byteCount;
-            while ((byteCount = input.readNBytes(buffer, 0, buffer.length)) > 0) {
-                file.write(sizeBytes, ByteBuffer.wrap(buffer, 0, byteCount));
-                sizeBytes += byteCount;
+            for (byte[] chunk = input.readNBytes(CHUNK_BYTES); chunk.length > 0; chunk = input.readNBytes(CHUNK_BYTES)) {
+                file.write(sizeBytes, ByteBuffer.wrap(chunk));
+                sizeBytes += chunk.length;
             }
             commitFile(name, digest);
             return sizeBytes;

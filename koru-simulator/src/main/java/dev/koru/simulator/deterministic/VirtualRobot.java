@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import com.google.protobuf.ByteString;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.runtime.Environment;
@@ -34,7 +35,7 @@ final class VirtualRobot implements RobotHost {
                 new SimulatedRobot.Config(
                         name,
                         gateways,
-                        VirtualModel.INSTALLED.getDigest(),
+                        ByteString.copyFrom(VirtualModel.INSTALLED.getContent()),
                         SharedCredentials.VERIFIER,
                         Duration.ofMillis(simulation.getRandom().nextLong(2000)),
                         Duration.ZERO,

@@ -155,7 +155,7 @@ final class Operator {
         readLog();
     }
 
-    private static byte[] createModel(String modelName) {
+    static byte[] createModel(String modelName) {
         return ("simulated model " + modelName + "\n").getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -2,6 +2,7 @@ package dev.koru.simulator.live;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
@@ -141,7 +142,7 @@ record RunSetup(
         WorkerAssignment.Builder template = WorkerAssignment.newBuilder()
                 .setScenarioYaml(options.scenarioYaml())
                 .setSeed(options.seed())
-                .setInstalledDigest(Operator.computeDigest(BASELINE_MODEL_NAME));
+                .setInstalledModel(ByteString.copyFrom(Operator.createModel(BASELINE_MODEL_NAME)));
         for (NodeAddress gateway : spec.listGatewayAddresses()) {
             template.addGatewaysBuilder()
                     .setName(gateway.name())

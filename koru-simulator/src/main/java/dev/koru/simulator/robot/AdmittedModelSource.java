@@ -2,6 +2,7 @@ package dev.koru.simulator.robot;
 
 import dev.koru.agent.model.ModelSource;
 import dev.koru.protocol.model.ModelDownloader;
+import dev.koru.protocol.model.ModelStore;
 import dev.koru.protocol.runtime.Cancellable;
 import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.ModelManifest;
@@ -10,9 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Starts each download when the host admits it, so that the wait does not count against the download's timeouts. */
-record AdmittedModelSource(ModelSource source, EventLoop eventLoop, Executor admission) implements ModelSource {
+record AdmittedModelSource(ModelSource source, ModelStore store, EventLoop eventLoop, Executor admission)
+        implements ModelSource {
     @Override
     public Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener) {
+        if (store.contains(manifest.getDigest())) {
+            return source.fetchModel(manifest, listener);
+        }
         CompletableFuture<Cancellable> download = new CompletableFuture<>();
         admission.execute(() -> eventLoop.execute(() -> {
             if (!download.isCancelled()) {

@@ -2,6 +2,7 @@ package dev.koru.simulator.robot;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import dev.koru.agent.Agent;
 import dev.koru.agent.AgentConfig;
 import dev.koru.agent.AgentPorts;
@@ -43,17 +44,21 @@ public final class SimulatedRobot {
     /**
      * The fixed properties of a robot.
      *
-     * @param installedDigest the model that the robot starts with
+     * @param installedModel the file content of the model that the robot starts with
      * @param diskSpool whether the agent keeps its state and spool on the environment's disk, which a robot that crashes needs
      */
     public record Config(
             String name,
             List<NodeAddress> gateways,
-            String installedDigest,
+            ByteString installedModel,
             SignatureVerifier verifier,
             Duration switchTime,
             Duration roundTrip,
-            boolean diskSpool) {}
+            boolean diskSpool) {
+        String computeInstalledDigest() {
+            return ModelDigests.computeDigest(installedModel.toByteArray());
+        }
+    }
 
     private record Boot(
             EventLoop eventLoop, Agent agent, MemoryControlProcess controlProcess, RobotLink link, GatewayTap tap) {}
@@ -69,7 +74,7 @@ public final class SimulatedRobot {
         this.config = config;
         this.host = host;
         recorder = new RobotRecorder(
-                config.name(), ModelDigests.toModelId(config.installedDigest()), referenceClock, host);
+                config.name(), ModelDigests.toModelId(config.computeInstalledDigest()), referenceClock, host);
     }
 
     /** Starts an agent in a new process, on {@code eventLoop} of that process. */
@@ -83,23 +88,23 @@ public final class SimulatedRobot {
         try {
             AgentStorage storage =
                     config.diskSpool() ? new DiskStorage(environment, eventLoop, worker) : new MemoryStorage(eventLoop);
+            ModelStore store = ModelStore.open(environment.getDisk());
+            String installedDigest = config.computeInstalledDigest();
+            if (storage.needsInstalledModel()) {
+                store.importModel(installedDigest, config.installedModel().newInput());
+            }
             ModelSource modelSource = new DownloadingModelSource(new ModelDownloader.Context(
-                    ModelStore.open(environment.getDisk()),
-                    link,
-                    ModelServices.ROBOT_MODELS,
-                    this::listModelServers,
-                    eventLoop,
-                    worker,
-                    random));
+                    store, link, ModelServices.ROBOT_MODELS, this::listModelServers, eventLoop, worker, random));
             Agent agent = new Agent(
                     eventLoop,
                     tap,
                     random,
-                    new AgentConfig(config.gateways(), config.installedDigest()),
+                    new AgentConfig(config.gateways(), installedDigest),
                     new AgentPorts(
                             storage,
                             new AdmittedModelSource(
                                     modelSource,
+                                    store,
                                     eventLoop,
                                     download -> host.admitDownload(download, recorder.isCanary())),
                             controlProcess,

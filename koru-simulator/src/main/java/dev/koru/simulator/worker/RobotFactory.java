@@ -1,5 +1,6 @@
 package dev.koru.simulator.worker;
 
+import com.google.protobuf.ByteString;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.runtime.Network;
@@ -33,7 +34,7 @@ record RobotFactory(
         SignatureVerifier verifier,
         FleetModel model,
         List<NodeAddress> gateways,
-        String installedDigest,
+        ByteString installedModel,
         LongSupplier clock,
         WorkerMetrics metrics) {
 
@@ -67,7 +68,7 @@ record RobotFactory(
         return new SimulatedRobot.Config(
                 layout.getRobotName(robotIndex),
                 gateways,
-                installedDigest,
+                installedModel,
                 verifier,
                 getSettings().switchTime(),
                 Duration.ofMillis(roundTripMillis),

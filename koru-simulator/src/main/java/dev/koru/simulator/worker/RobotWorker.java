@@ -136,7 +136,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                 new SignatureVerifier(authority.getTrustRoots()),
                 fleet,
                 gateways,
-                assignment.getInstalledDigest(),
+                assignment.getInstalledModel(),
                 clock,
                 metrics);
         List<CompletableFuture<RobotShard>> pendingShards = new ArrayList<>();
