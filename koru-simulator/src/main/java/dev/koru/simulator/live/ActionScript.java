@@ -10,6 +10,7 @@ import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.fault.RandomFaults;
 import dev.koru.simulator.fault.Undo;
 import dev.koru.simulator.fleet.Sampling;
+import dev.koru.simulator.measurement.ActionRecord;
 import dev.koru.simulator.scenario.Action;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class ActionScript {
     private final CompletableFuture<Void> ended;
     private final RunClock clock;
     private final CompletableFuture<Void> lastActionEnded = new CompletableFuture<>();
+    private final List<ActionRecord> records = new CopyOnWriteArrayList<>();
     private volatile @Nullable Long suspendMillis;
 
     /** {@code ended} cancels the actions that no event has triggered, and undoes those without a duration. */
@@ -55,6 +58,10 @@ final class ActionScript {
         }
         previous.undone().thenRun(() -> lastActionEnded.complete(null));
         return CompletableFuture.allOf(completions.toArray(CompletableFuture<?>[]::new));
+    }
+
+    List<ActionRecord> listRecords() {
+        return List.copyOf(records);
     }
 
     boolean hasLastActionEnded() {
@@ -86,11 +93,13 @@ final class ActionScript {
     private void runAction(Action action, OptionalLong triggerMillis, Progress progress, RandomGenerator random)
             throws IOException, InterruptedException {
         if (triggerMillis.isEmpty()) {
+            records.add(new ActionRecord(action, null));
             progress.started().complete(triggerMillis);
             progress.undone().complete(triggerMillis);
             return;
         }
         clock.sleepUntil(triggerMillis.getAsLong() + action.delay().toMillis());
+        records.add(new ActionRecord(action, clock.getMillis()));
         Undo undo = applyAction(action, random);
         progress.started().complete(getNow());
         if (action.duration() != null) {

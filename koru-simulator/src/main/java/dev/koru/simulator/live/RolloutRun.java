@@ -81,7 +81,8 @@ final class RolloutRun {
                 getOutcome(),
                 context.events().getTime(name, Action.Trigger.HARM_ONSET).getNow(null),
                 context.events().getTime(name, Action.Trigger.EVIDENCE).getNow(null),
-                script.getSuspendMillis());
+                script.getSuspendMillis(),
+                script.listRecords());
     }
 
     private StagePlan startRollout() throws IOException {

@@ -1,6 +1,5 @@
 package dev.koru.simulator.live;
 
-import dev.koru.api.json.Json;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.simulator.cluster.RunClock;
@@ -14,7 +13,6 @@ import dev.koru.simulator.measurement.LoadWindow;
 import dev.koru.simulator.measurement.RolloutMeasurer;
 import dev.koru.simulator.measurement.RolloutRecord;
 import dev.koru.simulator.measurement.RolloutResult;
-import dev.koru.simulator.scenario.LiveRun;
 import dev.koru.simulator.wire.CoordinatorMessage;
 import dev.koru.simulator.wire.RobotHistory;
 import java.io.IOException;
@@ -27,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +59,27 @@ record RunEvaluator(
                 endMillis);
 
         context.tasks().close();
+        List<RolloutResult> results = RolloutMeasurer.measureRollouts(rollouts, history, context.clock()::toMillis);
+        results.stream().filter(result -> result.revertedRobotCount() > 0).forEach(this::printRevertTimes);
         context.clock().printProgress("Checking the history");
         Violations violations = HistoryChecker.checkHistory(
                 history, Bounds.withTolerances(2 * context.workers().getClockErrorMillis(), 0));
-        List<RolloutResult> results = RolloutMeasurer.measureRollouts(rollouts, history, context.clock()::toMillis);
+
         return new LiveRunner.Report(
                 createResult(violations, results, totals), createTimeline(), context.clusterDirectory());
+    }
+
+    /** The check takes minutes for a large fleet, so the times are printed before it. */
+    private void printRevertTimes(RolloutResult result) {
+        context.clock()
+                .printProgress(
+                        "%s: %d robots reverted; onset_to_revert %s ms, evidence_to_revert %s ms, saved_to_revert %s ms"
+                                .formatted(
+                                        result.rollout(),
+                                        result.revertedRobotCount(),
+                                        Objects.toString(result.onsetToRevertMs(), "-"),
+                                        Objects.toString(result.evidenceToRevertMs(), "-"),
+                                        result.savedToRevertMs()));
     }
 
     /** A spool that does not drain is not an error here, because the checker reports its content as lost. */
@@ -83,7 +97,11 @@ record RunEvaluator(
         Optional<LoadWindow.Figures> storm = LoadFigures.findWorst(figures.storms);
         LoadWindow.Figures load =
                 storm.or(() -> LoadFigures.findWorst(figures.replays)).orElse(overallLoad);
-        List<String> unmetExpectations = listUnmetExpectations();
+        List<String> unmetExpectations = IntStream.range(0, rollouts.size())
+                .mapToObj(
+                        index -> Expectations.listUnmet(context.getSettings(), rollouts.get(index), results.get(index)))
+                .flatMap(List::stream)
+                .toList();
         return new RunResult(
                 results.get(results.size() - 1).outcome(),
                 violations.getTotalCount() == 0 && unmetExpectations.isEmpty(),
@@ -117,23 +135,6 @@ record RunEvaluator(
                 results,
                 violations.getExamples(),
                 unmetExpectations);
-    }
-
-    private List<String> listUnmetExpectations() {
-        List<String> unmet = new ArrayList<>();
-        for (RolloutRecord rollout : rollouts) {
-            List<LiveRun.Outcome> expected = rollout.release() == LiveRun.Release.SCRIPTED
-                    ? context.getSettings().expectedOutcomes()
-                    : List.of(LiveRun.Outcome.PROMOTED);
-            if (!expected.isEmpty() && !expected.contains(rollout.outcome())) {
-                unmet.add("%s ended as %s, expected %s"
-                        .formatted(
-                                rollout.name(),
-                                Json.formatEnum(rollout.outcome()),
-                                expected.stream().map(Json::formatEnum).collect(Collectors.joining(" or "))));
-            }
-        }
-        return unmet;
     }
 
     private List<String> createTimeline() {

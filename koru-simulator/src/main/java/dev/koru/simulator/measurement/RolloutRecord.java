@@ -1,6 +1,7 @@
 package dev.koru.simulator.measurement;
 
 import dev.koru.simulator.scenario.LiveRun;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,4 +18,5 @@ public record RolloutRecord(
         LiveRun.Outcome outcome,
         @Nullable Long harmOnsetMillis,
         @Nullable Long evidenceMillis,
-        @Nullable Long suspendMillis) {}
+        @Nullable Long suspendMillis,
+        List<ActionRecord> actions) {}

@@ -70,7 +70,8 @@ class RolloutMeasurerTest {
                 LiveRun.Outcome.ROLLED_BACK,
                 ONSET_MILLIS,
                 evidenceMillis,
-                null);
+                null,
+                List.of());
         return RolloutMeasurer.measureRollouts(List.of(rollout), history.createHistory(), wallTime -> APPEND_MILLIS)
                 .get(0);
     }
