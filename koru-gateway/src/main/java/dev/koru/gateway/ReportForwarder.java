@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.cluster.SitePartitions;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.RobotLimits;
@@ -108,7 +109,7 @@ final class ReportForwarder {
     /** Does not read the inventory, from which a restore can remove the site of a spooled block. */
     private static PartitionLink getSitePartition(Shard shard, int siteId) {
         List<PartitionLink> partitions = shard.getServices().partitions();
-        return partitions.get(siteId % partitions.size());
+        return partitions.get(SitePartitions.getPartitionId(siteId, partitions.size()));
     }
 
     private final class SummaryItem extends LaneItem<SummaryBatchWriter> {

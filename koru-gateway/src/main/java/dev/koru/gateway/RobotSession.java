@@ -37,6 +37,9 @@ final class RobotSession {
     /** The robot's highest stamp, while this gateway is behind it. */
     private @Nullable Stamp awaitedStamp;
 
+    /** An active session closes after a pause of the gateway that ended later than this. */
+    private long pauseCutoffMillis;
+
     private long sendTimeMillis;
     private long receiveTimeMillis;
     private boolean superseded;
@@ -47,6 +50,7 @@ final class RobotSession {
         this.shard = shard;
         this.placement = placement;
         this.standby = hello.getStandby();
+        this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
         this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
     }
 
@@ -80,10 +84,9 @@ final class RobotSession {
 
     /** Sends {@code message}, or closes the connection if the robot has stopped reading. */
     void send(GatewayMessage message) {
-        long nowMillis = getEventLoop().getTimeMillis();
-        if (connection.isWritable() && !hasRobotTimedOut(nowMillis)) {
+        if (connection.isWritable() && !isAbandoned()) {
             connection.send(message);
-            sendTimeMillis = nowMillis;
+            sendTimeMillis = getEventLoop().getTimeMillis();
         } else {
             connection.close();
         }
@@ -94,11 +97,8 @@ final class RobotSession {
         sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;
         if (standby && !hello.getStandby()) {
-            if (shard.mayReadStaleInput(nowMillis)) {
-                // The frames behind this Hello may have waited in the socket, so their ages would be too low.
-                connection.close();
-                return;
-            }
+            // This Hello and the frames behind it may have waited in the socket during a pause that has just ended.
+            pauseCutoffMillis = nowMillis - RobotLimits.SILENCE_TIMEOUT_MILLIS;
             standby = false;
             shard.getServices().sessions().recordActivation();
         }
@@ -107,7 +107,7 @@ final class RobotSession {
     }
 
     void acceptFrame(ReportFrame frame, long nowMillis) {
-        if (hasRobotTimedOut(nowMillis)) {
+        if (isAbandoned()) {
             // The frame waited in the socket, so its ages are too low. The robot resends it.
             connection.close();
             return;
@@ -207,8 +207,8 @@ final class RobotSession {
     }
 
     /** Returns true after a pause of this gateway that made the robot close the connection. */
-    private boolean hasRobotTimedOut(long nowMillis) {
-        return !standby && nowMillis - sendTimeMillis > RobotLimits.SILENCE_TIMEOUT_MILLIS;
+    private boolean isAbandoned() {
+        return !standby && shard.getPauseDetector().hasPausedSince(pauseCutoffMillis);
     }
 
     private boolean isDegraded(long nowMillis) {

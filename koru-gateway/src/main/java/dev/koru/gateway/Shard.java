@@ -1,6 +1,5 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.runtime.PauseDetector;
 import java.time.Duration;
@@ -11,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 /** The sessions of one event loop. Views and confirmations arrive in the order in which the controllers sent them. */
 final class Shard {
     private static final Duration SCAN_PERIOD = Duration.ofMillis(250);
-    private static final long PAUSE_THRESHOLD_MILLIS = 1500;
 
     /** Most directives on standby connections are duplicates, so they wait until the other fan-out has ended. */
     private static final Duration STANDBY_DIRECTIVE_DELAY = Duration.ofMillis(250);
@@ -23,16 +21,14 @@ final class Shard {
     private final PauseDetector pauseDetector;
     private FleetView view = FleetView.EMPTY;
     private long confirmedRound;
-    private long scanTimeMillis;
-    private long faultTimeMillis;
+    private long majorityLossMillis;
 
     Shard(EventLoop eventLoop, GatewayServices services) {
         this.eventLoop = eventLoop;
         this.services = services;
         this.grantIssuer = new GrantIssuer(eventLoop, services);
         this.pauseDetector = new PauseDetector(eventLoop);
-        this.scanTimeMillis = eventLoop.getTimeMillis();
-        this.faultTimeMillis = scanTimeMillis;
+        this.majorityLossMillis = eventLoop.getTimeMillis();
         eventLoop.scheduleRepeating(SCAN_PERIOD, this::scanSessions);
     }
 
@@ -48,6 +44,10 @@ final class Shard {
         return grantIssuer;
     }
 
+    PauseDetector getPauseDetector() {
+        return pauseDetector;
+    }
+
     FleetView getView() {
         return view;
     }
@@ -58,7 +58,7 @@ final class Shard {
 
     /** Returns the time since this thread was last paused or the gateway last lacked a majority. */
     long getHealthyMillis(long nowMillis) {
-        return nowMillis - scanTimeMillis > PAUSE_THRESHOLD_MILLIS ? 0 : nowMillis - faultTimeMillis;
+        return Math.min(pauseDetector.getUninterruptedMillis(), nowMillis - majorityLossMillis);
     }
 
     void addSession(RobotSession session) {
@@ -111,19 +111,10 @@ final class Shard {
         grantIssuer.answerRequests(confirmedRound, view);
     }
 
-    /** Returns true shortly after a pause that was long enough for robots to abandon what they sent during it. */
-    boolean mayReadStaleInput(long nowMillis) {
-        return pauseDetector.hasPausedSince(nowMillis - RobotLimits.SILENCE_TIMEOUT_MILLIS);
-    }
-
     private void scanSessions() {
         long nowMillis = eventLoop.getTimeMillis();
-        boolean hasMajority = services.confirmer().hasMajority();
-        if (!hasMajority || nowMillis - scanTimeMillis > PAUSE_THRESHOLD_MILLIS) {
-            faultTimeMillis = nowMillis;
-        }
-        scanTimeMillis = nowMillis;
-        if (!hasMajority) {
+        if (!services.confirmer().hasMajority()) {
+            majorityLossMillis = nowMillis;
             grantIssuer.refuseRequests();
         }
         for (RobotSession session : sessions) {

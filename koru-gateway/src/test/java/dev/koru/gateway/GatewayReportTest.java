@@ -132,6 +132,19 @@ class GatewayReportTest {
     }
 
     @Test
+    void keepsTheSessionButResetsItsHealthyTimeAfterAShortPause() {
+        robot.sendEverySecond(1, 10);
+        assertThat(robot.getAcknowledgements()).last().matches(last -> last.getHealthySeconds() >= 9);
+        fixture.gatewayMachine.pause();
+        robot.sendEverySecond(11, 12);
+        fixture.gatewayMachine.resume();
+        robot.sendEverySecond(13, 14);
+
+        assertThat(robot.connection.isOpen()).isTrue();
+        assertThat(robot.getAcknowledgements()).last().matches(last -> last.getHealthySeconds() <= 2);
+    }
+
+    @Test
     void rejectsARobotThatExceedsItsCredit() {
         fixture.bulkLaneStopped = true;
         robot.sendEverySecond(1, 70);

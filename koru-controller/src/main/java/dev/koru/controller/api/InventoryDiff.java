@@ -7,6 +7,7 @@ import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.protocol.cluster.SitePartitions;
 import dev.koru.protocol.wire.FleetChange;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayDeque;
@@ -103,23 +104,28 @@ final class InventoryDiff {
                         saved.getSitesCount(), saved.getSitesCount() + robotCounts.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
-                        siteId -> siteId % partitionCount, TreeMap::new, Collectors.toCollection(ArrayDeque::new)));
+                        siteId -> SitePartitions.getPartitionId(siteId, partitionCount),
+                        TreeMap::new,
+                        Collectors.toCollection(ArrayDeque::new)));
         Map<Integer, String> namesById = new TreeMap<>();
         robotCounts.entrySet().stream()
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                 .forEachOrdered(site -> {
                     int siteId = unusedIds.values().stream()
                             .filter(ids -> !ids.isEmpty())
-                            .min(Comparator.comparingLong(ids -> loads[ids.element() % partitionCount]))
+                            .min(Comparator.comparingLong(
+                                    ids -> loads[SitePartitions.getPartitionId(ids.element(), partitionCount)]))
                             .orElseThrow()
                             .remove();
-                    loads[siteId % partitionCount] += site.getValue();
+                    loads[SitePartitions.getPartitionId(siteId, partitionCount)] += site.getValue();
                     namesById.put(siteId, site.getKey());
                 });
         namesById.forEach((siteId, name) -> {
             siteIds.put(name, siteId);
             fragment.getAdditionsBuilder()
-                    .addSites(FleetTable.Site.newBuilder().setName(name).setPartitionId(siteId % partitionCount));
+                    .addSites(FleetTable.Site.newBuilder()
+                            .setName(name)
+                            .setPartitionId(SitePartitions.getPartitionId(siteId, partitionCount)));
         });
     }
 

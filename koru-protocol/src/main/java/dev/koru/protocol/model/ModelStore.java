@@ -77,7 +77,9 @@ public final class ModelStore {
         String name = checkDigest(digest) + "." + importCount.incrementAndGet() + IMPORT_SUFFIX;
         try (DiskFile file = disk.openFile(name)) {
             long sizeBytes = 0;
-            for (byte[] chunk = input.readNBytes(CHUNK_BYTES); chunk.length > 0; chunk = input.readNBytes(CHUNK_BYTES)) {
+            for (byte[] chunk = input.readNBytes(CHUNK_BYTES);
+                    chunk.length > 0;
+                    chunk = input.readNBytes(CHUNK_BYTES)) {
                 file.write(sizeBytes, ByteBuffer.wrap(chunk));
                 sizeBytes += chunk.length;
             }
