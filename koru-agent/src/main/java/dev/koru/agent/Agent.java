@@ -43,7 +43,7 @@ public final class Agent {
         link = new GatewayLink(eventLoop, network, random, config, new LinkListener());
         spool = new ReportSpool(
                 ports.storage(), config.spoolCapacityBytes(), sequence -> saveListener.accept(sequence));
-        sender = new FrameSender(eventLoop, spool, link::send);
+        sender = new FrameSender(eventLoop, random, spool, link::send);
         collector = new ReportCollector(eventLoop, bootId, spool, sender);
         supervisor = new ModelSupervisor(eventLoop, random, config, ports, new SupervisorListener());
         collector.setModel(

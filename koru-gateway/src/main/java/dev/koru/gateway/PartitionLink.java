@@ -3,6 +3,7 @@ package dev.koru.gateway;
 import dev.koru.protocol.cluster.NodeContext;
 import dev.koru.protocol.cluster.PartitionClient;
 import dev.koru.protocol.report.ReportBatchWriter;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.runtime.DeadlineTimer;
 import dev.koru.protocol.runtime.EventLoop;
@@ -26,8 +27,6 @@ final class PartitionLink {
     private static final Lane.Limits LIMITS = new Lane.Limits(256 << 10, 8);
     /** About 1.2 MB/s, so that a replay does not lengthen the rounds that carry summaries. */
     private static final Lane.Limits BACKLOG_LIMITS = new Lane.Limits(128 << 10, 1);
-    /** An older block is flagged late anyway. */
-    private static final long BACKLOG_AGE_MILLIS = 10_000;
 
     private final EventLoop eventLoop;
     private final Lane<SummaryBatchWriter> summaryLane;
@@ -69,7 +68,7 @@ final class PartitionLink {
 
     /** Current reports do not queue behind a replay, which would make them late too. */
     Lane<ReportBatchWriter> selectBlockLane(long ageMillis) {
-        return ageMillis > BACKLOG_AGE_MILLIS ? backlogLane : bulkLane;
+        return ageMillis > RobotLimits.LATE_AGE_MILLIS ? backlogLane : bulkLane;
     }
 
     boolean isHealthy(long nowMillis) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * Sends summaries, blocks and the status in frames, at half of the rates that {@link RobotLimits} allows. It keeps the
@@ -31,6 +32,7 @@ public final class FrameSender {
     private record QueuedSummary(Summary summary, long endMillis) {}
 
     private final EventLoop eventLoop;
+    private final RandomGenerator random;
     private final ReportSpool spool;
     private final Consumer<RobotMessage> output;
     private final long startMillis;
@@ -47,8 +49,9 @@ public final class FrameSender {
     private boolean frameRequired;
     private long lastNonce;
 
-    public FrameSender(EventLoop eventLoop, ReportSpool spool, Consumer<RobotMessage> output) {
+    public FrameSender(EventLoop eventLoop, RandomGenerator random, ReportSpool spool, Consumer<RobotMessage> output) {
         this.eventLoop = eventLoop;
+        this.random = random;
         this.spool = spool;
         this.output = output;
         startMillis = eventLoop.getTimeMillis();
@@ -67,7 +70,7 @@ public final class FrameSender {
         frameRequired = true;
         sentSummaryCount = 0;
         statusSent = false;
-        spool.markAllUnsent();
+        spool.restartSending(eventLoop.getTimeMillis(), random);
         flush();
     }
 

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 
 /**
  * The unacknowledged raw reports, in memory and mirrored to storage. Adjacent unsent blocks are merged, and the newest
@@ -22,6 +23,9 @@ public final class ReportSpool {
     /** Backlog leaves the rest of the bulk window to current blocks. */
     private static final int BACKLOG_WINDOW_BYTES = RobotLimits.BULK_WINDOW_BYTES * 5 / 6;
 
+    /** The range of a backlog's random delay grows by one millisecond per byte, up to this limit. */
+    private static final long MAX_BACKLOG_DELAY_MILLIS = 15_000;
+
     private final AgentStorage storage;
     private final long capacityBytes;
     private final LongConsumer saveListener;
@@ -31,6 +35,7 @@ public final class ReportSpool {
 
     private final List<SentBlock> sentBlocks = new ArrayList<>(2);
     private long unsentBytes;
+    private long backlogStartMillis = Long.MIN_VALUE;
     private int usedWindowBytes;
     private boolean sitesDurable;
 
@@ -87,7 +92,8 @@ public final class ReportSpool {
             ReportBlock block = queue.getLast().toWire(nowMillis);
             int cost = RobotLimits.getBlockCost(block);
             boolean current = block.getAgeMillis() <= MAX_CURRENT_AGE_MILLIS;
-            if (usedWindowBytes + cost > (current ? RobotLimits.BULK_WINDOW_BYTES : BACKLOG_WINDOW_BYTES)) {
+            boolean delayed = block.getAgeMillis() > RobotLimits.LATE_AGE_MILLIS && nowMillis < backlogStartMillis;
+            if (delayed || usedWindowBytes + cost > (current ? RobotLimits.BULK_WINDOW_BYTES : BACKLOG_WINDOW_BYTES)) {
                 break;
             }
             unsentBytes -= unsentBlocks.isEmpty() ? 0 : queue.getLast().getSizeBytes();
@@ -111,10 +117,15 @@ public final class ReportSpool {
         }
     }
 
-    void markAllUnsent() {
+    /**
+     * Marks all blocks as unsent. Those that are already late wait for a random time, so that the backlogs of a site do
+     * not compete with its handshakes, directives and summaries.
+     */
+    void restartSending(long nowMillis, RandomGenerator random) {
         if (!sentBlocks.isEmpty()) {
             resetBlocks(listBlocks());
         }
+        backlogStartMillis = nowMillis + random.nextLong(1 + Math.min(unsentBytes, MAX_BACKLOG_DELAY_MILLIS));
     }
 
     private List<SpoolBlock> listBlocks() {

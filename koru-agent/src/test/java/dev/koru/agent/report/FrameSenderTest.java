@@ -20,7 +20,10 @@ class FrameSenderTest {
     private final EventLoop eventLoop = simulation.addMachine("robot").start().createEventLoop("agent");
     private final List<RobotMessage> messages = new ArrayList<>();
     private final FrameSender sender = new FrameSender(
-            eventLoop, new ReportSpool(new MemoryStorage(eventLoop), 1 << 20, sequence -> {}), messages::add);
+            eventLoop,
+            simulation.getRandom(),
+            new ReportSpool(new MemoryStorage(eventLoop), 1 << 20, sequence -> {}),
+            messages::add);
 
     @Test
     void statusSurvivesAnAcknowledgementThatPrecedesTheNextFrame() {

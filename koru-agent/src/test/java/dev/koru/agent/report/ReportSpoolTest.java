@@ -4,13 +4,16 @@ import static dev.koru.agent.SimulatedRobot.NORMAL_REPORT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.FakeGateway;
+import dev.koru.agent.SimulatedRobot;
 import dev.koru.agent.SingleRobotFixture;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ReportBlock;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +61,27 @@ class ReportSpoolTest extends SingleRobotFixture {
                         .mapToInt(RobotLimits::getBlockCost)
                         .sum())
                 .isLessThanOrEqualTo(RobotLimits.BULK_WINDOW_BYTES);
+    }
+
+    @Test
+    void robotsThatReconnectTogetherSpreadTheirBacklogsButNotTheirCurrentReports() {
+        List<SimulatedRobot> robots = IntStream.range(0, 40)
+                .mapToObj(index -> new SimulatedRobot(cluster, "robot" + index))
+                .toList();
+        cluster.gateways.forEach(gateway -> gateway.machine.kill());
+        robots.forEach(SimulatedRobot::start);
+        robots.forEach(offline -> offline.agent.submitBacklog(Collections.nCopies(10_000, NORMAL_REPORT)));
+        cluster.gateways.forEach(FakeGateway::start);
+        cluster.runSeconds(3);
+
+        assertThat(cluster.listBlocks())
+                .filteredOn(block -> block.getFirstSequence() + block.getReportCount() == 10_001)
+                .hasSize(40);
+        assertThat(robots)
+                .filteredOn(online -> online.agent.getUnacknowledgedReportCount() == 0)
+                .hasSizeBetween(1, 20);
+        cluster.runSeconds(14);
+        assertThat(robots).allMatch(online -> online.agent.getUnacknowledgedReportCount() == 0);
     }
 
     @Test

@@ -19,6 +19,9 @@ public final class RobotLimits {
     /** The largest value of each count in a report or a summary. Summaries saturate at it. */
     public static final int MAX_EVENT_COUNT = 100_000;
 
+    /** A report that is older than this on arrival is flagged late. */
+    public static final long LATE_AGE_MILLIS = 10_000;
+
     private static final int BLOCK_OVERHEAD_BYTES = 256;
 
     /** A robot closes its active connection after this long without a message. */
