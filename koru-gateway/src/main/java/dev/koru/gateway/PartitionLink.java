@@ -12,14 +12,11 @@ import dev.koru.protocol.wire.IngestResponse;
 
 /** The lanes to one partition, and whether its summaries reach the gate. Any thread may call the getters. */
 final class PartitionLink {
-    /**
-     * The time from an acknowledgement to the next flush. One replication round acknowledges the batches of several
-     * gateways, so they flush together and share the next round too. The measurements are in journal/ingest-cpu.md.
-     */
-    private static final long FLUSH_DELAY_MILLIS = 80;
+    /** The time from an acknowledgement to the next flush. A shorter one costs CPU; see journal/replay-freshness.md. */
+    private static final long FLUSH_DELAY_MILLIS = 50;
 
     /** Applies while acknowledgements are slow or missing. */
-    private static final long MAX_FLUSH_INTERVAL_MILLIS = 140;
+    private static final long MAX_FLUSH_INTERVAL_MILLIS = 110;
 
     /** Longer than a partition election, so that a failover does not send robots to other gateways. */
     private static final long HEALTH_TIMEOUT_MILLIS = 4000;
