@@ -1,4 +1,3 @@
 description: A good model with twice the hardware and task drift.
 extends: standard.yaml
 nuisance: {drift: {hardware_sigma: 0.1, task_sigma: 0.1}}
-evaluation: {stage_timeout: 1h}

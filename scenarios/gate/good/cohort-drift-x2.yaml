@@ -1,4 +1,3 @@
 description: A good model with twice the cohort drift.
 extends: standard.yaml
 nuisance: {drift: {cohort_sigma: 0.2}}
-evaluation: {stage_timeout: 2h}

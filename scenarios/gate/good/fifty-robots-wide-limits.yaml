@@ -6,4 +6,4 @@ rollout:
     - {percent: 10, max_fleet_rate_ratio: 4.9, max_class_rate_ratio: 4.8}
     - {percent: 100, holdback: true, max_fleet_rate_ratio: 4.9, max_class_rate_ratio: 4.8}
     - {percent: 100}
-evaluation: {stage_timeout: 24h, stage_holds: []}
+evaluation: {stage_holds: []}

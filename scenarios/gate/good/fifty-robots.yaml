@@ -1,4 +1,3 @@
 description: A good model with a fleet of 50 robots.
 extends: standard.yaml
 fleet: {robots: 50}
-evaluation: {stage_timeout: 24h}

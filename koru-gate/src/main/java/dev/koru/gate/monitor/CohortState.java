@@ -106,6 +106,13 @@ final class CohortState {
     void addRawEvent(RobotState robot, Metric metric, boolean counts, long nowMillis) {
         eventCounts[metric.ordinal()] += counts ? 1 : 0;
         filters[metric.ordinal()].addRawEvent(robot, activeCount, nowMillis);
+        // A blocked aisle or a hardware fault causes events of several metrics for as long as it lasts.
+        long extendedEndMillis = nowMillis + filters[metric.ordinal()].getExtensionMillis();
+        for (int other = 0; other < Metric.BEHAVIORAL.size() && metric.isBehavioral(); other++) {
+            if (other != metric.ordinal()) {
+                filters[other].extendRest(robot, extendedEndMillis, activeCount, nowMillis);
+            }
+        }
         robot.crashed |= metric == Metric.CRASH;
         if (counts && metric == Metric.SILENCE) {
             silenceRestEndMillis = nowMillis + SILENCE_REST_MILLIS;

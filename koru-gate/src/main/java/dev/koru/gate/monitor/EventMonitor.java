@@ -51,7 +51,7 @@ public final class EventMonitor {
         if (newNowMillis <= nowMillis) {
             return;
         }
-        if (newNowMillis / 1000 > nowMillis / 1000) {
+        if (newNowMillis / SitePool.SCORING_INTERVAL_MILLIS > nowMillis / SitePool.SCORING_INTERVAL_MILLIS) {
             rollouts.values().forEach(rollout -> rollout.pool.scoreControlEvents(nowMillis));
         }
         long elapsedDays = newNowMillis / FleetHistory.DAY_MILLIS - nowMillis / FleetHistory.DAY_MILLIS;

@@ -4,7 +4,8 @@ import dev.koru.gate.Metric;
 import dev.koru.gate.proto.CohortSnapshot;
 import dev.koru.gate.stats.Debounce;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /**
@@ -20,18 +21,20 @@ final class IncidentFilter {
     private static final int MIN_QUARANTINED_COUNT = 4;
 
     private static final int REMEMBERED_INCIDENTS_PER_ROBOT = 2;
-    /** An event this long after the last is a new incident for the quarantine, even during a rest. */
-    private static final long REPEAT_MILLIS = 30_000;
+    private static final int MIN_AT_RISK_COUNT = 2;
+    /** During a rest, an event this long after the last is a further incident, which indicates a lasting problem. */
+    private static final long REPEAT_MILLIS = 15_000;
 
-    private record Rest(RobotState robot, long endMillis) {}
+    private record Rest(RobotState robot, long lastEventMillis, long endMillis) {}
 
     private final int restingBit;
     private final int quarantinedBit;
     /** Sorted by end. */
-    private final ArrayDeque<Rest> rests = new ArrayDeque<>(2);
+    private final List<Rest> rests = new ArrayList<>(2);
 
     private final ArrayDeque<RobotState> incidents = new ArrayDeque<>(2);
     private long restMillis;
+    private long extensionMillis;
     private long nextRestEndMillis = Long.MAX_VALUE;
     private int blockedActiveCount;
     private long blockedMillis;
@@ -45,6 +48,11 @@ final class IncidentFilter {
     /** Sets the rest duration from the cohort's rate, in events per robot-second. */
     void setBaselineRate(double rate) {
         restMillis = Debounce.computeRestMillis(rate);
+        extensionMillis = Debounce.computeExtensionMillis(rate);
+    }
+
+    long getExtensionMillis() {
+        return extensionMillis;
     }
 
     boolean isBlocked(RobotState robot, long nowMillis) {
@@ -84,25 +92,31 @@ final class IncidentFilter {
     void addRawEvent(RobotState robot, int activeCount, long nowMillis) {
         advanceTime(nowMillis);
         int capacity = REMEMBERED_INCIDENTS_PER_ROBOT * Math.max(1, activeCount);
-        int restingLimit = Debounce.computeRestingLimit(activeCount);
-        if ((robot.blockedBits & restingBit) == 0) {
+        if (!isResting(robot)) {
             addIncident(robot, capacity);
-        } else if (activeCount > restingLimit) {
-            long previousEventMillis = removeRest(robot).endMillis() - restMillis;
-            if (nowMillis - previousEventMillis > REPEAT_MILLIS) {
+            while (rests.size() >= Debounce.computeRestingLimit(activeCount)) {
+                endFirstRest();
+            }
+            startRest(new Rest(robot, nowMillis, nowMillis + restMillis));
+        } else if (canExtendRests(activeCount)) {
+            Rest rest = removeRest(robot);
+            boolean furtherIncident = nowMillis - rest.lastEventMillis() > REPEAT_MILLIS;
+            if (furtherIncident) {
                 addIncident(robot, capacity);
             }
-        } else {
-            // The limit never ends a rest among so few robots, so extensions would hide continuous harm.
-            return;
+            long durationMillis = furtherIncident ? Math.max(restMillis, extensionMillis) : restMillis;
+            startRest(new Rest(robot, nowMillis, Math.max(rest.endMillis(), nowMillis + durationMillis)));
         }
-        startRest(
-                robot,
-                Math.max(
-                        nowMillis + restMillis,
-                        rests.isEmpty() ? 0 : rests.getLast().endMillis()));
-        if (rests.size() > restingLimit) {
-            endOldestRest();
+    }
+
+    /** Makes the current rest of {@code robot}, if any, last until {@code endMillis} at least. */
+    void extendRest(RobotState robot, long endMillis, int activeCount, long nowMillis) {
+        if (isResting(robot)) {
+            advanceTime(nowMillis);
+        }
+        if (isResting(robot) && canExtendRests(activeCount)) {
+            Rest rest = removeRest(robot);
+            startRest(new Rest(robot, rest.lastEventMillis(), Math.max(rest.endMillis(), endMillis)));
         }
     }
 
@@ -110,7 +124,7 @@ final class IncidentFilter {
     void clear(long nowMillis) {
         advanceTime(nowMillis);
         while (!rests.isEmpty()) {
-            endOldestRest();
+            endFirstRest();
         }
         incidents.forEach(robot -> setBit(robot, quarantinedBit, false));
         incidents.clear();
@@ -119,7 +133,9 @@ final class IncidentFilter {
     CohortSnapshot.Filter saveState(long nowMillis) {
         CohortSnapshot.Filter.Builder state =
                 CohortSnapshot.Filter.newBuilder().setBlockedMillis(getBlockedMillis(nowMillis));
-        rests.forEach(rest -> state.addRestingRobotIds(rest.robot().id).addRestEndMillis(rest.endMillis()));
+        rests.forEach(rest -> state.addRestingRobotIds(rest.robot().id)
+                .addLastEventMillis(rest.lastEventMillis())
+                .addRestEndMillis(rest.endMillis()));
         incidents.forEach(robot -> state.addIncidentRobotIds(robot.id).addQuarantined(isQuarantined(robot)));
         return state.build();
     }
@@ -128,7 +144,8 @@ final class IncidentFilter {
         blockedMillis = state.getBlockedMillis();
         updatedMillis = nowMillis;
         for (int i = 0; i < state.getRestingRobotIdsCount(); i++) {
-            startRest(robots.apply(state.getRestingRobotIds(i)), state.getRestEndMillis(i));
+            startRest(new Rest(
+                    robots.apply(state.getRestingRobotIds(i)), state.getLastEventMillis(i), state.getRestEndMillis(i)));
         }
         for (int i = 0; i < state.getIncidentRobotIdsCount(); i++) {
             incidents.add(robots.apply(state.getIncidentRobotIds(i)));
@@ -168,25 +185,36 @@ final class IncidentFilter {
         return (robot.blockedBits & quarantinedBit) != 0;
     }
 
-    private void startRest(RobotState robot, long endMillis) {
-        rests.add(new Rest(robot, endMillis));
-        nextRestEndMillis = rests.getFirst().endMillis();
-        setBit(robot, restingBit, true);
+    private boolean isResting(RobotState robot) {
+        return (robot.blockedBits & restingBit) != 0;
+    }
+
+    /** Unless other robots stay at risk, extensions would hide continuous harm. */
+    private boolean canExtendRests(int activeCount) {
+        return activeCount - blockedActiveCount >= MIN_AT_RISK_COUNT;
+    }
+
+    private void startRest(Rest rest) {
+        int index = rests.size();
+        while (index > 0 && rests.get(index - 1).endMillis() > rest.endMillis()) {
+            index--;
+        }
+        rests.add(index, rest);
+        nextRestEndMillis = rests.get(0).endMillis();
+        setBit(rest.robot(), restingBit, true);
     }
 
     private Rest removeRest(RobotState robot) {
-        Iterator<Rest> iterator = rests.descendingIterator();
-        Rest rest = iterator.next();
-        while (rest.robot().id != robot.id) {
-            rest = iterator.next();
+        int index = rests.size() - 1;
+        while (rests.get(index).robot().id != robot.id) {
+            index--;
         }
-        iterator.remove();
-        return rest;
+        return rests.remove(index);
     }
 
-    private void endOldestRest() {
-        setBit(rests.remove().robot(), restingBit, false);
-        nextRestEndMillis = rests.isEmpty() ? Long.MAX_VALUE : rests.getFirst().endMillis();
+    private void endFirstRest() {
+        setBit(rests.remove(0).robot(), restingBit, false);
+        nextRestEndMillis = rests.isEmpty() ? Long.MAX_VALUE : rests.get(0).endMillis();
     }
 
     private void advanceTime(long nowMillis) {
@@ -197,7 +225,7 @@ final class IncidentFilter {
     private void expireRests(long nowMillis) {
         while (nextRestEndMillis <= nowMillis) {
             integrateBlockedTime(nextRestEndMillis);
-            endOldestRest();
+            endFirstRest();
         }
     }
 

@@ -43,17 +43,25 @@ final class RolloutMember {
     private final List<ChangeDetector> detectors = new ArrayList<>();
 
     private final List<EventHistogram> histograms = new ArrayList<>();
+    private final ClassLevels classLevels;
+    private final int[] classScopes;
+    private final ExcessMeter excessMeter = new ExcessMeter();
     private final double[] rates;
     private final double pickAttemptRate;
     private long initialModelId;
     private Role role = Role.EXCLUDED;
+    private long roleStartMillis;
     private Metric alarmMetric = Metric.TAKEOVER;
     private Counters startCounters = CohortCounters.ZERO;
     private long lostSinceMillis = NOT_LOST;
 
-    RolloutMember(CohortState cohort, PlannedCohort baseline) {
+    RolloutMember(CohortState cohort, PlannedCohort baseline, ClassLevels classLevels) {
         this.cohort = cohort;
         this.baseline = baseline;
+        this.classLevels = classLevels;
+        classScopes = GatePlan.listClassScopes(baseline).stream()
+                .mapToInt(Integer::intValue)
+                .toArray();
         rates = baseline.getRatesList().stream().mapToDouble(Float::doubleValue).toArray();
         pickAttemptRate = baseline.getPickAttemptRate();
         initialModelId = cohort.getDesiredModelId();
@@ -63,9 +71,44 @@ final class RolloutMember {
     static double sumPlannedRates(Collection<RolloutMember> members, Role role, Metric metric) {
         double rate = 0;
         for (RolloutMember member : members) {
-            rate += member.role == role ? member.rates[metric.ordinal()] * member.cohort.robots.size() : 0;
+            rate += member.role == role ? member.computePlannedRate(metric) : 0;
         }
         return rate;
+    }
+
+    /** Returns the events per second at the baseline, with every robot at risk. */
+    double computePlannedRate(Metric metric) {
+        return rates[metric.ordinal()] * cohort.robots.size();
+    }
+
+    double computeClassFactor(Metric metric) {
+        return classLevels.computeFactor(classScopes, metric);
+    }
+
+    /**
+     * Updates the class levels with an event on {@code source}, unless one of its site's {@code controls} has an excess: a local storm would outweigh all other sites.
+     *
+     * @param expectedRates parallel to {@code controls}; their sum is {@code totalRate}
+     */
+    static void updateClassLevels(
+            List<RolloutMember> controls,
+            double[] expectedRates,
+            double totalRate,
+            RolloutMember source,
+            Metric metric,
+            long nowMillis) {
+        boolean hasExcess = false;
+        for (int i = 0; i < controls.size(); i++) {
+            RolloutMember control = controls.get(i);
+            hasExcess |= control.excessMeter.hasExcess(metric, control.computePlannedRate(metric), nowMillis);
+        }
+        source.excessMeter.addEvent(metric, source.computePlannedRate(metric), nowMillis);
+        if (!hasExcess) {
+            source.classLevels.addResidual(source.classScopes, metric, 1);
+            for (int i = 0; i < controls.size(); i++) {
+                source.classLevels.addResidual(controls.get(i).classScopes, metric, -expectedRates[i] / totalRate);
+            }
+        }
     }
 
     Role getRole() {
@@ -95,6 +138,7 @@ final class RolloutMember {
                         Comparator.comparingDouble(metric -> getDetector(metric).computeProgress()));
             }
             detectors.clear();
+            roleStartMillis = nowMillis;
             lostSinceMillis = NOT_LOST;
         } else if (!stageChanged) {
             return;
@@ -105,13 +149,18 @@ final class RolloutMember {
     }
 
     double computeExpectedRate(Metric metric, long nowMillis) {
-        return cohort.computeExpectedRate(metric, rates[metric.ordinal()], pickAttemptRate, nowMillis);
+        return cohort.computeExpectedRate(
+                metric, rates[metric.ordinal()] * computeClassFactor(metric), pickAttemptRate, nowMillis);
     }
 
     /** Scores an event on this cohort or on one of its controls. */
-    void addEvent(Metric metric, long elapsedMillis, boolean onCohort, double share) {
+    void addEvent(Metric metric, long nowMillis, boolean onCohort, double share) {
         histograms.get(metric.ordinal()).addEvent(onCohort, share);
-        getDetector(metric).addEvent(elapsedMillis, onCohort, share);
+        getDetector(metric).addEvent(nowMillis - roleStartMillis, onCohort, share);
+    }
+
+    boolean hasWarning(Metric metric, long nowMillis) {
+        return getDetector(metric).hasWarning(nowMillis - roleStartMillis);
     }
 
     ChangeDetector getDetector(Metric metric) {
@@ -169,9 +218,11 @@ final class RolloutMember {
                 .setCohortId(cohort.id)
                 .setInitialModelId(initialModelId)
                 .setRole(role.ordinal())
+                .setRoleStartMillis(roleStartMillis)
                 .setAlarmMetric(alarmMetric.ordinal())
                 .setStartCounters(startCounters)
                 .setLostSinceMillis(lostSinceMillis);
+        excessMeter.saveState(state);
         for (int metric = 0; metric < detectors.size(); metric++) {
             state.addTests(RolloutSnapshot.Test.newBuilder()
                     .setCounts(histograms.get(metric).toCounts())
@@ -183,9 +234,11 @@ final class RolloutMember {
     void restoreState(RolloutSnapshot.Member state, StageDesign design) {
         initialModelId = state.getInitialModelId();
         role = Role.values()[state.getRole()];
+        roleStartMillis = state.getRoleStartMillis();
         alarmMetric = Metric.ALL.get(state.getAlarmMetric());
         startCounters = state.getStartCounters();
         lostSinceMillis = state.getLostSinceMillis();
+        excessMeter.restoreState(state);
         detectors.clear();
         startTests(design);
         for (int metric = 0; metric < detectors.size(); metric++) {
@@ -200,7 +253,7 @@ final class RolloutMember {
             histograms.add(new EventHistogram(1));
             Bets bets = design.createCohortBets(baseline, Metric.ALL.get(metric));
             if (metric < detectors.size()) {
-                detectors.get(metric).startStage(bets);
+                detectors.get(metric).setBets(bets);
             } else {
                 detectors.add(new ChangeDetector(bets));
             }

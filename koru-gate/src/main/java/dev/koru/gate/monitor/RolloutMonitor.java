@@ -9,7 +9,6 @@ import dev.koru.gate.proto.PlannedCohort;
 import dev.koru.gate.proto.RolloutSnapshot;
 import dev.koru.gate.proto.Scores;
 import dev.koru.gate.proto.Totals;
-import dev.koru.gate.stats.ChangeDetector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -32,6 +31,7 @@ final class RolloutMonitor {
     /** A superset of the sites that have a cohort to list in the scores. */
     private final Set<Integer> flaggedSiteIds = new TreeSet<>();
 
+    private final ClassLevels classLevels;
     private MonitoredRollout spec;
     private Map<Integer, RolloutMember> members = new TreeMap<>();
     private List<PooledScorer> pooledScorers = List.of();
@@ -40,6 +40,7 @@ final class RolloutMonitor {
 
     RolloutMonitor(MonitoredRollout spec) {
         this.spec = spec;
+        classLevels = new ClassLevels(spec.plan().getPooledScopes().size());
     }
 
     static MonitoredRollout parseSpec(RolloutSnapshot state) {
@@ -57,6 +58,7 @@ final class RolloutMonitor {
         spec = newSpec;
         if (stageChanged) {
             stageStartMillis = nowMillis;
+            classLevels.setTrackedClasses(spec.plan().getDesign(spec.stage()).getTrackedClasses());
             pooledScorers = spec.plan().getDesign(spec.stage()).getPooledDesigns().stream()
                     .map(PooledScorer::new)
                     .toList();
@@ -66,15 +68,15 @@ final class RolloutMonitor {
         for (CohortState cohort : cohorts) {
             PlannedCohort baseline = spec.plan().findCohort(cohort.id);
             if (baseline != null && baseline.getSiteId() == cohort.site.id) {
-                RolloutMember member =
-                        previousMembers.computeIfAbsent(cohort.id, id -> new RolloutMember(cohort, baseline));
+                RolloutMember member = previousMembers.computeIfAbsent(
+                        cohort.id, id -> new RolloutMember(cohort, baseline, classLevels));
                 member.configure(spec, stageChanged, nowMillis);
                 members.put(cohort.id, member);
             }
         }
     }
 
-    /** Adds a scorer to each of {@code sites} that has a canary or a rolled-back cohort. */
+    /** Adds a scorer to each of {@code sites} that the rollout targets. */
     void attachScorers(Collection<SiteState> sites) {
         scorersBySite.clear();
         flaggedSiteIds.clear();
@@ -88,13 +90,14 @@ final class RolloutMonitor {
             BitSet scopes = new BitSet();
             siteMembers.forEach(member -> member.baseline.getScopesList().forEach(scopes::set));
             scopes.stream().forEach(scope -> siteCountsByScope[scope]++);
-            if (!scopes.isEmpty()) {
-                targetedSites.add(site);
+            if (scopes.isEmpty()) {
+                continue;
             }
+            targetedSites.add(site);
             // Later stages have enough events without the pool and its assumptions.
             SiteScorer scorer = new SiteScorer(this, spec.stage() == 0, siteMembers);
+            site.scorers.add(scorer);
             if (!scorer.tested.isEmpty()) {
-                site.scorers.add(scorer);
                 scorersBySite.put(site.id, scorer);
                 flagSite(site.id);
             }
@@ -114,10 +117,6 @@ final class RolloutMonitor {
 
     PooledScorer getPooledScorer(int scope, Metric metric) {
         return pooledScorers.get(scope * Metric.COUNT + metric.ordinal());
-    }
-
-    long getElapsedMillis(long nowMillis) {
-        return nowMillis - stageStartMillis;
     }
 
     void flagSite(int siteId) {
@@ -152,7 +151,7 @@ final class RolloutMonitor {
     Scores getScores(long nowMillis) {
         Scores.Builder scores = Scores.newBuilder()
                 .setStage(spec.stage())
-                .setStageElapsedMillis(getElapsedMillis(nowMillis))
+                .setStageElapsedMillis(nowMillis - stageStartMillis)
                 .setTotals(totals);
         pooledScorers.forEach(scorer -> scores.addPooledScores(scorer.getScore()));
         List<CohortScore> flagged = new ArrayList<>();
@@ -174,6 +173,7 @@ final class RolloutMonitor {
                 .setStageStartMillis(stageStartMillis)
                 .setTotals(totals);
         pool.saveState(state);
+        classLevels.saveState(state);
         pooledScorers.forEach(scorer -> state.addPooled(scorer.saveState()));
         members.values().forEach(member -> state.addMembers(member.saveState()));
         return state.build();
@@ -184,6 +184,7 @@ final class RolloutMonitor {
         stageStartMillis = state.getStageStartMillis();
         totals = state.getTotals();
         pool.restoreState(state);
+        classLevels.restoreState(state);
         for (int test = 0; test < pooledScorers.size(); test++) {
             pooledScorers.get(test).restoreState(state.getPooled(test));
         }
@@ -215,8 +216,7 @@ final class RolloutMonitor {
                 continue;
             }
             for (Metric metric : Metric.ALL) {
-                ChangeDetector detector = member.getDetector(metric);
-                if (detector.hasAlarm() || detector.hasWarning(getElapsedMillis(nowMillis))) {
+                if (member.getDetector(metric).hasAlarm() || member.hasWarning(metric, nowMillis)) {
                     flagged.add(createCohortScore(site, member, metric, nowMillis));
                 }
             }

@@ -15,6 +15,8 @@ import java.util.List;
  * pool has only sites that the rollout targets, and serves only the scopes that most of them have.
  */
 final class SitePool {
+    static final long SCORING_INTERVAL_MILLIS = 5000;
+
     private final RolloutMonitor rollout;
 
     /** Control events that have not been scored yet, by metric. Scoring visits every site, so it is batched. */

@@ -28,10 +28,11 @@ final class SiteScorer {
     private final int[][] scopeSlots;
 
     /**
-     * By metric, the controls' current baseline, to which the site's level refers, over their planned one. 0 if the site's canaries never join the {@link SitePool}.
+     * By metric, the controls' current baseline, to which the site's level refers. 0 if the site's canaries never join the {@link SitePool}.
      */
-    private final double[] baselineRatios = new double[Metric.COUNT];
+    private final double[] currentBaselines = new double[Metric.COUNT];
 
+    private final double[] controlRates;
     private final double[] testedRates;
     private final double[] scopeRates;
     private final double[] unsaturatedRates;
@@ -53,16 +54,17 @@ final class SiteScorer {
                         .mapToInt(scope -> Arrays.binarySearch(scopes, scope))
                         .toArray())
                 .toArray(int[][]::new);
+        controlRates = new double[controls.size()];
         testedRates = new double[tested.size()];
         scopeRates = new double[scopes.length];
         unsaturatedRates = new double[scopes.length];
         if (usesPool && scopes.length > 0) {
-            Metric.BEHAVIORAL.forEach(metric -> baselineRatios[metric.ordinal()] = computeBaselineRatio(metric));
+            Metric.BEHAVIORAL.forEach(metric -> currentBaselines[metric.ordinal()] = computeCurrentBaseline(metric));
         }
     }
 
     boolean canJoinPool() {
-        return Arrays.stream(baselineRatios).anyMatch(ratio -> ratio > 0);
+        return Arrays.stream(currentBaselines).anyMatch(baseline -> baseline > 0);
     }
 
     /** Adds the rates of this site's unsaturated canaries to {@code ratesByScope}, if they are in the pool now. */
@@ -78,19 +80,26 @@ final class SiteScorer {
 
     /** Scores a counted event on {@code cohort}, and returns whether any test used it. */
     boolean scoreEvent(CohortState cohort, Metric metric, long nowMillis) {
-        boolean onControl = false;
+        if (tested.isEmpty() && !metric.isBehavioral()) {
+            return false;
+        }
+        RolloutMember sourceControl = null;
         double controlRate = 0;
         for (int i = 0; i < controls.size(); i++) {
-            controlRate += controls.get(i).computeExpectedRate(metric, nowMillis);
-            onControl |= controls.get(i).cohort.id == cohort.id;
+            controlRates[i] = controls.get(i).computeExpectedRate(metric, nowMillis);
+            controlRate += controlRates[i];
+            sourceControl = controls.get(i).cohort.id == cohort.id ? controls.get(i) : sourceControl;
         }
         if (controlRate == 0) {
             return false;
         }
         computeCanaryRates(metric, nowMillis);
-        if (onControl) {
+        if (sourceControl != null) {
             scoreControlEvent(metric, controlRate, nowMillis);
-            return true;
+            if (metric.isBehavioral()) {
+                RolloutMember.updateClassLevels(controls, controlRates, controlRate, sourceControl, metric, nowMillis);
+            }
+            return !tested.isEmpty();
         }
         for (int i = 0; i < tested.size(); i++) {
             if (tested.get(i).cohort.id == cohort.id) {
@@ -105,7 +114,7 @@ final class SiteScorer {
         return member.getRole() == Role.CANARY ? member.baseline.getScopesList() : List.of();
     }
 
-    private double computeBaselineRatio(Metric metric) {
+    private double computeCurrentBaseline(Metric metric) {
         double controlRate = RolloutMember.sumPlannedRates(controls, Role.CONTROL, metric);
         if (controlRate < RolloutMember.sumPlannedRates(tested, Role.CANARY, metric)) {
             // A shock would show on the canaries before the controls take the site out of the pool.
@@ -115,13 +124,21 @@ final class SiteScorer {
         for (RolloutMember control : controls) {
             currentRate += control.cohort.getBaselineRate(metric) * control.cohort.robots.size();
         }
-        return currentRate / controlRate;
+        return currentRate;
     }
 
     /** Returns the canaries' rate in the pool over their planned rate, or 0 if they are not in the pool now. */
     private double computePoolFactor(Metric metric) {
-        double ratio = baselineRatios[metric.ordinal()];
-        return ratio > 0 ? ratio * tested.get(0).cohort.site.tracker.computeSteadyLevel(metric) : 0;
+        double currentBaseline = currentBaselines[metric.ordinal()];
+        if (currentBaseline == 0) {
+            return 0;
+        }
+        double plannedRate = 0;
+        for (int i = 0; i < controls.size(); i++) {
+            plannedRate +=
+                    controls.get(i).computePlannedRate(metric) * controls.get(i).computeClassFactor(metric);
+        }
+        return tested.get(0).cohort.site.tracker.computeSteadyLevel(metric) * currentBaseline / plannedRate;
     }
 
     private void computeCanaryRates(Metric metric, long nowMillis) {
@@ -191,9 +208,8 @@ final class SiteScorer {
         double rate = testedRates[index];
         if (rate > 0) {
             RolloutMember member = tested.get(index);
-            long elapsedMillis = rollout.getElapsedMillis(nowMillis);
-            member.addEvent(metric, elapsedMillis, onCohort, rate / (rate + controlRate));
-            if (member.getDetector(metric).hasWarning(elapsedMillis)) {
+            member.addEvent(metric, nowMillis, onCohort, rate / (rate + controlRate));
+            if (member.hasWarning(metric, nowMillis)) {
                 rollout.flagSite(member.cohort.site.id);
             }
         }

@@ -3,6 +3,7 @@ package dev.koru.gate.plan;
 import dev.koru.gate.Metric;
 import dev.koru.gate.proto.PlannedCohort;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
  * The baseline of a group of canary or control cohorts.
@@ -13,11 +14,11 @@ import java.util.List;
 record ArmRate(double rate, double variance, int robotCount) {
     static final ArmRate ZERO = new ArmRate(0, 0, 0);
 
-    static ArmRate sumCohorts(List<PlannedCohort> cohorts, Metric metric) {
+    static ArmRate sumCohorts(List<PlannedCohort> cohorts, Metric metric, ToDoubleFunction<PlannedCohort> variances) {
         ArmRate sum = ZERO;
         for (PlannedCohort cohort : cohorts) {
             double rate = (double) cohort.getRates(metric.ordinal()) * cohort.getRobotCount();
-            sum = sum.plus(new ArmRate(rate, cohort.getVariances(metric.ordinal()), cohort.getRobotCount()));
+            sum = sum.plus(new ArmRate(rate, variances.applyAsDouble(cohort), cohort.getRobotCount()));
         }
         return sum;
     }

@@ -19,6 +19,7 @@ final class DriftCalibration {
     /** Lower limits, because a week of days cannot show slower changes. */
     private static final double MIN_COHORT_DRIFT = 0.12;
 
+    private static final double MIN_WITHIN_CLASS_DRIFT = 0.1;
     private static final double MIN_CLASS_DRIFT = 0.05;
     /** A small fleet cannot measure its drift precisely, so it assumes more. */
     private static final double MIN_UNMEASURED_COHORT_DRIFT = 0.165;
@@ -33,7 +34,17 @@ final class DriftCalibration {
      * @param baselineCount the count that the cohort's rate over all days predicts
      * @param otherDaysShare the share of the cohort's exposure on other days; the baseline absorbs the rest of a residual
      */
-    private record Cell(List<Integer> scopes, double count, double baselineCount, double otherDaysShare) {}
+    private record Cell(
+            List<Integer> classScopes, int ageDays, double count, double baselineCount, double otherDaysShare) {
+        Cell applyLevels(DailyClassLevels levels) {
+            return new Cell(
+                    classScopes,
+                    ageDays,
+                    count,
+                    baselineCount * levels.computeFactor(classScopes, ageDays),
+                    otherDaysShare);
+        }
+    }
 
     /** An observed minus expected count, whose variance is linear in the variances of the drifts. */
     private static final class Residual {
@@ -64,6 +75,8 @@ final class DriftCalibration {
     private final MomentEstimate cohortEstimate = new MomentEstimate();
     private final Map<Integer, Residual> residualsByClassAndDay = new TreeMap<>();
 
+    private final DailyClassLevels classLevels = new DailyClassLevels();
+
     private DriftCalibration() {}
 
     /** Sets the drifts of {@code calibration}. {@code daysByCohort} is parallel to {@code cohorts}. */
@@ -83,7 +96,8 @@ final class DriftCalibration {
                                     (long) cohorts.get(i).getSiteId() * DAY_COUNT + day.getAgeDays(),
                                     key -> new ArrayList<>())
                             .add(new Cell(
-                                    cohorts.get(i).getScopesList(),
+                                    GatePlan.listClassScopes(cohorts.get(i)),
+                                    day.getAgeDays(),
                                     (double) day.getEventCounts(metric.ordinal()),
                                     share * totals.eventCount(),
                                     1 - share));
@@ -91,7 +105,13 @@ final class DriftCalibration {
             }
         }
         DriftCalibration fit = new DriftCalibration();
-        cellsBySiteAndDay.forEach((key, cells) -> fit.addSiteDay(Math.floorMod(key, DAY_COUNT), cells));
+        cellsBySiteAndDay.values().forEach(fit::addSiteDay);
+        DriftCalibration withinClassFit = new DriftCalibration();
+        for (List<Cell> cells : cellsBySiteAndDay.values()) {
+            withinClassFit.addCohorts(cells.stream()
+                    .map(cell -> cell.applyLevels(fit.classLevels))
+                    .toList());
+        }
         double cohortVariance = fit.cohortEstimate.estimateVariance();
         MomentEstimate classEstimate = new MomentEstimate();
         for (Residual residual : fit.residualsByClassAndDay.values()) {
@@ -103,11 +123,15 @@ final class DriftCalibration {
         // The baseline is a mean over days, so it has its own share of the drift.
         int dayCount = daysByCohort.stream().mapToInt(List::size).max().orElse(0);
         double inflation = Math.sqrt(1 + 1.0 / Math.max(1, dayCount));
-        double cohortDrift = inflation * toDrift(cohortVariance, MIN_COHORT_DRIFT);
         boolean measured =
                 cellsBySiteAndDay.values().stream().mapToInt(List::size).sum() >= MIN_MEASURED_CELL_COUNT;
+        double cohortDrift = Math.max(
+                measured ? 0 : MIN_UNMEASURED_COHORT_DRIFT, inflation * toDrift(cohortVariance, MIN_COHORT_DRIFT));
+        double withinClassDrift =
+                inflation * toDrift(withinClassFit.cohortEstimate.estimateVariance(), MIN_WITHIN_CLASS_DRIFT);
         calibration
-                .setCohortDrift(measured ? cohortDrift : Math.max(MIN_UNMEASURED_COHORT_DRIFT, cohortDrift))
+                .setCohortDrift(cohortDrift)
+                .setWithinClassDrift(measured ? Math.min(cohortDrift, withinClassDrift) : cohortDrift)
                 .setClassDrift(inflation * toDrift(classEstimate.estimateVariance(), MIN_CLASS_DRIFT));
     }
 
@@ -115,24 +139,33 @@ final class DriftCalibration {
         return Math.max(minDrift, Math.min(MAX_DRIFT, Math.sqrt(variance)));
     }
 
-    private void addSiteDay(int ageDays, List<Cell> cells) {
+    private SiteDay addCohorts(List<Cell> cells) {
         SiteDay site = new SiteDay(
                 cells.stream().mapToDouble(Cell::count).sum(),
                 cells.stream().mapToDouble(Cell::baselineCount).sum(),
                 cells.stream()
                         .mapToDouble(cell -> cell.baselineCount() * cell.baselineCount())
                         .sum());
-        Map<Integer, List<Cell>> cellsByClass = new TreeMap<>();
         for (Cell cell : cells) {
             Residual residual = new Residual();
             site.addComparison(List.of(cell), residual);
             cohortEstimate.addResidual(residual, 0, residual.cohortCoefficient);
-            for (int scope : cell.scopes()) {
-                if (scope != GatePlan.FLEET_SCOPE) {
-                    cellsByClass
-                            .computeIfAbsent(scope, key -> new ArrayList<>())
-                            .add(cell);
-                }
+        }
+        return site;
+    }
+
+    private void addSiteDay(List<Cell> cells) {
+        SiteDay site = addCohorts(cells);
+        int ageDays = cells.get(0).ageDays();
+        Map<Integer, List<Cell>> cellsByClass = new TreeMap<>();
+        for (Cell cell : cells) {
+            classLevels.addDay(
+                    cell.classScopes(),
+                    ageDays,
+                    cell.count(),
+                    site.count() * cell.baselineCount() / site.baselineCount());
+            for (int scope : cell.classScopes()) {
+                cellsByClass.computeIfAbsent(scope, key -> new ArrayList<>()).add(cell);
             }
         }
         cellsByClass.forEach((scope, group) -> site.addComparison(

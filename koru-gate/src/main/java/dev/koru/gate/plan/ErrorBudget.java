@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /** Divides the probability of a false rollback among stages, metrics, scopes and effect sizes. */
 final class ErrorBudget {
-    static final double TOTAL = 0.003;
+    static final double TOTAL = 0.0025;
 
     /** The first stage has the fewest events per second, so budget shortens its delay the most. Others weigh 1. */
     private static final double FIRST_STAGE_WEIGHT = 15;

@@ -30,6 +30,9 @@ final class FalseRollbackEstimator {
 
     /** Returns null if {@code history} has too few cohort-days. */
     static @Nullable Double estimateRate(GatePlan plan, FleetHistory history, List<PlanEstimates.Stage> stages) {
+        List<Duration> durations = stages.stream()
+                .map(stage -> Objects.requireNonNullElse(stage.expectedDuration(), HELD_STAGE_DURATION))
+                .toList();
         double alarmCount = 0;
         for (Metric metric : Metric.ALL) {
             HistorySplits splits = new HistorySplits(plan, history, metric);
@@ -37,10 +40,9 @@ final class FalseRollbackEstimator {
                 return null;
             }
             for (int stage = 0; stage < stages.size() && plan.isGated(metric); stage++) {
-                Duration duration =
-                        Objects.requireNonNullElse(stages.get(stage).expectedDuration(), HELD_STAGE_DURATION);
-                alarmCount += countPooledAlarms(plan.getDesign(stage), metric, splits, duration)
-                        + countCohortAlarms(plan.getDesign(stage), metric, splits, duration);
+                Duration remaining = durations.stream().skip(stage).reduce(Duration.ZERO, Duration::plus);
+                alarmCount += countPooledAlarms(plan.getDesign(stage), metric, splits, durations.get(stage))
+                        + countCohortAlarms(plan.getDesign(stage), metric, splits, remaining);
             }
         }
         return -Math.expm1(-alarmCount);
@@ -71,7 +73,7 @@ final class FalseRollbackEstimator {
             alarmCount += averageAlarmProbability(comparison, bets, ratios, duration)
                     + BurstCalibration.estimateAlarmProbability(bets, duration.toMillis());
         }
-        return alarmCount * design.getCanaries().size() / Math.max(1, sample.size());
+        return alarmCount * design.countNewCanaries() / Math.max(1, sample.size());
     }
 
     private static double averageAlarmProbability(

@@ -8,6 +8,7 @@ import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.Calibration;
 import dev.koru.gate.proto.Plan;
 import dev.koru.gate.proto.PlannedCohort;
+import dev.koru.gate.proto.PlannedCohortOrBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -67,6 +68,13 @@ public final class GatePlan {
     /** Returns whether the plan puts {@code cohort} on the candidate in {@code stage}. */
     public static boolean isCanary(PlannedCohort cohort, int stage) {
         return cohort.hasFirstStage() && cohort.getFirstStage() <= stage;
+    }
+
+    /** Returns the pooled scopes of the hardware revision and the task of a targeted cohort; otherwise none. */
+    public static List<Integer> listClassScopes(PlannedCohortOrBuilder cohort) {
+        return cohort.getTargeted()
+                ? cohort.getScopesList().subList(FLEET_SCOPE + 1, cohort.getScopesCount())
+                : List.of();
     }
 
     public byte[] toBytes() {

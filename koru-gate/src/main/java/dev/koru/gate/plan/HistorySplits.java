@@ -22,17 +22,59 @@ final class HistorySplits {
     /** The errors of more cohorts than this average out, and only that of their class remains. */
     private static final int MAX_CANARY_COUNT = 300;
 
-    /** One cohort on one day, with the count that the other days and the rest of its site predict. */
-    private record Cell(double count, double expectedCount) {}
+    /** One cohort on one day. */
+    private record Cell(PlannedCohort cohort, int ageDays, double count, double expectedCount) {
+        Cell scaleExpectedCount(double factor) {
+            return new Cell(cohort, ageDays, count, factor * expectedCount);
+        }
+    }
+
+    /** Sums over the cells of one site, by day. */
+    private static final class SiteTotals {
+        private final double[] counts = new double[FleetHistory.MAX_AGE_DAYS + 1];
+        private final double[] expectedCounts = new double[counts.length];
+
+        static SiteTotals sumCells(List<Cell> cells) {
+            SiteTotals totals = new SiteTotals();
+            for (Cell cell : cells) {
+                totals.counts[cell.ageDays()] += cell.count();
+                totals.expectedCounts[cell.ageDays()] += cell.expectedCount();
+            }
+            return totals;
+        }
+
+        double computeLevel(int ageDays, double excludedCount, double excludedExpectedCount) {
+            return (counts[ageDays] - excludedCount + 1) / (expectedCounts[ageDays] - excludedExpectedCount + 1);
+        }
+    }
 
     private final List<Map<Integer, List<Cell>>> cellsByScopeAndDay = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(0);
 
     HistorySplits(GatePlan plan, FleetHistory history, Metric metric) {
         plan.getPooledScopes().forEach(scope -> cellsByScopeAndDay.add(new TreeMap<>()));
-        plan.getSites()
-                .forEach(site -> addSite(
-                        site, history, metric, plan.getCalibration(metric).getFleetRate()));
+        List<List<Cell>> sites = plan.getSites().stream()
+                .map(site -> predictCounts(
+                        site, history, metric, plan.getCalibration(metric).getFleetRate()))
+                .toList();
+        TrackedClasses tracked = plan.getDesign(0).getTrackedClasses();
+        DailyClassLevels levels = new DailyClassLevels();
+        for (List<Cell> site : metric.isBehavioral() ? sites : List.<List<Cell>>of()) {
+            SiteTotals totals = SiteTotals.sumCells(site);
+            for (Cell cell : site) {
+                levels.addDay(
+                        GatePlan.listClassScopes(cell.cohort()).stream()
+                                .filter(tracked::containsClass)
+                                .toList(),
+                        cell.ageDays(),
+                        cell.count(),
+                        cell.expectedCount() * totals.computeLevel(cell.ageDays(), 0, 0));
+            }
+        }
+        sites.forEach(site -> addSite(site.stream()
+                .map(cell -> cell.scaleExpectedCount(
+                        levels.computeFactor(GatePlan.listClassScopes(cell.cohort()), cell.ageDays())))
+                .toList()));
     }
 
     /** Returns the number of targeted cohort-days that can be a split's canary. */
@@ -65,11 +107,10 @@ final class HistorySplits {
         return Math.pow(count / expectedCount, Math.sqrt(variance / (variance + 1 / expectedCount)));
     }
 
-    private void addSite(List<PlannedCohort> site, FleetHistory history, Metric metric, double fleetRate) {
-        record Observation(PlannedCohort cohort, int ageDays, double count, double baselineCount) {}
-        List<Observation> observations = new ArrayList<>();
-        double[] siteCounts = new double[FleetHistory.MAX_AGE_DAYS + 1];
-        double[] siteBaselineCounts = new double[siteCounts.length];
+    /** Returns the cells of a site, each with the count that its cohort's other days predict. */
+    private static List<Cell> predictCounts(
+            List<PlannedCohort> site, FleetHistory history, Metric metric, double fleetRate) {
+        List<Cell> cells = new ArrayList<>();
         for (PlannedCohort cohort : site) {
             List<CohortDay> days = history.getDays(cohort.getId());
             HistoryTotals totals = HistoryTotals.sumDays(days, metric);
@@ -77,17 +118,22 @@ final class HistorySplits {
                 HistoryTotals own = HistoryTotals.sumDays(List.of(day), metric);
                 HistoryTotals others = new HistoryTotals(
                         totals.eventCount() - own.eventCount(), totals.exposureSeconds() - own.exposureSeconds());
-                double baselineCount = own.exposureSeconds() * others.estimateRate(fleetRate);
-                observations.add(new Observation(cohort, day.getAgeDays(), own.eventCount(), baselineCount));
-                siteCounts[day.getAgeDays()] += own.eventCount();
-                siteBaselineCounts[day.getAgeDays()] += baselineCount;
+                cells.add(new Cell(
+                        cohort,
+                        day.getAgeDays(),
+                        own.eventCount(),
+                        own.exposureSeconds() * others.estimateRate(fleetRate)));
             }
         }
-        for (Observation own : observations) {
-            double otherBaselineCount = siteBaselineCounts[own.ageDays()] - own.baselineCount();
-            if (own.baselineCount() > 0 && otherBaselineCount > 0) {
-                double level = (siteCounts[own.ageDays()] - own.count() + 1) / (otherBaselineCount + 1);
-                Cell cell = new Cell(own.count(), level * own.baselineCount());
+        return cells;
+    }
+
+    private void addSite(List<Cell> site) {
+        SiteTotals totals = SiteTotals.sumCells(site);
+        for (Cell own : site) {
+            if (own.expectedCount() > 0 && totals.expectedCounts[own.ageDays()] > own.expectedCount()) {
+                Cell cell =
+                        own.scaleExpectedCount(totals.computeLevel(own.ageDays(), own.count(), own.expectedCount()));
                 for (int scope : own.cohort().getScopesList()) {
                     cellsByScopeAndDay
                             .get(scope)

@@ -2,6 +2,7 @@ package dev.koru.gate.plan;
 
 import dev.koru.gate.Metric;
 import dev.koru.gate.Scope;
+import dev.koru.gate.proto.Calibration;
 import dev.koru.gate.proto.PlannedCohort;
 import dev.koru.gate.stats.Bets;
 import dev.koru.gate.stats.CohortBets;
@@ -26,6 +27,11 @@ public final class StageDesign {
     private static final double SURGE_RATIO = 4;
     private static final int MAX_SAMPLED_CANARY_COUNT = 100;
 
+    /** The error of a class's level: its sampling error, and the share of the drift by which it lags. */
+    private static final double LEVEL_ERROR = 0.03;
+
+    private static final double LEVEL_LAG = 0.3;
+
     /** The drift, in standard deviations, that limits should tolerate. A stage waits for the worst of many tests. */
     private static final double MIN_DEVIATION_COUNT = 1.9;
 
@@ -35,6 +41,7 @@ public final class StageDesign {
      * The tests of one pooled scope and metric.
      *
      * @param variance variance of the log baseline ratio between the canaries and their controls
+     * @param advanceVariance the same, as the advance test assumes it
      * @param dispersion the divisor of the scores, which compensates for clustered events (quasi-likelihood)
      * @param advanceRequired whether the stage waits for {@code advanceBets} to win
      * @param grossHarmBets compared with history at 100%; an alarm rolls back
@@ -45,6 +52,7 @@ public final class StageDesign {
             Scope scope,
             Metric metric,
             double variance,
+            double advanceVariance,
             double dispersion,
             Bets rollbackBets,
             Bets advanceBets,
@@ -58,6 +66,12 @@ public final class StageDesign {
     private final Map<Integer, List<ArmRate>> controlRatesBySite = new HashMap<>();
     private final List<Map<Integer, List<PlannedCohort>>> canariesByScopeAndSite = new ArrayList<>();
     private final ClassImbalance imbalance;
+    private final TrackedClasses trackedClasses;
+    private final TrackedClasses initiallyTrackedClasses;
+
+    /** By stage, the cohorts that became canaries in it. */
+    private final int[] newCanaryCounts;
+
     private final int classCount;
     private final List<PooledDesign> pooledDesigns;
 
@@ -66,7 +80,11 @@ public final class StageDesign {
         this.stage = Objects.checkIndex(stage, plan.getStages().size());
         plan.getPooledScopes().forEach(scope -> canariesByScopeAndSite.add(new TreeMap<>()));
         imbalance = new ClassImbalance(plan.getPooledScopes().size());
+        trackedClasses = new TrackedClasses(plan, stage);
+        initiallyTrackedClasses = stage == 0 ? trackedClasses : new TrackedClasses(plan, 0);
         plan.getSites().forEach(this::addSite);
+        newCanaryCounts = new int[stage + 1];
+        canaries.forEach(canary -> newCanaryCounts[canary.getFirstStage()]++);
         classCount = (int) canariesByScopeAndSite.stream()
                 .skip(1)
                 .filter(sites -> !sites.isEmpty())
@@ -82,6 +100,10 @@ public final class StageDesign {
 
     public StageSpec getSpec() {
         return plan.getStages().get(stage);
+    }
+
+    public TrackedClasses getTrackedClasses() {
+        return trackedClasses;
     }
 
     /** Returns the pooled tests, indexed by {@code scope * Metric.COUNT + metric}. */
@@ -109,9 +131,11 @@ public final class StageDesign {
                 findSufficientLimit(false, RECOMMENDED_DEVIATION_COUNT)));
     }
 
-    /** Creates the rollback test of one cohort. */
+    /** Creates the rollback test of one canary. It keeps the error budget of its first stage through the later ones. */
     public Bets createCohortBets(PlannedCohort cohort, Metric metric) {
-        double level = ErrorBudget.computeLevel(plan.getStages(), stage, metric, Scope.Kind.COHORT, canaries.size());
+        int firstStage = cohort.getFirstStage();
+        double level = ErrorBudget.computeLevel(
+                plan.getStages(), firstStage, metric, Scope.Kind.COHORT, newCanaryCounts[firstStage]);
         Bets bets = CohortBets.createBets(level, computeCohortVariance(cohort, metric));
         return disableIfIgnored(
                 metric,
@@ -128,11 +152,18 @@ public final class StageDesign {
         return canaries;
     }
 
-    /** Returns evenly spaced canaries, for estimates. */
+    int countNewCanaries() {
+        return newCanaryCounts[stage];
+    }
+
+    /** Returns evenly spaced canaries for estimates, from those that are new in the stage if there are any. */
     List<PlannedCohort> sampleCanaries() {
-        int step = 1 + canaries.size() / MAX_SAMPLED_CANARY_COUNT;
-        return IntStream.iterate(0, index -> index < canaries.size(), index -> index + step)
-                .mapToObj(canaries::get)
+        List<PlannedCohort> candidates = canaries.stream()
+                .filter(canary -> canary.getFirstStage() == stage || countNewCanaries() == 0)
+                .toList();
+        int step = 1 + candidates.size() / MAX_SAMPLED_CANARY_COUNT;
+        return IntStream.iterate(0, index -> index < candidates.size(), index -> index + step)
+                .mapToObj(candidates::get)
                 .toList();
     }
 
@@ -155,7 +186,18 @@ public final class StageDesign {
     private Comparison.Site compareSite(int siteId, List<PlannedCohort> siteCanaries, Metric metric) {
         ArmRate controls =
                 Objects.requireNonNull(controlRatesBySite.get(siteId)).get(metric.ordinal());
-        return new Comparison.Site(ArmRate.sumCohorts(siteCanaries, metric), controls);
+        return new Comparison.Site(sumRates(siteCanaries, metric), controls);
+    }
+
+    private ArmRate sumRates(List<PlannedCohort> cohorts, Metric metric) {
+        Calibration calibration = plan.getCalibration(metric);
+        double classVariance = calibration.getCohortDrift() * calibration.getCohortDrift()
+                - calibration.getWithinClassDrift() * calibration.getWithinClassDrift();
+        return ArmRate.sumCohorts(
+                cohorts,
+                metric,
+                cohort -> cohort.getVariances(metric.ordinal())
+                        - (metric.isBehavioral() && trackedClasses.containsClassesOf(cohort) ? classVariance : 0));
     }
 
     private void addSite(List<PlannedCohort> site) {
@@ -178,9 +220,7 @@ public final class StageDesign {
         imbalance.addSite(canaries.subList(firstCanary, canaries.size()), controls);
         controlRatesBySite.put(
                 siteId,
-                Metric.ALL.stream()
-                        .map(metric -> ArmRate.sumCohorts(controls, metric))
-                        .toList());
+                Metric.ALL.stream().map(metric -> sumRates(controls, metric)).toList());
     }
 
     private PooledDesign createPooledDesign(int scopeIndex, Metric metric) {
@@ -188,8 +228,13 @@ public final class StageDesign {
         boolean fleet = scopeIndex == GatePlan.FLEET_SCOPE;
         Comparison comparison = compareScope(scopeIndex, metric);
         ArmRate total = comparison.sumCanaries();
-        double classVariance = computeClassVariance(scope.kind(), metric);
-        double variance = comparison.computeVariance() + classVariance;
+        double classVariance = computeClassVariance(scopeIndex, metric, false);
+        double variance = comparison.computeVariance()
+                + computeClassVariance(scopeIndex, metric, isTracked(scopeIndex, trackedClasses));
+        // Only advance tests rely on a level from an earlier stage, because false rollbacks must stay bounded if it is
+        // stale.
+        double advanceVariance = comparison.computeVariance()
+                + computeClassVariance(scopeIndex, metric, isTracked(scopeIndex, initiallyTrackedClasses));
         double level = ErrorBudget.computeLevel(plan.getStages(), stage, metric, scope.kind(), fleet ? 1 : classCount);
         double shockRatio = SHIFT_RATIO * (1 + (SITE_SHOCK_RATIO - 1) * comparison.computeMaxSiteShare());
         double historyLimit =
@@ -201,10 +246,11 @@ public final class StageDesign {
                 scope,
                 metric,
                 variance,
+                advanceVariance,
                 dispersion,
                 disableIfIgnored(metric, ErrorBudget.createRollbackBets(level, dispersion * variance)),
                 ErrorBudget.createAdvanceBets(
-                        fleet ? getSpec().fleetLimit() : getSpec().classLimit(), dispersion * variance, fleet),
+                        fleet ? getSpec().fleetLimit() : getSpec().classLimit(), dispersion * advanceVariance, fleet),
                 testable
                         && metric.isBehavioral()
                         && plan.isGated(metric)
@@ -216,7 +262,7 @@ public final class StageDesign {
     private double findSufficientLimit(boolean fleet, double deviationCount) {
         double maxVariance = pooledDesigns.stream()
                 .filter(test -> test.advanceRequired() && fleet == (test.scopeIndex() == GatePlan.FLEET_SCOPE))
-                .mapToDouble(test -> test.dispersion() * test.variance())
+                .mapToDouble(test -> test.dispersion() * test.advanceVariance())
                 .max()
                 .orElse(0);
         return ErrorBudget.findSufficientLimit(
@@ -227,9 +273,18 @@ public final class StageDesign {
         return plan.isGated(metric) ? bets : bets.scaleWeights(bet -> 0);
     }
 
+    private boolean isTracked(int scope, TrackedClasses classes) {
+        return scope == GatePlan.FLEET_SCOPE
+                ? canaries.stream().allMatch(classes::containsClassesOf)
+                : classes.containsClass(scope);
+    }
+
     /** Returns the variance from drift that the cohorts of a class share. */
-    private double computeClassVariance(Scope.Kind kind, Metric metric) {
+    private double computeClassVariance(int scope, Metric metric, boolean tracked) {
         double drift = plan.getCalibration(metric).getClassDrift();
-        return drift * drift * (kind == Scope.Kind.FLEET ? imbalance.computeVarianceShare() : 1);
+        if (tracked && metric.isBehavioral()) {
+            drift = Math.min(drift, StrictMath.hypot(LEVEL_ERROR, LEVEL_LAG * drift));
+        }
+        return drift * drift * (scope == GatePlan.FLEET_SCOPE ? imbalance.computeVarianceShare() : 1);
     }
 }

@@ -44,6 +44,11 @@ public final class ChangeDetector {
         return budget;
     }
 
+    /** Replaces the bets by others with the same weights. The wealth, the budget and the clock continue. */
+    public void setBets(Bets newBets) {
+        bets = newBets;
+    }
+
     /** Starts the budget and the clock of a new stage. The wealth is kept. */
     public void startStage(Bets stageBets) {
         bets = stageBets;

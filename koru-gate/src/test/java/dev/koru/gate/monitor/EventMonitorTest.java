@@ -7,6 +7,7 @@ import dev.koru.gate.Metric;
 import dev.koru.gate.TestFleet;
 import dev.koru.gate.TestRollout;
 import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.history.HistoryRow;
 import dev.koru.gate.history.HistoryTotals;
 import dev.koru.gate.plan.StageSpec;
 import dev.koru.gate.proto.CohortDay;
@@ -28,7 +29,7 @@ class EventMonitorTest {
         }
         monitor.advanceTime(1_000_000);
 
-        assertThat(sumHistory(0, Metric.STUCK)).isEqualTo(new HistoryTotals(1, 12_000 - 20 - 180));
+        assertThat(sumHistory(0, Metric.STUCK)).isEqualTo(new HistoryTotals(1, 12_000 - 20 - 54));
         assertThat(sumHistory(0, Metric.TAKEOVER)).isEqualTo(new HistoryTotals(0, 12_000));
     }
 
@@ -95,7 +96,39 @@ class EventMonitorTest {
             monitor.addEvent(0, Metric.STUCK);
         }
 
-        assertThat(sumHistory(0, Metric.STUCK).eventCount()).isEqualTo(3);
+        assertThat(sumHistory(0, Metric.STUCK).eventCount()).isEqualTo(10);
+    }
+
+    @Test
+    void eventsOfOtherMetricsExtendARestButStartNone() {
+        startWorkingCohort(12);
+        for (int second = 0; second <= 400; second += 40) {
+            monitor.advanceTime(second * 1000L);
+            monitor.addEvent(0, Metric.STUCK);
+            if (second % 200 == 0) {
+                monitor.addEvent(0, Metric.TAKEOVER);
+                monitor.addEvent(1, Metric.TAKEOVER);
+            }
+        }
+
+        assertThat(sumHistory(0, Metric.TAKEOVER).eventCount()).isEqualTo(1 + 3);
+    }
+
+    @Test
+    void frequentMetricDoesNotKeepARobotRestingInARareOne() {
+        startWorkingCohort(12);
+        monitor.importHistory(
+                FleetHistory.fromRows(List.of(new HistoryRow(0, 0, 3_600_000, 1000, 1000, 1000, 120_000, 0, 0))));
+        for (int second = 0; second <= 420; second += 30) {
+            monitor.advanceTime(second * 1000L);
+            monitor.addEvent(0, Metric.PICK_FAILURE);
+            if (second % 210 == 0) {
+                monitor.addEvent(0, Metric.TAKEOVER);
+            }
+        }
+
+        assertThat(monitor.exportHistory().getDays(0).get(0).getEventCounts(Metric.TAKEOVER.ordinal()))
+                .isEqualTo(3);
     }
 
     @Test

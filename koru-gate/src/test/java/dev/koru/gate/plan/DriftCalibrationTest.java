@@ -22,6 +22,7 @@ class DriftCalibrationTest {
                 calibrate(FLEET.createHistory((cohort, day) -> drawCount(0.25 * random.nextGaussian())));
 
         assertThat(calibration.getCohortDrift()).isCloseTo(0.25 * BASELINE_INFLATION, within(0.015));
+        assertThat(calibration.getWithinClassDrift()).isCloseTo(0.25 * BASELINE_INFLATION, within(0.015));
         assertThat(calibration.getClassDrift()).isCloseTo(0.05 * BASELINE_INFLATION, within(0.001));
     }
 
@@ -34,6 +35,15 @@ class DriftCalibrationTest {
 
         // The tasks differ by 0.2, and the hardware revisions not at all.
         assertThat(calibration.getClassDrift()).isCloseTo(0.2 / Math.sqrt(2) * BASELINE_INFLATION, within(0.015));
+    }
+
+    @Test
+    void driftThatATaskSharesIsNotDriftWithinIt() {
+        Calibration calibration = calibrate(
+                FLEET.createHistory((cohort, day) -> drawCount(cohort.task().equals("pick") ? day % 2 * 0.8 : 0)));
+
+        assertThat(calibration.getCohortDrift()).isGreaterThan(0.2);
+        assertThat(calibration.getWithinClassDrift()).isCloseTo(0.1 * BASELINE_INFLATION, within(0.001));
     }
 
     @Test

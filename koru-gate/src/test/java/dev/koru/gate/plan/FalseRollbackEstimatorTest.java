@@ -28,7 +28,7 @@ class FalseRollbackEstimatorTest {
         PlanEstimates estimates = computeEstimates(fleet, fleet.createHistory());
 
         assertThat(estimates.falseRollbackRate()).isNull();
-        assertThat(estimates.notes().get(0)).contains("too short", "200 cohort-days", "budget is 0.3%");
+        assertThat(estimates.notes().get(0)).contains("too short", "200 cohort-days", "budget is 0.25%");
     }
 
     private static PlanEstimates computeEstimates(TestFleet fleet, FleetHistory history) {

@@ -140,7 +140,11 @@ public final class GateTrial {
         }
         startStage(stageIndex);
         while (elapsedSeconds - startSeconds < limitSeconds) {
-            Verdict verdict = runWindow();
+            runWindow();
+            if (passSeconds.size() > stageIndex && !gate.hasAlarm()) {
+                continue;
+            }
+            Verdict verdict = gate.evaluate(FRESH_DATA);
             alarm = findAlarm(verdict);
             if (alarm != null) {
                 return false;
@@ -177,8 +181,8 @@ public final class GateTrial {
         }
     }
 
-    /** Checks for an alarm every second, and returns the verdict at the alarm or at the end of the window. */
-    private Verdict runWindow() {
+    /** Runs until an alarm or the end of the window. */
+    private void runWindow() {
         for (int second = 0; second < ReportFeed.WINDOW_SECONDS; second++) {
             elapsedSeconds++;
             advanceFeeds();
@@ -191,7 +195,6 @@ public final class GateTrial {
         }
         monitor.refreshTotals();
         publishScores();
-        return gate.evaluate(FRESH_DATA);
     }
 
     private void publishScores() {

@@ -110,8 +110,8 @@ final class NuisanceProcesses {
 
     private Modifier drawFault(int robot) {
         Nuisance.FaultyRobots faults = nuisance.faultyRobots();
-        return Modifier.multiplyIncidents(
-                createRange(robot, 1), Sampling.drawUniform(random, faults.minFactor(), faults.maxFactor()));
+        double factor = Sampling.drawUniform(random, faults.minFactor(), faults.maxFactor());
+        return new Modifier(createRange(robot, 1), RateTable.toChannelMask(faults.metrics()), factor, 0, false);
     }
 
     private void scheduleStageFault(int robot) {
@@ -155,7 +155,12 @@ final class NuisanceProcesses {
                 .limit(random.nextInt(aisles.minRobots(), aisles.maxRobots() + 1))
                 .forEach(offset -> blockedRobots.set(cohort.firstRobot() - site.firstRobot() + offset));
         applyModifier(
-                new Modifier(blockedRobots, RateTable.INCIDENT_CHANNEL_MASK, 1, aisles.eventsPerMinute() / 60, false),
+                new Modifier(
+                        blockedRobots,
+                        RateTable.toChannelMask(aisles.metrics()),
+                        1,
+                        aisles.eventsPerMinute() / 60,
+                        false),
                 durationSeconds);
     }
 

@@ -14,7 +14,7 @@ final class RateTable {
     static final int FREEZE_CHANNEL = 4;
     static final int CRASH_CHANNEL = 5;
     static final int CHANNEL_COUNT = 6;
-    static final int INCIDENT_CHANNEL_MASK = (1 << FREEZE_CHANNEL) - 1;
+    private static final int INCIDENT_CHANNEL_MASK = (1 << FREEZE_CHANNEL) - 1;
 
     private final double[] baseRates;
     private final double[] cumulativeRates;

@@ -72,11 +72,12 @@ public record Nuisance(
     }
 
     /**
-     * Robots with a hardware fault that multiplies all their rates. Half of the faults start during a stage.
+     * Robots with a hardware fault that multiplies their rates of {@code metrics}. Half of the faults start during a stage.
      *
      * @param inCanaryCohort whether a scenario without effects gets one more in a small canary cohort in each stage
      */
-    public record FaultyRobots(double fraction, double minFactor, double maxFactor, boolean inCanaryCohort) {
+    public record FaultyRobots(
+            List<Metric> metrics, double fraction, double minFactor, double maxFactor, boolean inCanaryCohort) {
         public FaultyRobots {
             Checks.requireRange("fraction", fraction, 0, 1);
             requireFactors(minFactor, maxFactor);
@@ -92,8 +93,9 @@ public record Nuisance(
         }
     }
 
-    /** Obstructions that add incidents of every type to a few robots of a cohort; {@code perDay} is per cohort. */
+    /** Obstructions that add incidents of {@code metrics} to a few robots of a cohort; {@code perDay} is per cohort. */
     public record BlockedAisles(
+            List<Metric> metrics,
             double perDay,
             int minRobots,
             int maxRobots,

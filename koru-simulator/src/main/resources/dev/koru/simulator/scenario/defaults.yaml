@@ -27,9 +27,11 @@ nuisance:
     per_day: 3, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m}
   cohort_shocks: {metrics: [takeover, stuck, safety_stop, pick_failure],
     per_day: 0, min_factor: 3, max_factor: 5, min_duration: 2m, max_duration: 15m}
-  faulty_robots: {fraction: 0.002, min_factor: 20, max_factor: 50, in_canary_cohort: true}
+  faulty_robots: {metrics: [takeover, stuck, safety_stop, pick_failure],
+    fraction: 0.002, min_factor: 20, max_factor: 50, in_canary_cohort: true}
   bursts: {probability: 0.2, mean_repeats: 4, min_gap: 1s, max_gap: 10s}
-  blocked_aisles: {per_day: 1, min_robots: 2, max_robots: 3, events_per_minute: 1, min_duration: 2m, max_duration: 10m}
+  blocked_aisles: {metrics: [takeover, stuck, safety_stop, pick_failure],
+    per_day: 1, min_robots: 2, max_robots: 3, events_per_minute: 1, min_duration: 2m, max_duration: 10m}
   idling: {mean_working: 50m, mean_idle: 10m}
   dropouts: {per_robot_hour: 0.2, incident_probability: 0.02, min_duration: 10s, mean_extra_duration: 30s}
   cohort_outages: {per_day: 0.24, min_duration: 1m, max_duration: 5m}
