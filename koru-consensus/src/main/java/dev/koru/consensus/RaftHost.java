@@ -33,12 +33,14 @@ public final class RaftHost {
     /**
      * Starts listening on {@code port}, which blocks, so do not call it on an event loop.
      *
+     * @param inboundLoop reads the incoming connections. A group that runs on it saves two thread wake-ups per message.
      * @param addressResolver must know the initial nodes of a formatted group, and the desired nodes
      * @param disk a directory that holds one subdirectory per group and nothing else
      */
     public RaftHost(
             Environment environment,
             Port port,
+            EventLoop inboundLoop,
             String clusterId,
             String nodeName,
             AddressResolver addressResolver,
@@ -48,7 +50,7 @@ public final class RaftHost {
         this.disk = disk;
         this.transport =
                 new HostTransport(environment.getNetwork(), port, MAX_MESSAGE_BYTES, clusterId, addressResolver);
-        transport.startListening(environment.createEventLoop("raft-inbound"));
+        transport.startListening(inboundLoop);
     }
 
     /**

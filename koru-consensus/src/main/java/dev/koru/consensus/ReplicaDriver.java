@@ -169,7 +169,9 @@ final class ReplicaDriver<R> {
         }
         leader.sendAppends();
         Duration interval = context.options().batchInterval();
-        if (batchedIndex != node.getLog().getLastIndex() && !interval.isZero()) {
+        if (interval.isZero()) {
+            leader.sendCommitIndex();
+        } else if (batchedIndex != node.getLog().getLastIndex()) {
             batchedIndex = node.getLog().getLastIndex();
             isBatchIntervalRunning = true;
             context.eventLoop().schedule(interval, () -> {

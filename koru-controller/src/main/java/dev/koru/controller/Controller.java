@@ -115,6 +115,7 @@ public final class Controller {
         replica.start(new RaftHost(
                 environment,
                 Port.CONTROLLER_RAFT,
+                environment.createEventLoop("raft-inbound"),
                 context.clusterId(),
                 context.nodeName(),
                 context.directory(),

@@ -2,6 +2,8 @@ package dev.koru.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.protocol.report.ColumnReader;
+import dev.koru.protocol.report.ReportColumn;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.runtime.Port;
 import dev.koru.protocol.wire.Acknowledgement;
@@ -10,6 +12,9 @@ import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.ViewUpdate;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,10 +119,18 @@ class GatewayReportTest {
         }
 
         assertThat(fixture.ingestRequests)
-                .flatMap(request -> ReportBatch.parseFrom(
-                                request.getReportBatch().getBody())
-                        .getFirstSequencesList())
+                .filteredOn(IngestRequest::hasReportBatch)
+                .flatMap(GatewayReportTest::listFirstSequences)
                 .containsOnly(1L, 12L);
+    }
+
+    private static List<Long> listFirstSequences(IngestRequest request) throws IOException {
+        ColumnReader<ReportColumn> columns = new ColumnReader<>(ReportColumn.class);
+        columns.unpackColumns(
+                ReportBatch.parseFrom(request.getReportBatch().getBody()).getColumns());
+        return IntStream.range(0, columns.getRowCount())
+                .mapToObj(row -> columns.getLong(row, ReportColumn.FIRST_SEQUENCE))
+                .toList();
     }
 
     @Test

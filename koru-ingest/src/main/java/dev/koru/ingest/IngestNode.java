@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The ingest role: runs the partition replicas that the topology assigns to this node. Thread-safe. */
@@ -29,9 +30,11 @@ public final class IngestNode {
     private static final String DIRECTORY_NAME = "ingest";
 
     private final NodeServices services;
+    private final Function<String, EventLoop> eventLoopFactory;
     private final Map<Integer, PartitionHost> hosts = new ConcurrentSkipListMap<>();
 
-    private IngestNode(NodeServices services) {
+    private IngestNode(NodeServices services, Function<String, EventLoop> eventLoopFactory) {
+        this.eventLoopFactory = eventLoopFactory;
         this.services = services;
     }
 
@@ -71,9 +74,11 @@ public final class IngestNode {
             throws IOException {
         Environment environment = context.environment();
         Disk dataDisk = environment.getDisk();
+        Function<String, EventLoop> eventLoopFactory = createEventLoopFactory(context);
         RaftHost raftHost = new RaftHost(
                 environment,
                 Port.INGEST_RAFT,
+                eventLoopFactory.apply("raft-inbound"),
                 context.clusterId(),
                 context.nodeName(),
                 context.directory(),
@@ -85,18 +90,20 @@ public final class IngestNode {
                 options.reservedDiskBytes(),
                 options.archive());
         ControllerLink controllers = new ControllerLink(context);
-        IngestNode node = new IngestNode(new NodeServices(
-                context,
-                raftHost,
-                options.logOptions(),
-                options.segmentBytes(),
-                storage,
-                controllers,
-                new IngestMetrics(registry)));
+        IngestNode node = new IngestNode(
+                new NodeServices(
+                        context,
+                        raftHost,
+                        options.logOptions(),
+                        options.segmentBytes(),
+                        storage,
+                        controllers,
+                        new IngestMetrics(registry)),
+                eventLoopFactory);
         listStoredPartitions(dataDisk).forEach(node::addHost);
         listAssignedPartitions(context.directory().getTopology(), context.nodeName())
                 .forEach(node::addHost);
-        EventLoop serverLoop = environment.createEventLoop("ingest-server");
+        EventLoop serverLoop = eventLoopFactory.apply("ingest-server");
         PauseDetector pauseDetector = new PauseDetector(serverLoop);
         environment
                 .getNetwork()
@@ -122,7 +129,19 @@ public final class IngestNode {
     }
 
     private void addHost(int partitionId) {
-        hosts.computeIfAbsent(partitionId, id -> PartitionHost.start(services, id));
+        hosts.computeIfAbsent(
+                partitionId,
+                id -> PartitionHost.start(
+                        services, id, eventLoopFactory.apply("ingest-" + PartitionHost.toGroupName(id))));
+    }
+
+    /** A cluster's only partition shares a thread with the sockets. One of several would stall the others' messages. */
+    private static Function<String, EventLoop> createEventLoopFactory(NodeContext context) {
+        if (context.directory().getTopology().getPartitionsCount() != 1) {
+            return context.environment()::createEventLoop;
+        }
+        EventLoop sharedLoop = context.environment().createEventLoop("ingest-partition");
+        return name -> sharedLoop;
     }
 
     private static List<Integer> listAssignedPartitions(Topology topology, String nodeName) {

@@ -109,7 +109,7 @@ public final class Leader {
         if (!state.isHeartbeatDue()) {
             return;
         }
-        isRoundRequested = true;
+        replicators.values().forEach(replicator -> replicator.sendPeriodicHeartbeat(round));
         if (canChangeConfiguration()) {
             planner.listMissingNodes().forEach(nodeName -> state.sendStateRequest(nodeName, 0));
             planner.planChange(replicators).ifPresent(this::appendConfiguration);
@@ -164,12 +164,14 @@ public final class Leader {
         }
     }
 
-    /** Queues the new entries, the probes that are due and the commit index for all members. */
+    /** Queues the new entries and the probes that are due for all members. */
     public void sendAppends() {
-        for (Replicator replicator : replicators.values()) {
-            replicator.sendAppends();
-            replicator.sendCommitIndex();
-        }
+        replicators.values().forEach(Replicator::sendAppends);
+    }
+
+    /** Queues a new commit index, which members would otherwise learn from the next append or heartbeat. */
+    public void sendCommitIndex() {
+        replicators.values().forEach(Replicator::sendCommitIndex);
     }
 
     private void continueTransfer() {

@@ -32,6 +32,7 @@ final class Replicator {
     private long sentCommitIndex;
     private long acknowledgedRound;
     private long responseTick;
+    private long responseRequestTick;
     private long nextProbeTick;
 
     Replicator(NodeState state, MemberId member) {
@@ -87,6 +88,7 @@ final class Replicator {
         } else if (message.hasAppendRejection()) {
             onAppendRejection(message.getAppendRejection());
         } else {
+            responseRequestTick = state.tick + Ticks.RESPONSE_REQUEST;
             acknowledgedRound =
                     Math.max(acknowledgedRound, message.getHeartbeatResponse().getRound());
         }
@@ -109,6 +111,12 @@ final class Replicator {
         if (sentCommitIndex < log.getCommitIndex() && !isProbing && isReachable()) {
             sendHeartbeat(0);
         }
+    }
+
+    /** Most heartbeats request no response, unless the member has yet to confirm {@code round} or its recovery. */
+    void sendPeriodicHeartbeat(long round) {
+        boolean needsResponse = acknowledgedRound < round || isRecovering() || state.tick >= responseRequestTick;
+        sendHeartbeat(needsResponse ? round : 0);
     }
 
     void sendHeartbeat(long round) {

@@ -9,6 +9,9 @@ public final class Ticks {
     /** The period of heartbeats and of the retransmission of probes and state requests. */
     static final int HEARTBEAT = 2;
 
+    /** How long after a member's heartbeat response the next one is requested. */
+    static final int RESPONSE_REQUEST = 8;
+
     /** How long after contact with a leader a replica refuses pre-votes. */
     static final int LEADER_CONTACT = 10;
 

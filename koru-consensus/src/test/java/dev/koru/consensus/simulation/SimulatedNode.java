@@ -46,7 +46,13 @@ public final class SimulatedNode {
     public void start() {
         environment = new LossyEnvironment(machine.start(), () -> messageFaultProbability);
         host = new RaftHost(
-                environment, Port.CONTROLLER_RAFT, "cluster", getName(), this::findAddress, environment.getDisk());
+                environment,
+                Port.CONTROLLER_RAFT,
+                environment.createEventLoop("raft-inbound"),
+                "cluster",
+                getName(),
+                this::findAddress,
+                environment.getDisk());
         stateMachine = new HashStateMachine(history, getName());
         log = host.openGroup(GROUP_NAME, environment.createEventLoop("group"), stateMachine, options);
         if (!desiredNodes.isEmpty()) {

@@ -24,14 +24,14 @@ public final class PartitionHost {
     private volatile @Nullable PartitionReplica replica;
     private boolean deleting;
 
-    private PartitionHost(NodeServices services, int partitionId) {
+    private PartitionHost(NodeServices services, int partitionId, EventLoop eventLoop) {
         this.services = services;
         this.partitionId = partitionId;
-        eventLoop = services.context().environment().createEventLoop("ingest-" + toGroupName(partitionId));
+        this.eventLoop = eventLoop;
     }
 
-    public static PartitionHost start(NodeServices services, int partitionId) {
-        PartitionHost host = new PartitionHost(services, partitionId);
+    public static PartitionHost start(NodeServices services, int partitionId, EventLoop eventLoop) {
+        PartitionHost host = new PartitionHost(services, partitionId, eventLoop);
         host.eventLoop.execute(host::openReplica);
         host.eventLoop.scheduleRepeating(TICK_PERIOD, host::runTick);
         return host;

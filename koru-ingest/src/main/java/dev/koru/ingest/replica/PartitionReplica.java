@@ -2,6 +2,7 @@ package dev.koru.ingest.replica;
 
 import dev.koru.consensus.LogStatus;
 import dev.koru.ingest.segment.SegmentArchiver;
+import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.ingest.state.PartitionStateMachine;
 import java.util.Optional;
@@ -27,7 +28,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     PartitionReplica(ReplicaContext context) {
         this.context = context;
         StorageServices storage = context.services().storage();
-        store = storage.createStore(context.getGroupName(), context.eventLoop());
+        store = storage.createStore(context.getGroupName(), context.eventLoop(), this::fetchFromLeader);
         archiver = storage.createArchiver(store, context.getGroupName(), context.eventLoop());
         log = new PartitionLog(
                 context,
@@ -113,6 +114,15 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
                 .raftHost()
                 .deleteGroup(context.getGroupName())
                 .thenComposeAsync(deleted -> store.deleteAll(), context.eventLoop());
+    }
+
+    private CompletableFuture<Optional<byte[]>> fetchFromLeader(SegmentId id) {
+        return log.getGroup()
+                .getStatus()
+                .leaderName()
+                .filter(name -> !name.equals(context.getNodeName()))
+                .map(name -> fetcher.fetchNewSegment(name, id))
+                .orElse(CompletableFuture.completedFuture(Optional.empty()));
     }
 
     private void runMaintenance() {

@@ -3,6 +3,7 @@ package dev.koru.ingest.replica;
 import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.protocol.wire.IngestRequest;
+import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.SegmentQuery;
 import dev.koru.protocol.wire.Topology;
@@ -16,16 +17,18 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies missing and corrupt segments from other nodes, one at a time, on connections of its own. */
+/** Copies new, missing and corrupt segments from other nodes, on connections of its own. */
 final class SegmentFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFetcher.class);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration NEW_SEGMENT_TIMEOUT = Duration.ofSeconds(1);
     private static final long RETRY_DELAY_MILLIS = 5000;
 
     private final ReplicaContext context;
     private final SegmentStore store;
     private final ReplicaStatuses statuses;
     private final PeerClient client;
+    private final PeerClient newSegmentClient;
     private long nextRepairMillis = Long.MIN_VALUE;
     private boolean closed;
 
@@ -34,6 +37,17 @@ final class SegmentFetcher {
         this.store = store;
         this.statuses = statuses;
         client = new PeerClient(context, FETCH_TIMEOUT);
+        newSegmentClient = new PeerClient(context, NEW_SEGMENT_TIMEOUT);
+    }
+
+    /** Fetches a segment that was just sealed, which costs less than encoding it. The result is empty on any failure. */
+    CompletableFuture<Optional<byte[]>> fetchNewSegment(String nodeName, SegmentId id) {
+        return closed
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : newSegmentClient
+                        .sendRequest(nodeName, createRequest(id))
+                        .thenApply(response -> response.filter(IngestResponse::hasSegment)
+                                .map(found -> found.getSegment().toByteArray()));
     }
 
     /** Starts a pass over the missing segments, unless one is in progress or has just ended. */
@@ -74,6 +88,7 @@ final class SegmentFetcher {
     void close() {
         closed = true;
         client.closeConnections();
+        newSegmentClient.closeConnections();
     }
 
     private void repairNextSegment(Iterator<SegmentId> missing, Set<String> sources) {
@@ -107,18 +122,21 @@ final class SegmentFetcher {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         String nodeName = candidates.next();
-        SegmentQuery.Builder query =
-                SegmentQuery.newBuilder().setSegmentNumber(id.number()).setGeneration(id.generation());
-        return client.sendRequest(nodeName, IngestRequest.newBuilder().setSegmentQuery(query))
-                .thenCompose(response -> {
-                    if (response.isEmpty()) {
-                        sources.remove(nodeName);
-                    } else if (response.get().hasSegment()) {
-                        return CompletableFuture.completedFuture(
-                                Optional.of(response.get().getSegment().toByteArray()));
-                    }
-                    return fetchSegment(id, candidates, sources);
-                });
+        return client.sendRequest(nodeName, createRequest(id)).thenCompose(response -> {
+            if (response.isEmpty()) {
+                sources.remove(nodeName);
+            } else if (response.get().hasSegment()) {
+                return CompletableFuture.completedFuture(
+                        Optional.of(response.get().getSegment().toByteArray()));
+            }
+            return fetchSegment(id, candidates, sources);
+        });
+    }
+
+    private static IngestRequest.Builder createRequest(SegmentId id) {
+        return IngestRequest.newBuilder()
+                .setSegmentQuery(
+                        SegmentQuery.newBuilder().setSegmentNumber(id.number()).setGeneration(id.generation()));
     }
 
     private List<String> listReachablePeers() {

@@ -35,11 +35,12 @@ public final class StorageServices {
         archive = archiveDisk.map(disk -> new Archive(disk, environment.createWorker("ingest-archive")));
     }
 
-    SegmentStore createStore(String groupName, EventLoop eventLoop) {
+    SegmentStore createStore(String groupName, EventLoop eventLoop, SegmentStore.PeerSource peerSource) {
         return new SegmentStore(
                 new SegmentFiles(segmentDisk, groupName, nodeName),
                 new BlockingWorker(segmentWorker, eventLoop),
-                reservedBytes);
+                reservedBytes,
+                peerSource);
     }
 
     Optional<SegmentArchiver> createArchiver(SegmentStore store, String groupName, EventLoop eventLoop) {

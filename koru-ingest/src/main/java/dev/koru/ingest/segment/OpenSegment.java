@@ -7,13 +7,13 @@ import dev.koru.ingest.proto.SegmentRows;
  * The blocks that were stored since the last seal. They are durable through the log and its snapshots. Not thread-safe.
  *
  * <p>A row is the stream index and the size of the rest as 32-bit integers, the varints first sequence, shape, arrival
- * offset and age, and the encoded reports.
+ * offset and age, and the encoded reports. The stream table can be inherited, so a stream can have no rows.
  */
 public final class OpenSegment {
-
-    private final ByteWriter streams = new ByteWriter(0);
-    private final ByteWriter streamKeys = new ByteWriter(0);
+    private final ByteWriter streams;
+    private final ByteWriter streamKeys;
     private final ByteWriter rows;
+    private final long firstStreamNumber;
     private int streamCount;
     private int rowCount;
     private long reportCount;
@@ -21,12 +21,23 @@ public final class OpenSegment {
     private long minArrivalEpochMillis = Long.MAX_VALUE;
     private long maxArrivalEpochMillis = Long.MIN_VALUE;
 
-    public OpenSegment(int expectedBytes) {
+    public OpenSegment() {
+        this(1);
+    }
+
+    private OpenSegment(long firstStreamNumber) {
+        this(firstStreamNumber, new ByteWriter(0), new ByteWriter(0), 0);
+    }
+
+    private OpenSegment(long firstStreamNumber, ByteWriter streams, ByteWriter streamKeys, int expectedBytes) {
+        this.firstStreamNumber = firstStreamNumber;
+        this.streams = streams;
+        this.streamKeys = streamKeys;
         rows = new ByteWriter(expectedBytes);
     }
 
     public static OpenSegment fromRows(SegmentRows captured) {
-        OpenSegment segment = new OpenSegment(0);
+        OpenSegment segment = new OpenSegment(captured.getFirstStreamNumber());
         segment.streams.writeBytes(captured.getStreams());
         segment.streamKeys.writeBytes(captured.getStreamKeys());
         segment.streamCount = captured.getStreamCount();
@@ -37,6 +48,25 @@ public final class OpenSegment {
         segment.minArrivalEpochMillis = captured.getMinArrivalEpochMillis();
         segment.maxArrivalEpochMillis = captured.getMaxArrivalEpochMillis();
         return segment;
+    }
+
+    /** Returns an empty successor. With {@code keepsStreams} it inherits the stream table, unless that is too large. */
+    public OpenSegment createSuccessor(boolean keepsStreams) {
+        if (!keepsStreams || streams.getSize() > rows.getSize() / 2) {
+            return new OpenSegment(firstStreamNumber + streamCount);
+        }
+        OpenSegment successor = new OpenSegment(firstStreamNumber, streams, streamKeys, getSizeBytes());
+        successor.streamCount = streamCount;
+        return successor;
+    }
+
+    /** Streams are numbered from 1 across all segments. Returns the number of the stream at index 0. */
+    public long getFirstStreamNumber() {
+        return firstStreamNumber;
+    }
+
+    public boolean hasRows() {
+        return rowCount > 0;
     }
 
     /** Returns the index of the new stream. The file orders streams by {@code robotId}, so that their names compress. */
@@ -76,6 +106,7 @@ public final class OpenSegment {
                 .setRows(rows.toByteString())
                 .setStreamKeys(streamKeys.toByteString())
                 .setStreamCount(streamCount)
+                .setFirstStreamNumber(firstStreamNumber)
                 .setRowCount(rowCount)
                 .setReportCount(reportCount)
                 .setBaseEpochMillis(baseEpochMillis)

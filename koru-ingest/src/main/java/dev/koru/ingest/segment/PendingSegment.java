@@ -2,6 +2,7 @@ package dev.koru.ingest.segment;
 
 import dev.koru.ingest.proto.SegmentRows;
 import java.io.IOException;
+import java.util.Optional;
 
 /** A sealed segment that may not be on disk yet. The segment worker and a snapshot writer can race to write it. */
 final class PendingSegment {
@@ -26,10 +27,10 @@ final class PendingSegment {
         return writtenBytes == 0 ? SegmentEncoder.encodeSegment(rows) : files.readSegment(id);
     }
 
-    /** Writes the file unless an earlier call did, and returns its size. */
-    synchronized long writeOnce(SegmentFiles files) throws IOException {
+    /** Writes the file unless an earlier call did, and returns its size. {@code peerCopy} saves encoding it. */
+    synchronized long writeOnce(SegmentFiles files, Optional<byte[]> peerCopy) throws IOException {
         if (writtenBytes == 0) {
-            byte[] content = SegmentEncoder.encodeSegment(rows);
+            byte[] content = peerCopy.orElseGet(() -> SegmentEncoder.encodeSegment(rows));
             files.writeSegment(id, content);
             writtenBytes = content.length;
         }

@@ -44,6 +44,9 @@ public final class SegmentEncoder {
         ByteWriter sortedStreams = new ByteWriter(streams.length);
         for (long key : sortStreams(keys)) {
             int index = (int) key;
+            if (streamOffsets[index] == streamOffsets[index + 1]) {
+                continue;
+            }
             int startOffset = index == 0 ? 0 : keys.get(2 * index - 1);
             sortedStreams.writeBytes(streams, startOffset, keys.get(2 * index + 1) - startOffset);
             groupedRows.setPosition(streamOffsets[index]);

@@ -2,7 +2,9 @@ package dev.koru.ingest.segment;
 
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.protocol.runtime.Futures;
 import java.io.Flushable;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,9 +42,17 @@ public final class SegmentStore implements SegmentSink {
             long storedBytes,
             long storedReportCount) {}
 
+    /** Supplies files that another replica has encoded. */
+    @FunctionalInterface
+    public interface PeerSource {
+        /** The future completes within a timeout, on the event loop. It is empty if this replica must encode the file. */
+        CompletableFuture<Optional<byte[]>> fetchCopy(SegmentId id);
+    }
+
     private final SegmentFiles files;
     private final BlockingWorker worker;
     private final long reservedBytes;
+    private final PeerSource peerSource;
     private final Deque<PendingSegment> pendingSegments = new ArrayDeque<>();
     private final NavigableMap<SegmentId, Long> storedSizes =
             new TreeMap<>(Comparator.comparingLong(SegmentId::number).thenComparing(SegmentId::directoryName));
@@ -56,7 +66,8 @@ public final class SegmentStore implements SegmentSink {
     private boolean maintaining;
     private String writeFailure = "";
 
-    public SegmentStore(SegmentFiles files, BlockingWorker worker, long reservedBytes) {
+    public SegmentStore(SegmentFiles files, BlockingWorker worker, long reservedBytes, PeerSource peerSource) {
+        this.peerSource = peerSource;
         this.files = files;
         this.worker = worker;
         this.reservedBytes = reservedBytes;
@@ -79,7 +90,7 @@ public final class SegmentStore implements SegmentSink {
         List<PendingSegment> captured = List.copyOf(pendingSegments);
         return () -> {
             for (PendingSegment segment : captured) {
-                segment.writeOnce(files);
+                segment.writeOnce(files, Optional.empty());
             }
         };
     }
@@ -218,16 +229,25 @@ public final class SegmentStore implements SegmentSink {
             return;
         }
         writing = true;
-        worker.submitTask(() -> segment.writeOnce(files)).whenComplete((sizeBytes, failure) -> {
-            writing = false;
-            writeFailure =
-                    failure == null ? "" : "segment " + segment.getId() + " cannot be written: " + failure.getMessage();
-            if (failure == null) {
-                pendingSegments.remove(segment);
-                recordStored(segment.getId(), sizeBytes);
-                writeNextSegment();
-            }
-        });
+        // A replica that is behind, or whose last write failed, does not depend on a peer.
+        CompletableFuture<Optional<byte[]>> peerCopy = pendingSegments.size() == 1 && writeFailure.isEmpty()
+                ? peerSource.fetchCopy(segment.getId())
+                : CompletableFuture.completedFuture(Optional.empty());
+        peerCopy.thenCompose(copy -> pendingSegments.contains(segment)
+                        ? worker.submitTask(() -> segment.writeOnce(files, copy))
+                        : CompletableFuture.failedFuture(new IOException("the replica was deleted")))
+                .whenComplete((sizeBytes, failure) -> {
+                    writing = false;
+                    writeFailure = failure == null
+                            ? ""
+                            : "segment " + segment.getId() + " cannot be written: "
+                                    + Futures.unwrapFailure(failure).getMessage();
+                    if (failure == null) {
+                        pendingSegments.remove(segment);
+                        recordStored(segment.getId(), sizeBytes);
+                        writeNextSegment();
+                    }
+                });
     }
 
     private void recordStored(SegmentId id, long sizeBytes) {

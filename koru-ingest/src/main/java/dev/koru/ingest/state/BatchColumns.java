@@ -1,57 +1,35 @@
 package dev.koru.ingest.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.protocol.report.ColumnReader;
+import dev.koru.protocol.report.ReportColumn;
+import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.SummaryBatch;
 
-/** Checks that the columns of a batch are consistent, before any of its rows is applied. */
+/** Unpacks the columns of a batch and checks that they are consistent, before any of its rows is applied. */
 final class BatchColumns {
     private BatchColumns() {}
 
-    static void validateBatch(SummaryBatch batch) throws InvalidProtocolBufferException {
-        checkLengths(
-                batch.getRobotIdsCount(),
-                batch.getBootIdsCount(),
-                batch.getWaitMillisCount(),
-                batch.getSequencesCount(),
-                batch.getModelIndexesCount(),
-                batch.getAgeMillisCount(),
-                batch.getWorkingMillisCount(),
-                batch.getPickAttemptCountsCount(),
-                batch.getEventFlagsCount());
-        for (int row = 0; row < batch.getRobotIdsCount(); row++) {
-            checkModelIndex(batch.getModelIndexes(row), batch.getModelIdsCount());
+    static void unpackBatch(SummaryBatch batch, ColumnReader<SummaryColumn> columns)
+            throws InvalidProtocolBufferException {
+        columns.unpackColumns(batch.getColumns());
+        for (int row = 0; row < columns.getRowCount(); row++) {
+            checkModelIndex(columns.getInt(row, SummaryColumn.MODEL_INDEX), batch.getModelIdsCount());
         }
     }
 
-    static void validateBatch(ReportBatch batch) throws InvalidProtocolBufferException {
-        checkLengths(
-                batch.getRobotIdsCount(),
-                batch.getEarlierBootsCount(),
-                batch.getWaitMillisCount(),
-                batch.getSizeBytesCount(),
-                batch.getSiteIdsCount(),
-                batch.getBootIdsCount(),
-                batch.getFirstSequencesCount(),
-                batch.getReportCountsCount(),
-                batch.getModelIndexesCount(),
-                batch.getAgeMillisCount());
+    static void unpackBatch(ReportBatch batch, ColumnReader<ReportColumn> columns)
+            throws InvalidProtocolBufferException {
+        columns.unpackColumns(batch.getColumns());
         long totalBytes = 0;
-        for (int row = 0; row < batch.getRobotIdsCount(); row++) {
-            checkModelIndex(batch.getModelIndexes(row), batch.getModelIdsCount());
-            totalBytes += Integer.toUnsignedLong(batch.getSizeBytes(row));
+        for (int row = 0; row < columns.getRowCount(); row++) {
+            checkModelIndex(columns.getInt(row, ReportColumn.MODEL_INDEX), batch.getModelIdsCount());
+            totalBytes += Integer.toUnsignedLong(columns.getInt(row, ReportColumn.SIZE_BYTES));
         }
         if (totalBytes != batch.getReports().size()) {
             throw new InvalidProtocolBufferException(
                     "reports has " + batch.getReports().size() + " bytes, expected " + totalBytes);
-        }
-    }
-
-    private static void checkLengths(int rowCount, int... lengths) throws InvalidProtocolBufferException {
-        for (int length : lengths) {
-            if (length != rowCount) {
-                throw new InvalidProtocolBufferException("a column has " + length + " rows, expected " + rowCount);
-            }
         }
     }
 

@@ -11,10 +11,14 @@ import dev.koru.ingest.proto.PartitionSnapshot;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.ingest.segment.OpenSegment;
 import dev.koru.ingest.segment.SegmentCatalog;
+import dev.koru.protocol.report.ColumnReader;
+import dev.koru.protocol.report.ReportColumn;
+import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.Batch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
@@ -38,8 +42,14 @@ final class PartitionState {
     long clockMillis;
     long term;
 
+    // The columns of the batch that is being applied. Their arrays are reused, and are not part of a snapshot.
+    final ColumnReader<SummaryColumn> summaryColumns = new ColumnReader<>(SummaryColumn.class);
+    final ColumnReader<ReportColumn> reportColumns = new ColumnReader<>(ReportColumn.class);
+
     /** Keeps the compiler from removing the loads that prefetch robot state. It has no meaning. */
     long prefetchChecksum;
+
+    private final BitSet siteIds = new BitSet();
 
     private PartitionState(
             PartitionSnapshot snapshot, PartitionMonitor monitor, OpenSegment openSegment, RobotRows rows) {
@@ -55,7 +65,7 @@ final class PartitionState {
 
     static PartitionState createEmpty() {
         return new PartitionState(
-                PartitionSnapshot.getDefaultInstance(), new PartitionMonitor(), new OpenSegment(0), new RobotRows(0));
+                PartitionSnapshot.getDefaultInstance(), new PartitionMonitor(), new OpenSegment(), new RobotRows(0));
     }
 
     static PartitionState readSnapshot(InputStream input) throws IOException {
@@ -77,7 +87,7 @@ final class PartitionState {
             state.robots.allocateSlot(robot);
             robot.restoreSnapshot(saved);
         }
-        state.robots.assignIds(state.configuration.getInventory());
+        state.indexInventory(state.configuration.getInventory());
         return state;
     }
 
@@ -123,10 +133,21 @@ final class PartitionState {
         return slots;
     }
 
+    void indexInventory(PartitionInventory inventory) {
+        robots.assignIds(inventory);
+        siteIds.clear();
+        for (int siteId = 0; siteId < inventory.getSiteNamesCount(); siteId++) {
+            siteIds.set(siteId, !inventory.getSiteNames(siteId).isEmpty());
+        }
+    }
+
+    boolean hasSite(int siteId) {
+        return siteId >= 0 && siteIds.get(siteId);
+    }
+
     /** Returns the empty string unless the site belongs to this partition. */
     String getSiteName(int siteId) {
-        PartitionInventory inventory = configuration.getInventory();
-        return siteId >= 0 && siteId < inventory.getSiteNamesCount() ? inventory.getSiteNames(siteId) : "";
+        return hasSite(siteId) ? configuration.getInventory().getSiteNames(siteId) : "";
     }
 
     void maskSilence() {

@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 /** Applies the entries of a partition's log. It runs on the partition's event loop, and reads no clock of its own. */
 public final class PartitionStateMachine implements StateMachine<ApplyResult> {
     public static final int ENTRY_FORMAT_VERSION = 1;
-    /** The open segment is sealed at each multiple of this on the log clock, so that archives stay current. */
+    /** The open segment is sealed at each multiple of this on the log clock, so that archives and stream tables stay current. */
     private static final long SEAL_PERIOD_MILLIS = Duration.ofMinutes(10).toMillis();
 
     /** Receives the events of the log on the partition's event loop. */
@@ -74,7 +74,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
             result = ApplyResult.createEmpty("the batch is malformed: " + e.getMessage());
         }
         if (state.openSegment.getSizeBytes() >= entry.getSealThresholdBytes()) {
-            sealSegment();
+            sealSegment(true);
         }
         listener.onStateChanged();
         return result;
@@ -138,7 +138,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
 
     private void advanceClock(long clockMillis) {
         if (clockMillis / SEAL_PERIOD_MILLIS != state.clockMillis / SEAL_PERIOD_MILLIS) {
-            sealSegment();
+            sealSegment(false);
         }
         boolean stalled = clockMillis - state.clockMillis > PartitionState.MAX_DELAY_MILLIS;
         if (stalled || position.term() != state.term) {
@@ -160,7 +160,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         PartitionConfiguration previous = state.configuration;
         PartitionConfiguration.Builder merged = change.toBuilder();
         if (change.hasInventory()) {
-            state.robots.assignIds(change.getInventory());
+            state.indexInventory(change.getInventory());
         } else {
             merged.setInventory(previous.getInventory());
         }
@@ -188,13 +188,14 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         return ApplyResult.APPLIED;
     }
 
-    private void sealSegment() {
-        if (state.openSegment.getSizeBytes() == 0) {
+    private void sealSegment(boolean keepsStreams) {
+        OpenSegment sealed = state.openSegment;
+        state.openSegment = sealed.createSuccessor(keepsStreams);
+        if (!sealed.hasRows()) {
             return;
         }
-        SegmentRows rows = state.openSegment.captureRows();
+        SegmentRows rows = sealed.captureRows();
         long segmentNumber = state.catalog.nextSegmentNumber();
-        state.openSegment = new OpenSegment(state.openSegment.getSizeBytes());
         state.catalog = state.catalog.withSegment(rows, position.generation(), state.clockMillis);
         segments.addSegment(state.catalog.findSegment(segmentNumber).orElseThrow(), rows);
         segments.setCatalog(state.catalog);

@@ -1,12 +1,13 @@
 package dev.koru.ingest.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.koru.gate.monitor.PartitionMonitor;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
 import dev.koru.ingest.state.RobotRows.Field;
+import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.ReportBatchWriter;
+import dev.koru.protocol.report.ReportColumn;
 import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Batch;
@@ -19,33 +20,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one report batch: stores and counts the reports whose sequence numbers are new, and flags the late ones. */
 final class ReportApplier {
-    /** A report is late if it is too old for the gate when it enters the log, or if it is from an earlier boot. */
-    private static final long LATE_AGE_MILLIS = PartitionMonitor.SILENCE_TIMEOUT_MILLIS;
 
     private static final long MAX_SEQUENCE = 1L << 62;
 
     private final PartitionState state;
     private final RobotRows robotRows;
     private final ReportBatch batch;
+    private final ColumnReader<ReportColumn> columns;
     private final byte[] reports;
     private final ReportCursor cursor;
     private final int[] slots;
     private final long batchAgeMillis;
     private final long epochMillis;
 
-    ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, long epochMillis) {
+    ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, long epochMillis)
+            throws InvalidProtocolBufferException {
         this.state = state;
         this.batch = batch;
         this.epochMillis = epochMillis;
         robotRows = state.robots.rows;
         reports = batch.getReports().toByteArray();
         cursor = new ReportCursor(reports);
-        slots = state.useSlots(envelope, batch.getRobotIdsCount(), batch::getRobotIds);
+        columns = state.reportColumns;
+        BatchColumns.unpackBatch(batch, columns);
+        slots = state.useSlots(envelope, columns.getRowCount(), row -> columns.getInt(row, ReportColumn.ROBOT_ID));
         batchAgeMillis = Integer.toUnsignedLong(envelope.getAgeMillis());
     }
 
-    ApplyResult applyBatch() throws InvalidProtocolBufferException {
-        BatchColumns.validateBatch(batch);
+    ApplyResult applyBatch() {
         prefetchRobots();
         ReportCounts before = ReportCounters.toCounts(state.totals, 0);
         Set<Integer> refusedRobotIds = applyRows();
@@ -74,9 +76,9 @@ final class ReportApplier {
         int offset = 0;
         for (int row = 0; row < slots.length; row++) {
             if (!applyRow(row, offset)) {
-                refusedRobotIds.add(batch.getRobotIds(row));
+                refusedRobotIds.add(columns.getInt(row, ReportColumn.ROBOT_ID));
             }
-            offset += batch.getSizeBytes(row);
+            offset += columns.getInt(row, ReportColumn.SIZE_BYTES);
         }
         return refusedRobotIds;
     }
@@ -85,21 +87,22 @@ final class ReportApplier {
     private boolean applyRow(int row, int offset) {
         int slot = slots[row];
         EncodedBlock block = new EncodedBlock(
-                batch.getFirstSequences(row),
-                batch.getReportCounts(row),
-                batch.getAgeMillis(row),
+                columns.getLong(row, ReportColumn.FIRST_SEQUENCE),
+                columns.getInt(row, ReportColumn.REPORT_COUNT),
+                columns.getLong(row, ReportColumn.AGE_MILLIS),
                 reports,
                 offset,
-                batch.getSizeBytes(row));
+                columns.getInt(row, ReportColumn.SIZE_BYTES));
         ReportCounters counters = new ReportCounters();
-        long spanMillis = hasValidHeader(block, batch.getSiteIds(row)) ? countReports(block, counters) : -1;
+        long spanMillis =
+                hasValidHeader(block, columns.getInt(row, ReportColumn.SITE_ID)) ? countReports(block, counters) : -1;
         if (slot == RobotRows.NO_SLOT || spanMillis < 0) {
             return false;
         }
         long timelyMillis = getMaxTimelyAge(row) - block.ageMillis();
         boolean partlyLate = timelyMillis >= 0 && timelyMillis < spanMillis;
         if (!partlyLate
-                && robotRows.get(slot, Field.TAIL_BOOT_ID) == batch.getBootIds(row)
+                && robotRows.get(slot, Field.TAIL_BOOT_ID) == columns.getLong(row, ReportColumn.BOOT_ID)
                 && robotRows.get(slot, Field.TAIL_NEXT_SEQUENCE) == block.firstSequence()) {
             robotRows.set(slot, Field.TAIL_NEXT_SEQUENCE, block.getLastSequence() + 1);
         } else {
@@ -119,7 +122,7 @@ final class ReportApplier {
     /** Marks a range as stored. Returns the parts of it that are new, or null if the robot is at a limit. */
     private @Nullable List<RangeSet.Range> recordRange(int row, long first, long last) {
         RobotState robot = state.robots.getRobot(slots[row]);
-        BootState boot = robot.useBoot(batch.getBootIds(row));
+        BootState boot = robot.useBoot(columns.getLong(row, ReportColumn.BOOT_ID));
         if (boot == null || !robot.canStoreRange(boot, first, last)) {
             return null;
         }
@@ -159,32 +162,34 @@ final class ReportApplier {
     /** Continues the stream of the robot's last block if possible. */
     private int findStreamIndex(int row) {
         int slot = slots[row];
-        long segmentTag = state.catalog.nextSegmentNumber() + 1;
-        long bootId = batch.getBootIds(row);
-        int siteId = batch.getSiteIds(row);
-        long modelId = batch.getModelIds(batch.getModelIndexes(row));
-        if (robotRows.get(slot, Field.STREAM_POSITION) >>> Integer.SIZE != segmentTag
+        long firstStreamNumber = state.openSegment.getFirstStreamNumber();
+        long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
+        int siteId = columns.getInt(row, ReportColumn.SITE_ID);
+        long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
+        if (robotRows.get(slot, Field.STREAM_NUMBER) < firstStreamNumber
                 || robotRows.get(slot, Field.STREAM_BOOT_ID) != bootId
                 || robotRows.get(slot, Field.STREAM_SITE_ID) != siteId
                 || robotRows.get(slot, Field.STREAM_MODEL_ID) != modelId) {
             RobotState robot = state.robots.getRobot(slot);
             int streamIndex = state.openSegment.addStream(
                     robot.id, new ReportStream(robot.name, state.getSiteName(siteId), bootId, modelId));
-            robotRows.set(slot, Field.STREAM_POSITION, (segmentTag << Integer.SIZE) | streamIndex);
+            robotRows.set(slot, Field.STREAM_NUMBER, firstStreamNumber + streamIndex);
             robotRows.set(slot, Field.STREAM_BOOT_ID, bootId);
             robotRows.set(slot, Field.STREAM_SITE_ID, siteId);
             robotRows.set(slot, Field.STREAM_MODEL_ID, modelId);
         }
-        return (int) robotRows.get(slot, Field.STREAM_POSITION);
+        return (int) (robotRows.get(slot, Field.STREAM_NUMBER) - firstStreamNumber);
     }
 
     private long getMillisSinceArrival(int row) {
-        return batchAgeMillis + Integer.toUnsignedLong(batch.getWaitMillis(row));
+        return batchAgeMillis + Integer.toUnsignedLong(columns.getInt(row, ReportColumn.WAIT_MILLIS));
     }
 
     /** Returns the highest age in milliseconds, on arrival at the gateway, of a report that is not late now. */
     private long getMaxTimelyAge(int row) {
-        return batch.getEarlierBoots(row) ? -1 : LATE_AGE_MILLIS - getMillisSinceArrival(row);
+        return columns.getInt(row, ReportColumn.EARLIER_BOOT) != 0
+                ? -1
+                : RobotLimits.LATE_AGE_MILLIS - getMillisSinceArrival(row);
     }
 
     private boolean hasValidHeader(EncodedBlock block, int siteId) {
@@ -193,8 +198,7 @@ final class ReportApplier {
                 && block.reportCount() > 0
                 && block.ageMillis() >= 0
                 && (block.isGap() || block.reportCount() <= RobotLimits.MAX_REPORTS_PER_BLOCK)
-                && (siteId == ReportBatchWriter.REMOVED_SITE_ID
-                        || !state.getSiteName(siteId).isEmpty());
+                && (siteId == ReportBatchWriter.REMOVED_SITE_ID || state.hasSite(siteId));
     }
 
     /** Returns the time from the end of the block's first report to the end of its last, or -1 if it is malformed. */

@@ -24,8 +24,8 @@ final class RobotRows {
         TAIL_BOOT_ID,
         /** The last stored range of that boot ends before this sequence number. 0 until the first block. */
         TAIL_NEXT_SEQUENCE,
-        /** The number of the segment that has the last block, plus 1, in the high half, and its stream index in the low. */
-        STREAM_POSITION,
+        /** The stream of the last block, or 0. */
+        STREAM_NUMBER,
         STREAM_BOOT_ID,
         STREAM_SITE_ID,
         STREAM_MODEL_ID

@@ -2,7 +2,9 @@ package dev.koru.ingest.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.ingest.state.RobotRows.Field;
+import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.SummaryBatchWriter;
+import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.SummaryBatch;
 import java.util.Arrays;
@@ -15,6 +17,7 @@ final class SummaryApplier {
     private final PartitionState state;
     private final RobotRows robotRows;
     private final SummaryBatch batch;
+    private final ColumnReader<SummaryColumn> columns;
     private final int[] slots;
     private final long sealMillis;
     private final Set<Integer> refusedRobotIds = new TreeSet<>();
@@ -23,17 +26,18 @@ final class SummaryApplier {
     private long lateCount;
     private long duplicateCount;
 
-    SummaryApplier(PartitionState state, Batch envelope, SummaryBatch batch) {
+    SummaryApplier(PartitionState state, Batch envelope, SummaryBatch batch) throws InvalidProtocolBufferException {
         this.state = state;
         this.batch = batch;
         robotRows = state.robots.rows;
-        slots = state.useSlots(envelope, batch.getRobotIdsCount(), batch::getRobotIds);
+        columns = state.summaryColumns;
+        BatchColumns.unpackBatch(batch, columns);
+        slots = state.useSlots(envelope, columns.getRowCount(), row -> columns.getInt(row, SummaryColumn.ROBOT_ID));
         sealMillis = state.clockMillis - Integer.toUnsignedLong(envelope.getAgeMillis());
         gatewayFault = !state.hasGeneration(envelope);
     }
 
-    ApplyResult applyBatch() throws InvalidProtocolBufferException {
-        BatchColumns.validateBatch(batch);
+    ApplyResult applyBatch() {
         prefetchRobots();
         int[] waitMillis = applyRows();
         if (gatewayFault) {
@@ -53,7 +57,8 @@ final class SummaryApplier {
         long checksum = 0;
         for (int row = 0; row < slots.length; row++) {
             if (slots[row] != RobotRows.NO_SLOT) {
-                checksum += robotRows.touchSummaryFields(slots[row]) + state.monitor.touchRobot(batch.getRobotIds(row));
+                checksum += robotRows.touchSummaryFields(slots[row])
+                        + state.monitor.touchRobot(columns.getInt(row, SummaryColumn.ROBOT_ID));
             }
         }
         state.prefetchChecksum = checksum;
@@ -70,10 +75,10 @@ final class SummaryApplier {
             if (!applyRow(
                     row,
                     hasChange ? batch.getChanges(changeIndex++) : SummaryBatch.ConnectionChange.getDefaultInstance())) {
-                refusedRobotIds.add(batch.getRobotIds(row));
+                refusedRobotIds.add(columns.getInt(row, SummaryColumn.ROBOT_ID));
             }
-            if (batch.getSequences(row) != 0) {
-                waitMillis[summaryCount++] = batch.getWaitMillis(row);
+            if (columns.getLong(row, SummaryColumn.SEQUENCE) != 0) {
+                waitMillis[summaryCount++] = columns.getInt(row, SummaryColumn.WAIT_MILLIS);
             }
         }
         return Arrays.copyOf(waitMillis, summaryCount);
@@ -82,7 +87,7 @@ final class SummaryApplier {
     /** Returns false if the row is refused. */
     private boolean applyRow(int row, SummaryBatch.ConnectionChange change) {
         int slot = slots[row];
-        long bootId = batch.getBootIds(row);
+        long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
         long arrivalMillis = getArrivalMillis(row);
         gatewayFault |= change.getGatewayFault() || state.clockMillis - arrivalMillis > PartitionState.MAX_DELAY_MILLIS;
         if (slot == RobotRows.NO_SLOT) {
@@ -134,7 +139,7 @@ final class SummaryApplier {
 
     /** Returns the new highest sequence number of the row's boot. */
     private long applySummary(int row, long highestSequence) {
-        long sequence = batch.getSequences(row);
+        long sequence = columns.getLong(row, SummaryColumn.SEQUENCE);
         if (sequence <= highestSequence) {
             duplicateCount += sequence == 0 ? 0 : 1;
             return highestSequence;
@@ -147,21 +152,21 @@ final class SummaryApplier {
     }
 
     private boolean scoreSummary(int row) {
-        int flags = batch.getEventFlags(row);
+        int flags = columns.getInt(row, SummaryColumn.EVENT_FLAGS);
         return state.monitor.addSummary(
-                batch.getRobotIds(row),
-                getArrivalMillis(row) - Integer.toUnsignedLong(batch.getAgeMillis(row)),
-                batch.getWorkingMillis(row),
-                batch.getModelIds(batch.getModelIndexes(row)),
+                columns.getInt(row, SummaryColumn.ROBOT_ID),
+                getArrivalMillis(row) - Integer.toUnsignedLong(columns.getInt(row, SummaryColumn.AGE_MILLIS)),
+                columns.getInt(row, SummaryColumn.WORKING_MILLIS),
+                batch.getModelIds(columns.getInt(row, SummaryColumn.MODEL_INDEX)),
                 Integer.bitCount(flags & SummaryBatchWriter.TAKEOVER_FLAG),
                 Integer.bitCount(flags & SummaryBatchWriter.STUCK_FLAG),
                 Integer.bitCount(flags & SummaryBatchWriter.SAFETY_STOP_FLAG),
                 Integer.bitCount(flags & SummaryBatchWriter.PICK_FAILURE_FLAG),
-                batch.getPickAttemptCounts(row),
+                columns.getInt(row, SummaryColumn.PICK_ATTEMPT_COUNT),
                 (flags & SummaryBatchWriter.CRASH_FLAG) != 0);
     }
 
     private long getArrivalMillis(int row) {
-        return sealMillis - Integer.toUnsignedLong(batch.getWaitMillis(row));
+        return sealMillis - Integer.toUnsignedLong(columns.getInt(row, SummaryColumn.WAIT_MILLIS));
     }
 }

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SegmentEncoderTest {
     @Property(seed = "4", tries = 50)
     void restoresExtremeValuesInStreamOrder(@ForAll List<Long> values) throws IOException {
-        OpenSegment segment = new OpenSegment(0);
+        OpenSegment segment = new OpenSegment();
         List<ReportStream> streams = IntStream.range(0, 4)
                 .mapToObj(index -> new ReportStream("róbot-" + index, "site", -index, Long.MIN_VALUE))
                 .toList();
@@ -91,7 +91,7 @@ class SegmentEncoderTest {
     /** One report per robot and second, with random jitter in the arrival time, the age and the interval. */
     static SegmentRows createJitteredRows(int robotCount, int sizeBytes) {
         SplittableRandom random = new SplittableRandom(5);
-        OpenSegment segment = new OpenSegment(0);
+        OpenSegment segment = new OpenSegment();
         List<Integer> robotIds =
                 new ArrayList<>(IntStream.range(0, robotCount).boxed().toList());
         Collections.shuffle(robotIds, new Random(5));

@@ -10,6 +10,8 @@ import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SegmentStoreTest {
@@ -21,10 +23,43 @@ class SegmentStoreTest {
     private final BlockingWorker worker =
             new BlockingWorker(environment.createWorker("disk"), environment.createEventLoop("partition"));
     private final SegmentFiles files = new SegmentFiles(environment.getDisk(), "partition-0", "a");
-    private final SegmentStore store = new SegmentStore(files, worker, 0);
+    private CompletableFuture<Optional<byte[]>> peerCopy = CompletableFuture.completedFuture(Optional.empty());
+    private final SegmentStore store = new SegmentStore(files, worker, 0, id -> peerCopy);
+
+    @Test
+    void storesPeerCopyInsteadOfEncoding() throws IOException {
+        byte[] content = SegmentEncoder.encodeSegment(SegmentEncoderTest.createJitteredRows(2, 100));
+        peerCopy = CompletableFuture.completedFuture(Optional.of(content));
+        SegmentId id = sealSegment(0);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(files.readSegment(id)).isEqualTo(content);
+    }
+
+    @Test
+    void encodesSegmentIfPeerCopyIsCorrupt() throws IOException {
+        peerCopy = CompletableFuture.completedFuture(Optional.of(new byte[100]));
+        SegmentId id = sealSegment(0);
+        runSeconds(2, () -> store.runMaintenance(expired -> true));
+
+        assertThat(files.readSegment(id)).isEqualTo(SegmentEncoder.encodeSegment(ROWS));
+        assertThat(store.getStorageProblem()).isEmpty();
+    }
+
+    @Test
+    void discardsPeerCopyThatArrivesAfterDeletion() {
+        peerCopy = new CompletableFuture<>();
+        sealSegment(0);
+        simulation.awaitResult(store.deleteAll(), Duration.ofSeconds(1));
+        peerCopy.complete(Optional.of(SegmentEncoder.encodeSegment(ROWS)));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(environment.getDisk().exists("partition-0")).isFalse();
+    }
 
     @Test
     void snapshotMakesPendingSegmentsDurable() throws IOException {
+        peerCopy = new CompletableFuture<>();
         SegmentId id = sealSegment(0);
 
         store.capturePendingWrites().flush();

@@ -15,6 +15,7 @@ import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.TotalsQuery;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -60,6 +62,25 @@ class ReportApplierTest {
 
         assertThat(partition.getCounts().getReportCount()).isEqualTo(3);
         assertThat(partition.getCounts().getLateReportCount()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsStreamsAcrossSealsAndSnapshots() throws IOException {
+        List<Tuple> expected = new ArrayList<>();
+        for (int step = 0; step < 3000; step++) {
+            int robotId = step / 700 + step % 2;
+            partition.clockMillis += 500;
+            partition.applyReports(createReportFrame(robotId, step + 1, 1));
+            expected.add(tuple(TestFleet.createFleet().getRobotNames(robotId), step + 1L));
+            if (step % 450 == 0) {
+                partition.restartFromSnapshot();
+            }
+        }
+
+        assertThat(partition.catalog.nextSegmentNumber()).isGreaterThan(10);
+        assertThat(partition.readReports())
+                .extracting(StoredReport::getRobotName, StoredReport::getSequence)
+                .containsExactlyInAnyOrderElementsOf(expected);
     }
 
     @Test

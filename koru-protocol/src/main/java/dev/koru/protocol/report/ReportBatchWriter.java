@@ -13,22 +13,23 @@ public final class ReportBatchWriter extends BatchWriter {
 
     private static final int ROW_BYTES = 24;
 
-    private final ReportBatch.Builder batch = ReportBatch.newBuilder();
+    private final ColumnWriter<ReportColumn> columns = new ColumnWriter<>(ReportColumn.class);
     private byte[] reports = new byte[0];
     private int reportBytes;
 
     public void addBlock(int robotId, long currentBootId, int waitMillis, ReportBlock block) {
         int sizeBytes = block.getReports().size();
-        batch.addRobotIds(robotId)
-                .addEarlierBoots(block.getBootId() != currentBootId)
-                .addWaitMillis(waitMillis)
-                .addSizeBytes(sizeBytes)
-                .addSiteIds(block.getSiteId())
-                .addBootIds(block.getBootId())
-                .addFirstSequences(block.getFirstSequence())
-                .addReportCounts(block.getReportCount())
-                .addModelIndexes(getModelIndex(block.getModelId()))
-                .addAgeMillis(block.getAgeMillis());
+        columns.addRow()
+                .set(ReportColumn.ROBOT_ID, robotId)
+                .set(ReportColumn.EARLIER_BOOT, block.getBootId() == currentBootId ? 0 : 1)
+                .set(ReportColumn.WAIT_MILLIS, waitMillis)
+                .set(ReportColumn.SIZE_BYTES, sizeBytes)
+                .set(ReportColumn.SITE_ID, block.getSiteId())
+                .set(ReportColumn.MODEL_INDEX, getModelIndex(block.getModelId()))
+                .set(ReportColumn.BOOT_ID, block.getBootId())
+                .set(ReportColumn.FIRST_SEQUENCE, block.getFirstSequence())
+                .set(ReportColumn.REPORT_COUNT, block.getReportCount())
+                .set(ReportColumn.AGE_MILLIS, block.getAgeMillis());
         if (reportBytes + sizeBytes > reports.length) {
             reports = Arrays.copyOf(reports, 2 * (reportBytes + sizeBytes));
         }
@@ -38,12 +39,14 @@ public final class ReportBatchWriter extends BatchWriter {
 
     @Override
     public int estimateSizeBytes() {
-        return ROW_BYTES * batch.getRobotIdsCount() + reportBytes;
+        return ROW_BYTES * columns.getRowCount() + reportBytes;
     }
 
     @Override
     public ByteString finishBatch() {
-        return batch.addAllModelIds(getModelIds())
+        return ReportBatch.newBuilder()
+                .setColumns(columns.packColumns())
+                .addAllModelIds(getModelIds())
                 .setReports(UnsafeByteOperations.unsafeWrap(reports, 0, reportBytes))
                 .build()
                 .toByteString();

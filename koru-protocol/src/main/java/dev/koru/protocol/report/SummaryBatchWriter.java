@@ -17,6 +17,7 @@ public final class SummaryBatchWriter extends BatchWriter {
     private static final int ROW_BYTES = 24;
 
     private final SummaryBatch.Builder batch = SummaryBatch.newBuilder();
+    private final ColumnWriter<SummaryColumn> columns = new ColumnWriter<>(SummaryColumn.class);
 
     public SummaryBatchWriter(long gatewayBootId) {
         batch.setGatewayBootId(gatewayBootId);
@@ -42,31 +43,37 @@ public final class SummaryBatchWriter extends BatchWriter {
 
     @Override
     public int estimateSizeBytes() {
-        return ROW_BYTES * (batch.getRobotIdsCount() + 2 * batch.getChangesCount());
+        return ROW_BYTES * (columns.getRowCount() + 2 * batch.getChangesCount());
     }
 
     @Override
     public ByteString finishBatch() {
-        return batch.addAllModelIds(getModelIds()).build().toByteString();
+        return batch.setColumns(columns.packColumns())
+                .addAllModelIds(getModelIds())
+                .build()
+                .toByteString();
     }
 
     private SummaryBatch.ConnectionChange.Builder createChange() {
-        return SummaryBatch.ConnectionChange.newBuilder().setRowIndex(batch.getRobotIdsCount());
+        return SummaryBatch.ConnectionChange.newBuilder().setRowIndex(columns.getRowCount());
     }
 
     private void addRow(int robotId, long bootId, int waitMillis, Summary summary) {
-        batch.addRobotIds(robotId)
-                .addBootIds(bootId)
-                .addWaitMillis(waitMillis)
-                .addSequences(summary.getSequence())
-                .addModelIndexes(getModelIndex(summary.getModelId()))
-                .addAgeMillis(summary.getAgeMillis())
-                .addWorkingMillis(summary.getWorkingMillis())
-                .addPickAttemptCounts(summary.getPickAttemptCount())
-                .addEventFlags((summary.getTakeoverCount() > 0 ? TAKEOVER_FLAG : 0)
-                        | (summary.getStuckCount() > 0 ? STUCK_FLAG : 0)
-                        | (summary.getSafetyStopCount() > 0 ? SAFETY_STOP_FLAG : 0)
-                        | (summary.getPickFailureCount() > 0 ? PICK_FAILURE_FLAG : 0)
-                        | (summary.getCrashed() || summary.getSelfReverted() ? CRASH_FLAG : 0));
+        columns.addRow()
+                .set(SummaryColumn.ROBOT_ID, robotId)
+                .set(SummaryColumn.BOOT_ID, bootId)
+                .set(SummaryColumn.WAIT_MILLIS, waitMillis)
+                .set(SummaryColumn.SEQUENCE, summary.getSequence())
+                .set(SummaryColumn.MODEL_INDEX, getModelIndex(summary.getModelId()))
+                .set(SummaryColumn.AGE_MILLIS, summary.getAgeMillis())
+                .set(SummaryColumn.WORKING_MILLIS, summary.getWorkingMillis())
+                .set(SummaryColumn.PICK_ATTEMPT_COUNT, summary.getPickAttemptCount())
+                .set(
+                        SummaryColumn.EVENT_FLAGS,
+                        (summary.getTakeoverCount() > 0 ? TAKEOVER_FLAG : 0)
+                                | (summary.getStuckCount() > 0 ? STUCK_FLAG : 0)
+                                | (summary.getSafetyStopCount() > 0 ? SAFETY_STOP_FLAG : 0)
+                                | (summary.getPickFailureCount() > 0 ? PICK_FAILURE_FLAG : 0)
+                                | (summary.getCrashed() || summary.getSelfReverted() ? CRASH_FLAG : 0));
     }
 }

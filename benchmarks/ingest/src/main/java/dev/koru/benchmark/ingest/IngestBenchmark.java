@@ -23,9 +23,8 @@ public final class IngestBenchmark implements Callable<Integer> {
     private enum Variant {
         KORU,
         KORU_WITH_SUMMARIES,
-        
-        KAFKA_BLOCK_RECORDS,
-        KAFKA_BATCH_RECORDS
+
+        KAFKA
     }
 
     /** A condition that reads files or sockets. */
@@ -48,10 +47,10 @@ public final class IngestBenchmark implements Callable<Integer> {
     private int partitionCount = 1;
 
     @Option(names = "--warmup-seconds", description = "The unmeasured time before each measurement.")
-    private int warmupSeconds = 90;
+    private int warmupSeconds = 480;
 
     @Option(names = "--seconds", description = "The duration of each measurement.")
-    private int measuredSeconds = 60;
+    private int measuredSeconds = 120;
 
     @Option(names = "--repeats", description = "How often to run all variants in turn, each time with the next seed.")
     private int repeatCount = 3;
@@ -62,7 +61,9 @@ public final class IngestBenchmark implements Callable<Integer> {
     @Option(names = "--kafka-compression", description = "The producers' compression.type.")
     private String kafkaCompression = "lz4";
 
-    @Option(names = "--kafka-linger-ms", description = "The producers' linger.ms. Above 100, it merges gateway batches.")
+    @Option(
+            names = "--kafka-linger-ms",
+            description = "The producers' linger.ms. Above 100, it merges gateway batches.")
     private int kafkaLingerMillis = 10;
 
     @Option(
@@ -120,10 +121,7 @@ public final class IngestBenchmark implements Callable<Integer> {
         return switch (variant) {
             case KORU -> new KoruSystem(processes, workload, false);
             case KORU_WITH_SUMMARIES -> new KoruSystem(processes, workload, true);
-            case KAFKA_BLOCK_RECORDS ->
-                new KafkaSystem(processes, workload, KafkaSystem.RecordSize.BLOCK, kafkaCompression, kafkaLingerMillis);
-            case KAFKA_BATCH_RECORDS ->
-                new KafkaSystem(processes, workload, KafkaSystem.RecordSize.BATCH, kafkaCompression, kafkaLingerMillis);
+            case KAFKA -> new KafkaSystem(processes, workload, kafkaCompression, kafkaLingerMillis);
         };
     }
 

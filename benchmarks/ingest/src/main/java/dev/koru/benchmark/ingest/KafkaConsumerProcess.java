@@ -1,17 +1,15 @@
 package dev.koru.benchmark.ingest;
-import java.util.Arrays;
-import dev.koru.protocol.report.ReportCursor;
 
-import dev.koru.ingest.encoding.RangeSet;
-import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.ColumnReader;
+import dev.koru.protocol.report.ReportColumn;
+import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.wire.ReportBatch;
-import dev.koru.protocol.wire.ReportBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -27,9 +25,10 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  */
 final class KafkaConsumerProcess {
     /** Indexed by robot id. The workload has one boot per robot and no reordering, so it needs no range set. */
-private long[] lastSequences = {};
+    private long[] lastSequences = {};
 
-private long reportCount;
+    private final ColumnReader<ReportColumn> columns = new ColumnReader<>(ReportColumn.class);
+    private long reportCount;
     private long pickAttemptCount;
 
     private KafkaConsumerProcess() {}
@@ -74,25 +73,26 @@ private long reportCount;
     }
 
     /** The workload repeats whole blocks only, so a block that overlaps a stored range is a duplicate. */
-    private void countBatch(ReportBatch batch) {
-ReportCursor cursor = new ReportCursor(batch.getReports().toByteArray());
-int offset = 0;
-for (int row = 0; row < batch.getRobotIdsCount(); row++) {
-cursor.selectRange(offset, batch.getSizeBytes(row));
-offset += batch.getSizeBytes(row);
-long firstSequence = batch.getFirstSequences(row);
-long lastSequence = firstSequence + batch.getReportCounts(row) - 1;
-int robotId = batch.getRobotIds(row);
-if (robotId >= lastSequences.length) {
-lastSequences = Arrays.copyOf(lastSequences, 2 * robotId + 1);
-}
-if (firstSequence > lastSequences[robotId]) {
-lastSequences[robotId] = lastSequence;
-for (; cursor.hasRemaining(); reportCount++) {
-cursor.readReport();
-pickAttemptCount += cursor.getPickAttemptCount();
-}
-}
-}
-}
+    private void countBatch(ReportBatch batch) throws IOException {
+        columns.unpackColumns(batch.getColumns());
+        ReportCursor cursor = new ReportCursor(batch.getReports().toByteArray());
+        int offset = 0;
+        for (int row = 0; row < columns.getRowCount(); row++) {
+            int sizeBytes = columns.getInt(row, ReportColumn.SIZE_BYTES);
+            cursor.selectRange(offset, sizeBytes);
+            offset += sizeBytes;
+            long firstSequence = columns.getLong(row, ReportColumn.FIRST_SEQUENCE);
+            int robotId = columns.getInt(row, ReportColumn.ROBOT_ID);
+            if (robotId >= lastSequences.length) {
+                lastSequences = Arrays.copyOf(lastSequences, 2 * robotId + 1);
+            }
+            if (firstSequence > lastSequences[robotId]) {
+                lastSequences[robotId] = firstSequence + columns.getInt(row, ReportColumn.REPORT_COUNT) - 1;
+                for (; cursor.hasRemaining(); reportCount++) {
+                    cursor.readReport();
+                    pickAttemptCount += cursor.getPickAttemptCount();
+                }
+            }
+        }
+    }
 }

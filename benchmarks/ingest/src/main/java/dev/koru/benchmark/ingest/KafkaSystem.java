@@ -1,9 +1,6 @@
 package dev.koru.benchmark.ingest;
 
-import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.system.FreePorts;
-import dev.koru.protocol.wire.ReportBatch;
-import dev.koru.protocol.wire.ReportBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -23,7 +19,8 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
- * Three Kafka brokers that fsync each append, and one consumer process. Kafka runs without TLS, and its producers'
+ * Three Kafka brokers that fsync each append, and one consumer process. A record is one gateway batch.
+ * Kafka runs without TLS, and its producers'
  * compression is not counted, because they stand for the gateways.
  */
 final class KafkaSystem implements IngestSystem {
@@ -37,25 +34,15 @@ final class KafkaSystem implements IngestSystem {
             controller.listener.names=CONTROLLER
             controller.quorum.voters=%s
             log.dirs=%s
-            num.network.threads=2
-            num.io.threads=4
+            num.network.threads=1
+            num.io.threads=1
             """;
 
-    /** What one Kafka record holds. Each value is a serialized {@link ReportBatch}. */
-    enum RecordSize {
-        
-        BLOCK,
-        BATCH
-    }
-
-    private final RecordSize recordSize;
     private final Path totalsFile;
     private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
 
-    KafkaSystem(
-            ServerProcesses processes, Workload workload, RecordSize recordSize, String compression, int lingerMillis)
-            throws IOException {
-        this.recordSize = recordSize;
+    KafkaSystem(ServerProcesses processes, Workload workload, String compression, int lingerMillis) throws IOException {
+
         String servers = startBrokers(processes);
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
             IngestBenchmark.waitUntil(
@@ -105,24 +92,18 @@ final class KafkaSystem implements IngestSystem {
 
     @Override
     public Acknowledgements sendBatch(Workload.GatewayBatch batch) {
-        List<CompletableFuture<?>> acknowledgements = new ArrayList<>();
-        for (List<Workload.Frame> frames : splitBatch(batch.frames())) {
-            CompletableFuture<Object> acknowledgement = new CompletableFuture<>();
-            acknowledgements.add(acknowledgement);
-            producers
-                    .get(batch.gateway())
-                    .send(
-                            new ProducerRecord<>(TOPIC, batch.partition(), null, Workload.encodeFrames(frames).toByteArray()),
-                            (metadata, failure) -> {
-                                if (failure == null) {
-                                    acknowledgement.complete(metadata);
-                                } else {
-                                    acknowledgement.completeExceptionally(failure);
-                                }
-                            });
-        }
-        CompletableFuture<?> all = CompletableFuture.allOf(acknowledgements.toArray(CompletableFuture[]::new));
-        return new Acknowledgements(all, all);
+        CompletableFuture<Object> acknowledgement = new CompletableFuture<>();
+        byte[] value = Workload.encodeFrames(batch.frames()).toByteArray();
+        producers
+                .get(batch.gateway())
+                .send(new ProducerRecord<>(TOPIC, batch.partition(), null, value), (metadata, failure) -> {
+                    if (failure == null) {
+                        acknowledgement.complete(metadata);
+                    } else {
+                        acknowledgement.completeExceptionally(failure);
+                    }
+                });
+        return new Acknowledgements(acknowledgement, acknowledgement);
     }
 
     @Override
@@ -135,11 +116,7 @@ final class KafkaSystem implements IngestSystem {
         producers.forEach(producer -> producer.close(Duration.ZERO));
     }
 
-    private List<List<Workload.Frame>> splitBatch(List<Workload.Frame> frames) {
-return recordSize == RecordSize.BATCH ? List.of(frames) : frames.stream().map(List::of).toList();
-}
-
-private static String startBrokers(ServerProcesses processes) throws IOException {
+    private static String startBrokers(ServerProcesses processes) throws IOException {
         List<Integer> ports = FreePorts.findBasePorts(BROKER_COUNT);
         String voters = IntStream.range(0, BROKER_COUNT)
                 .mapToObj(id -> id + "@127.0.0.1:" + (ports.get(id) + 1))

@@ -1,15 +1,13 @@
 package dev.koru.benchmark.ingest;
-import dev.koru.protocol.wire.ReportFrame;
-import com.google.protobuf.ByteString;
-import dev.koru.protocol.report.SummaryBatchWriter;
 
-import com.google.protobuf.MessageLite;
+import com.google.protobuf.ByteString;
 import dev.koru.controller.state.PartitionPlacement;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.cluster.NodeContext;
 import dev.koru.protocol.cluster.NodeDirectory;
 import dev.koru.protocol.cluster.PartitionClient;
 import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.runtime.Connection;
 import dev.koru.protocol.runtime.ConnectionListener;
 import dev.koru.protocol.runtime.EventLoop;
@@ -25,12 +23,11 @@ import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
-import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportCounts;
+import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Summary;
-import dev.koru.protocol.wire.SummaryBatch;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.protocol.wire.TotalsQuery;
 import dev.koru.protocol.wire.ViewUpdate;
@@ -115,7 +112,8 @@ final class KoruSystem implements IngestSystem {
     @Override
     public Acknowledgements sendBatch(Workload.GatewayBatch batch) {
         Lanes lanes = lanesByPartition[batch.partition()][batch.gateway()];
-        IngestRequest.Builder reportRequest = IngestRequest.newBuilder().setReportBatch(wrapBatch(Workload.encodeFrames(batch.frames())));
+        IngestRequest.Builder reportRequest =
+                IngestRequest.newBuilder().setReportBatch(wrapBatch(Workload.encodeFrames(batch.frames())));
         Optional<IngestRequest.Builder> summaryRequest = sendsSummaries
                 ? Optional.of(IngestRequest.newBuilder().setSummaryBatch(wrapBatch(summarizeBatch(batch))))
                 : Optional.empty();
@@ -158,10 +156,10 @@ final class KoruSystem implements IngestSystem {
     }
 
     private static ByteString summarizeBatch(Workload.GatewayBatch batch) {
-SummaryBatchWriter summaries = new SummaryBatchWriter(batch.gateway());
-for (Workload.Frame frame : batch.frames()) {
-ReportBlock block = frame.block();
-Summary.Builder summary = Summary.newBuilder()
+        SummaryBatchWriter summaries = new SummaryBatchWriter(batch.gateway());
+        for (Workload.Frame frame : batch.frames()) {
+            ReportBlock block = frame.block();
+            Summary.Builder summary = Summary.newBuilder()
                     .setSequence(block.getFirstSequence())
                     .setSiteId(block.getSiteId())
                     .setModelId(block.getModelId())
@@ -173,12 +171,16 @@ Summary.Builder summary = Summary.newBuilder()
                     report -> summary.setStuckCount(summary.getStuckCount() + report.stuckCount())
                             .setTakeoverCount(summary.getTakeoverCount() + report.takeoverCount())
                             .setPickAttemptCount(summary.getPickAttemptCount() + report.pickAttemptCount()));
-            summaries.addFrame(frame.robotId(), block.getBootId(), frame.waitMillis(), ReportFrame.newBuilder().addSummaries(summary).build());
-}
-return summaries.finishBatch();
-}
+            summaries.addFrame(
+                    frame.robotId(),
+                    block.getBootId(),
+                    frame.waitMillis(),
+                    ReportFrame.newBuilder().addSummaries(summary).build());
+        }
+        return summaries.finishBatch();
+    }
 
-private static Topology createTopology(int partitionCount) {
+    private static Topology createTopology(int partitionCount) {
         List<Topology.Node> nodes = new ArrayList<>();
         for (int basePort : FreePorts.findBasePorts(REPLICA_COUNT + 1)) {
             boolean isDriver = nodes.isEmpty();

@@ -1,11 +1,11 @@
 package dev.koru.benchmark.ingest;
-import java.util.stream.IntStream;
-import java.util.List;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -27,9 +27,12 @@ final class LoadGenerator {
 
     void offerLoad(int seconds) {
         for (long endTick = tick + (long) seconds * Workload.TICKS_PER_SECOND; tick < endTick; tick++) {
-List<Workload.GatewayBatch> batches = IntStream.range(0, Workload.GATEWAY_COUNT).mapToObj(gateway -> workload.createBatches(tick, gateway)).flatMap(Arrays::stream).toList();
-long dueNanos = startNanos + (tick + 1) * TICK_NANOS;
-while (System.nanoTime() - dueNanos < 0) {
+            List<Workload.GatewayBatch> batches = IntStream.range(0, Workload.GATEWAY_COUNT)
+                    .mapToObj(gateway -> workload.createBatches(tick, gateway))
+                    .flatMap(Arrays::stream)
+                    .toList();
+            long dueNanos = startNanos + (tick + 1) * TICK_NANOS;
+            while (System.nanoTime() - dueNanos < 0) {
                 LockSupport.parkNanos(dueNanos - System.nanoTime());
             }
             batches.forEach(batch -> sendBatch(batch, dueNanos));

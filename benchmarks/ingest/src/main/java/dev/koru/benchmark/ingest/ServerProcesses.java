@@ -31,6 +31,7 @@ final class ServerProcesses implements AutoCloseable {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms1400m",
                 "-Xmx1400m",
+                "-XX:+AlwaysPreTouch",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=50",
                 "-XX:ActiveProcessorCount=4",

@@ -1,20 +1,19 @@
 package dev.koru.benchmark.ingest;
-import java.util.Collections;
-import java.util.ArrayList;
-import dev.koru.protocol.report.ReportBatchWriter;
-import java.util.Comparator;
 
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportBlock;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A seeded report stream as gateways would batch it. Each robot sends one frame per second, at a random phase.
@@ -32,22 +31,24 @@ final class Workload {
 
     /** The frames of one gateway for one partition in one tick. */
     record GatewayBatch(int gateway, int partition, List<Frame> frames) {
-int countReports() {
-return frames.stream().mapToInt(frame -> frame.block().getReportCount()).sum();
-}
-}
+        int countReports() {
+            return frames.stream()
+                    .mapToInt(frame -> frame.block().getReportCount())
+                    .sum();
+        }
+    }
 
-/** One block of a robot, and how long it waited at the gateway. */
-record Frame(int robotId, int waitMillis, ReportBlock block) {}
+    /** One block of a robot, and how long it waited at the gateway. */
+    record Frame(int robotId, int waitMillis, ReportBlock block) {}
 
-/** Sums over distinct reports. */
+    /** Sums over distinct reports. */
     record Totals(long reportCount, long pickAttemptCount) {}
 
     private final SplittableRandom random;
     private final int partitionCount;
     private final FleetTable fleet;
     private final int[] arrivalOrder;
-private final long[] bootIds;
+    private final long[] bootIds;
     private final long[] lastSequences;
     private final double reportsPerWeight;
     private long reportCount;
@@ -72,20 +73,25 @@ private final long[] bootIds;
         }
         fleet = builder.build();
         bootIds = random.longs(robotCount).toArray();
-        arrivalOrder = IntStream.range(0, robotCount).boxed().sorted(Comparator.comparingLong(robot -> bootIds[robot])).mapToInt(Integer::intValue).toArray();
-lastSequences = new long[robotCount];
+        arrivalOrder = IntStream.range(0, robotCount)
+                .boxed()
+                .sorted(Comparator.comparingLong(robot -> bootIds[robot]))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        lastSequences = new long[robotCount];
         reportsPerWeight = (double) reportsPerSecond
                 / IntStream.range(0, robotCount).map(this::getWeight).sum();
     }
 
     /** Returns a serialized {@link ReportBatch}, which is the input of both systems. */
-static ByteString encodeFrames(List<Frame> frames) {
-ReportBatchWriter writer = new ReportBatchWriter();
-frames.forEach(frame -> writer.addBlock(frame.robotId(), frame.block().getBootId(), frame.waitMillis(), frame.block()));
-return writer.finishBatch();
-}
+    static ByteString encodeFrames(List<Frame> frames) {
+        ReportBatchWriter writer = new ReportBatchWriter();
+        frames.forEach(frame ->
+                writer.addBlock(frame.robotId(), frame.block().getBootId(), frame.waitMillis(), frame.block()));
+        return writer.finishBatch();
+    }
 
-FleetTable getFleet() {
+    FleetTable getFleet() {
         return fleet;
     }
 
@@ -98,16 +104,22 @@ FleetTable getFleet() {
     }
 
     GatewayBatch[] createBatches(long tick, int gateway) {
-        GatewayBatch[] batches = IntStream.range(0, partitionCount).mapToObj(partition -> new GatewayBatch(gateway, partition, new ArrayList<>())).toArray(GatewayBatch[]::new);
-for (int index = (int) (tick % TICKS_PER_SECOND) * GATEWAY_COUNT + gateway; index < arrivalOrder.length; index += TICKS_PER_SECOND * GATEWAY_COUNT) {
-int robot = arrivalOrder[index];
-Frame frame = new Frame(robot, random.nextInt(TICK_MILLIS), createBlock(robot));
-batches[getSite(robot) % partitionCount].frames().addAll(Collections.nCopies(random.nextInt(100) == 0 ? 2 : 1, frame));
-}
-return batches;
-}
+        GatewayBatch[] batches = IntStream.range(0, partitionCount)
+                .mapToObj(partition -> new GatewayBatch(gateway, partition, new ArrayList<>()))
+                .toArray(GatewayBatch[]::new);
+        for (int index = (int) (tick % TICKS_PER_SECOND) * GATEWAY_COUNT + gateway;
+                index < arrivalOrder.length;
+                index += TICKS_PER_SECOND * GATEWAY_COUNT) {
+            int robot = arrivalOrder[index];
+            Frame frame = new Frame(robot, random.nextInt(TICK_MILLIS), createBlock(robot));
+            batches[getSite(robot) % partitionCount]
+                    .frames()
+                    .addAll(Collections.nCopies(random.nextInt(100) == 0 ? 2 : 1, frame));
+        }
+        return batches;
+    }
 
-private ReportBlock createBlock(int robot) {
+    private ReportBlock createBlock(int robot) {
         int blockCount = Math.max(1, (int) (reportsPerWeight * getWeight(robot) + random.nextDouble()));
         ByteArrayOutputStream encoded = new ByteArrayOutputStream();
         for (int index = 0; index < blockCount; index++) {

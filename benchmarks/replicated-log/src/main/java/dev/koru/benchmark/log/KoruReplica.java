@@ -46,6 +46,7 @@ final class KoruReplica implements BenchmarkReplica {
         log = new RaftHost(
                         environment,
                         Port.INGEST_RAFT,
+                        environment.createEventLoop("raft-inbound"),
                         GROUP_NAME,
                         nodeName,
                         name -> Optional.of(getAddress(name)),

@@ -1,0 +1,83 @@
+package dev.koru.protocol.report;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.protocol.wire.PackedColumns;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Unpacks {@link PackedColumns} into arrays that it reuses. Not thread-safe.
+ *
+ * @param <C> the columns, in their serialized order
+ */
+public final class ColumnReader<C extends Enum<C>> {
+    private final long[][] columns;
+    private long[] words = new long[1];
+    private int rowCount;
+
+    public ColumnReader(Class<C> columnType) {
+        columns = new long[columnType.getEnumConstants().length][0];
+    }
+
+    static long getSizeBytes(int rowCount, int bitWidth) {
+        return (Integer.toUnsignedLong(rowCount) * bitWidth + Long.SIZE - 1) / Long.SIZE * Long.BYTES;
+    }
+
+    /** Replaces the rows with those of {@code packed}. */
+    public void unpackColumns(PackedColumns packed) throws InvalidProtocolBufferException {
+        validateColumns(packed);
+        rowCount = packed.getRowCount();
+        if (rowCount >= words.length) {
+            words = new long[2 * rowCount];
+            Arrays.setAll(columns, index -> new long[words.length]);
+        }
+        for (int index = 0; index < columns.length; index++) {
+            unpackColumn(packed.getColumns(index), columns[index]);
+        }
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public long getLong(int row, C column) {
+        return columns[column.ordinal()][row];
+    }
+
+    public int getInt(int row, C column) {
+        return (int) getLong(row, column);
+    }
+
+    private void validateColumns(PackedColumns packed) throws InvalidProtocolBufferException {
+        if (packed.getColumnsCount() != columns.length) {
+            throw new InvalidProtocolBufferException(
+                    "it has " + packed.getColumnsCount() + " columns, expected " + columns.length);
+        }
+        for (PackedColumns.Column column : packed.getColumnsList()) {
+            int bitWidth = column.getBitWidth();
+            int sizeBytes = column.getWords().size();
+            if (bitWidth < 1 || bitWidth > Long.SIZE || sizeBytes != getSizeBytes(packed.getRowCount(), bitWidth)) {
+                throw new InvalidProtocolBufferException("a column has %d bytes for row_count %d and bit_width %d"
+                        .formatted(sizeBytes, packed.getRowCount(), bitWidth));
+            }
+        }
+    }
+
+    private void unpackColumn(PackedColumns.Column column, long[] values) {
+        column.getWords()
+                .asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .get(words, 0, column.getWords().size() / Long.BYTES);
+        long minimum = column.getMinimum();
+        int bitWidth = column.getBitWidth();
+        long mask = -1L >>> (Long.SIZE - bitWidth);
+        long bitOffset = 0;
+        for (int row = 0; row < rowCount; row++, bitOffset += bitWidth) {
+            int index = (int) (bitOffset >>> 6);
+            int shift = (int) bitOffset & 63;
+            // The next word is shifted in two steps, because a shift by 64 has no effect.
+            values[row] = minimum + (((words[index] >>> shift) | (words[index + 1] << 1 << (63 - shift))) & mask);
+        }
+    }
+}
