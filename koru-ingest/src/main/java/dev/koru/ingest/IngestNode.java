@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The ingest role: runs the partition replicas that the topology assigns to this node. Thread-safe. */
@@ -30,12 +29,12 @@ public final class IngestNode {
     private static final String DIRECTORY_NAME = "ingest";
 
     private final NodeServices services;
-    private final Function<String, EventLoop> eventLoopFactory;
+    private final EventLoop raftLoop;
     private final Map<Integer, PartitionHost> hosts = new ConcurrentSkipListMap<>();
 
-    private IngestNode(NodeServices services, Function<String, EventLoop> eventLoopFactory) {
-        this.eventLoopFactory = eventLoopFactory;
+    private IngestNode(NodeServices services, EventLoop raftLoop) {
         this.services = services;
+        this.raftLoop = raftLoop;
     }
 
     /** Creates this node's replicas of a new cluster in {@code dataDisk}. The node must be stopped. */
@@ -74,11 +73,11 @@ public final class IngestNode {
             throws IOException {
         Environment environment = context.environment();
         Disk dataDisk = environment.getDisk();
-        Function<String, EventLoop> eventLoopFactory = createEventLoopFactory(context);
+        EventLoop raftLoop = environment.createEventLoop("ingest-raft");
         RaftHost raftHost = new RaftHost(
                 environment,
                 Port.INGEST_RAFT,
-                eventLoopFactory.apply("raft-inbound"),
+                raftLoop,
                 context.clusterId(),
                 context.nodeName(),
                 context.directory(),
@@ -99,11 +98,12 @@ public final class IngestNode {
                         storage,
                         controllers,
                         new IngestMetrics(registry)),
-                eventLoopFactory);
+                raftLoop);
         listStoredPartitions(dataDisk).forEach(node::addHost);
         listAssignedPartitions(context.directory().getTopology(), context.nodeName())
                 .forEach(node::addHost);
-        EventLoop serverLoop = eventLoopFactory.apply("ingest-server");
+        // No partition runs on this thread, so the age of a batch includes its wait for a busy partition.
+        EventLoop serverLoop = environment.createEventLoop("ingest-server");
         PauseDetector pauseDetector = new PauseDetector(serverLoop);
         environment
                 .getNetwork()
@@ -129,19 +129,15 @@ public final class IngestNode {
     }
 
     private void addHost(int partitionId) {
-        hosts.computeIfAbsent(
-                partitionId,
-                id -> PartitionHost.start(
-                        services, id, eventLoopFactory.apply("ingest-" + PartitionHost.toGroupName(id))));
+        hosts.computeIfAbsent(partitionId, id -> PartitionHost.start(services, id, selectEventLoop(id)));
     }
 
-    /** A cluster's only partition shares a thread with the sockets. One of several would stall the others' messages. */
-    private static Function<String, EventLoop> createEventLoopFactory(NodeContext context) {
-        if (context.directory().getTopology().getPartitionsCount() != 1) {
-            return context.environment()::createEventLoop;
-        }
-        EventLoop sharedLoop = context.environment().createEventLoop("ingest-partition");
-        return name -> sharedLoop;
+    /** A cluster's only partition shares the thread of the Raft sockets. One of several would stall the others' messages. */
+    private EventLoop selectEventLoop(int partitionId) {
+        NodeContext context = services.context();
+        return context.directory().getTopology().getPartitionsCount() == 1
+                ? raftLoop
+                : context.environment().createEventLoop("ingest-" + PartitionHost.toGroupName(partitionId));
     }
 
     private static List<Integer> listAssignedPartitions(Topology topology, String nodeName) {
