@@ -146,12 +146,28 @@ public final class ReportSpool {
     }
 
     private void enqueueBlock(SpoolBlock block) {
-        unsentBytes += mergeInto(unsentBlocks, block);
+        if (unsentBlocks.isEmpty() || unsentBlocks.getLast().durationMillis() < RobotLimits.LATE_AGE_MILLIS) {
+            unsentBytes += mergeInto(unsentBlocks, block);
+        } else {
+            mergeLateBlock();
+            unsentBlocks.addLast(block);
+            unsentBytes += block.getSizeBytes();
+        }
         while (unsentBytes > capacityBytes) {
             SpoolBlock oldest = unsentBlocks.removeFirst();
             unsentBytes -= oldest.getSizeBytes();
             mergeInto(unsentGaps, oldest.toGap());
         }
+    }
+
+    /** Reports join the large blocks of the backlog only once they are late, so that the timely ones can be sent first. */
+    private void mergeLateBlock() {
+        SpoolBlock recent = unsentBlocks.removeLast();
+        SpoolBlock late = unsentBlocks.pollLast();
+        if (late != null) {
+            unsentBytes += mergeInto(unsentBlocks, late) - late.getSizeBytes();
+        }
+        unsentBlocks.addLast(recent);
     }
 
     /** Returns the growth of {@code queue} in bytes. */

@@ -85,6 +85,20 @@ class ReportSpoolTest extends SingleRobotFixture {
     }
 
     @Test
+    void timelyReportsOfAnOutageAreNotMergedIntoTheBacklog() {
+        cluster.gateways.forEach(gateway -> gateway.machine.kill());
+        robot.submitReports(NORMAL_REPORT, 3000);
+        cluster.gateways.forEach(FakeGateway::start);
+        drainSpool();
+
+        assertSequencesDeliveredOnce(3000);
+        assertThat(cluster.listBlocks())
+                .filteredOn(block -> block.getAgeMillis() <= RobotLimits.LATE_AGE_MILLIS)
+                .isNotEmpty()
+                .allMatch(block -> block.getReportCount() <= 10);
+    }
+
+    @Test
     void sustainsNineThousandReportsPerSecondOverASlowLink() {
         cluster.simulation.getNetwork().setLatency(Duration.ofMillis(100));
         for (int index = 0; index < 20_000; index++) {
