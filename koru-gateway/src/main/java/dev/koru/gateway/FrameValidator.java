@@ -2,12 +2,14 @@ package dev.koru.gateway;
 
 import static dev.koru.protocol.report.HealthReport.checkRange;
 
-import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Checks a frame before it can enter a replicated log. A violation is an {@link IllegalArgumentException}. */
 final class FrameValidator {
@@ -19,9 +21,10 @@ final class FrameValidator {
 
     private FrameValidator() {}
 
-    static void validateFrame(ReportFrame frame) {
+    /** Returns the totals of each block. */
+    static List<BlockTotals> validateFrame(ReportFrame frame) {
         frame.getSummariesList().forEach(FrameValidator::validateSummary);
-        frame.getBlocksList().forEach(FrameValidator::validateBlock);
+
         if (frame.hasStatus()) {
             checkRange("status size", frame.getStatus().getSerializedSize(), MAX_HEADER_BYTES);
             if (frame.getStatus().getCondition() == RobotStatus.Condition.UNRECOGNIZED) {
@@ -29,6 +32,11 @@ final class FrameValidator {
                         "condition " + frame.getStatus().getConditionValue() + " is unknown");
             }
         }
+        List<BlockTotals> totals = new ArrayList<>(frame.getBlocksCount());
+        for (ReportBlock block : frame.getBlocksList()) {
+            totals.add(validateBlock(block));
+        }
+        return totals;
     }
 
     private static void validateSummary(Summary summary) {
@@ -44,7 +52,7 @@ final class FrameValidator {
         checkRange("pick_attempt_count", summary.getPickAttemptCount(), RobotLimits.MAX_EVENT_COUNT);
     }
 
-    private static void validateBlock(ReportBlock block) {
+    private static BlockTotals validateBlock(ReportBlock block) {
         checkRange(
                 "block header size",
                 block.getSerializedSize() - block.getReports().size(),
@@ -56,11 +64,10 @@ final class FrameValidator {
                 "report_count",
                 block.getReportCount(),
                 block.getGap() ? MAX_GAP_REPORTS : RobotLimits.MAX_REPORTS_PER_BLOCK);
-        int decodedCount = ReportCodec.decode(block.getReports(), report -> {});
-        if (block.getReportCount() == 0 || decodedCount != (block.getGap() ? 0 : block.getReportCount())) {
-            throw new IllegalArgumentException(
-                    "report_count is " + block.getReportCount() + ", but the block has " + decodedCount + " reports");
+        if (block.getReportCount() == 0) {
+            throw new IllegalArgumentException("report_count is 0, expected at least 1");
         }
+        return BlockTotals.sumBlock(block);
     }
 
     private static void checkSequence(long sequence) {

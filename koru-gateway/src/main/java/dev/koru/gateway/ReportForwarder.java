@@ -1,6 +1,7 @@
 package dev.koru.gateway;
 
 import dev.koru.protocol.cluster.SitePartitions;
+import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.RobotLimits;
@@ -56,17 +57,18 @@ final class ReportForwarder {
         return lease;
     }
 
-    void forwardFrame(ReportFrame frame, boolean viewIsCurrent, long nowMillis) {
+    void forwardFrame(ReportFrame frame, List<BlockTotals> blockTotals, boolean viewIsCurrent, long nowMillis) {
         if (frame.getSummariesCount() > 0 || frame.hasStatus()) {
             partition.getSummaryLane().addItem(new SummaryItem(frame, nowMillis));
         }
-        for (ReportBlock block : frame.getBlocksList()) {
+        for (int index = 0; index < frame.getBlocksCount(); index++) {
+            ReportBlock block = frame.getBlocks(index);
             unacknowledgedBytes += RobotLimits.getBlockCost(block);
             HealthReport.checkRange(
                     "the cost of the unacknowledged blocks", unacknowledgedBytes, RobotLimits.BULK_WINDOW_BYTES);
             getSitePartition(shard, block.getSiteId())
                     .selectBlockLane(block.getAgeMillis())
-                    .addItem(new BlockItem(markRemovedSite(block, viewIsCurrent), nowMillis));
+                    .addItem(new BlockItem(markRemovedSite(block, viewIsCurrent), blockTotals.get(index), nowMillis));
         }
     }
 
@@ -149,15 +151,17 @@ final class ReportForwarder {
 
     private final class BlockItem extends LaneItem<ReportBatchWriter> {
         private final ReportBlock block;
+        private final BlockTotals totals;
 
-        BlockItem(ReportBlock block, long arrivalMillis) {
+        BlockItem(ReportBlock block, BlockTotals totals, long arrivalMillis) {
             super(session, generation, arrivalMillis);
             this.block = block;
+            this.totals = totals;
         }
 
         @Override
         void writeTo(ReportBatchWriter batch, int waitMillis) {
-            batch.addBlock(robotId, bootId, waitMillis, block);
+            batch.addBlock(robotId, bootId, waitMillis, block, totals);
         }
 
         /** The robot resends unacknowledged blocks on its next connection. */

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.runtime.Connection;
 import dev.koru.protocol.runtime.EventLoop;
@@ -11,6 +12,7 @@ import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.SequenceRange;
 import dev.koru.protocol.wire.Stamp;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An admitted robot: its directive, and the heartbeats of its connection. Runs on its shard's event loop. */
@@ -106,7 +108,7 @@ final class RobotSession {
         sendDirective();
     }
 
-    void acceptFrame(ReportFrame frame, long nowMillis) {
+    void acceptFrame(ReportFrame frame, List<BlockTotals> blockTotals, long nowMillis) {
         if (isAbandoned()) {
             // The frame waited in the socket, so its ages are too low. The robot resends it.
             connection.close();
@@ -117,7 +119,7 @@ final class RobotSession {
             receiveTimeMillis = nowMillis;
         }
         if (!standby) {
-            forwarder.forwardFrame(frame, awaitedStamp == null, nowMillis);
+            forwarder.forwardFrame(frame, blockTotals, awaitedStamp == null, nowMillis);
         }
         if (standby || forwarder.isAcknowledgementPending()) {
             sendAcknowledgement(nowMillis);

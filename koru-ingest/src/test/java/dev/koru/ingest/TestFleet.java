@@ -9,6 +9,7 @@ import dev.koru.gate.plan.GatePlan;
 import dev.koru.gate.plan.GatePlanner;
 import dev.koru.gate.plan.StageSpec;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportCodec;
@@ -123,7 +124,12 @@ public final class TestFleet {
     public static Batch.Builder createReportBatch(ReportRow.Builder... frames) {
         ReportBatchWriter batch = new ReportBatchWriter();
         for (ReportRow.Builder row : frames) {
-            batch.addBlock(row.getRobotId(), row.getBootId(), row.getWaitMillis(), row.getBlock());
+            batch.addBlock(
+                    row.getRobotId(),
+                    row.getBootId(),
+                    row.getWaitMillis(),
+                    row.getBlock(),
+                    BlockTotals.sumBlock(row.getBlock()));
         }
         return Batch.newBuilder().setGeneration(1).setBody(batch.finishBatch());
     }

@@ -6,6 +6,7 @@ import dev.koru.consensus.wire.AppendRequest;
 import dev.koru.consensus.wire.AppendResponse;
 import dev.koru.consensus.wire.Configuration;
 import dev.koru.consensus.wire.Entry;
+import dev.koru.consensus.wire.HeartbeatResponse;
 import dev.koru.consensus.wire.LogBatch;
 import dev.koru.consensus.wire.MemberId;
 import dev.koru.consensus.wire.RaftMessage;
@@ -159,6 +160,33 @@ class RaftNodeTest {
 
         answerPoll(A, 1, new EntryId(1, 1), true);
         assertThat(node.isRecovering()).isFalse();
+    }
+
+    @Test
+    void heartbeatsRepeatUnconfirmedRoundAndOtherwiseRequestFewResponses() {
+        node = createNode(VOTERS, false);
+        startElection();
+        deliverVote(A);
+        drainMessages();
+        assertThat(listHeartbeatRounds(2 * Ticks.HEARTBEAT)).containsExactly(1L, 1L);
+
+        deliverResponse(
+                A,
+                node.getTerm(),
+                1,
+                RaftMessage.newBuilder()
+                        .setHeartbeatResponse(HeartbeatResponse.newBuilder().setRound(1)));
+
+        assertThat(listHeartbeatRounds(Ticks.RESPONSE_REQUEST)).containsExactly(0L, 0L, 0L, 1L);
+    }
+
+    private List<Long> listHeartbeatRounds(int tickCount) {
+        IntStream.range(0, tickCount).forEach(tick -> node.onTick());
+        return drainMessages().stream()
+                .filter(message ->
+                        message.hasHeartbeat() && message.getRecipient().equals(A))
+                .map(message -> message.getHeartbeat().getRound())
+                .toList();
     }
 
     private void completePoll(EntryId lastIdOfC, boolean isElectable) {

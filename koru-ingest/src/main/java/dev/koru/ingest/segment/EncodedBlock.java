@@ -1,6 +1,7 @@
 package dev.koru.ingest.segment;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 
 /**
  * Consecutive reports, encoded in {@code sizeBytes} of {@code bytes} from {@code offset}. A gap has no bytes.
@@ -12,6 +13,10 @@ public record EncodedBlock(
         long firstSequence, int reportCount, long ageMillis, byte[] bytes, int offset, int sizeBytes) {
     public EncodedBlock(long firstSequence, int reportCount, long ageMillis, ByteString reports) {
         this(firstSequence, reportCount, ageMillis, reports.toByteArray(), 0, reports.size());
+    }
+
+    public ByteString getReports() {
+        return UnsafeByteOperations.unsafeWrap(bytes, offset, sizeBytes);
     }
 
     public long getLastSequence() {

@@ -26,7 +26,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
     private final ByteReader reports;
     private final Deque<StoredReport> rowReports = new ArrayDeque<>();
     private StoredReport streamTemplate = StoredReport.getDefaultInstance();
-    private ReportCursor streamReports = new ReportCursor(new byte[0]);
+    private ReportCursor streamReports = new ReportCursor(ByteString.EMPTY);
     private boolean streamSelected;
     private int remainingRowCount;
     private long expectedSequence;
@@ -79,8 +79,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
                 .setModelId(stream.modelId())
                 .build();
         remainingRowCount = streamSizes.readInt();
-        streamReports =
-                new ReportCursor(reports.readBytes(streamSizes.readInt()).toByteArray());
+        streamReports = new ReportCursor(reports.readBytes(streamSizes.readInt()));
         expectedSequence = 0;
         expectedArrivalMillis = baseEpochMillis;
     }
@@ -113,8 +112,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
     private void expandRow(StoredReport.Builder row, int reportCount) {
         HealthReport[] decoded = new HealthReport[reportCount];
         for (int index = 0; index < reportCount; index++) {
-            streamReports.readReport();
-            decoded[index] = streamReports.toReport();
+            decoded[index] = streamReports.readReport();
         }
         long firstSequence = row.getSequence();
         for (int index = reportCount - 1; index >= 0; index--) {

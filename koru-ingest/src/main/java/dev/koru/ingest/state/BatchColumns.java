@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.protocol.report.ColumnReader;
+import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportColumn;
 import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.ReportBatch;
@@ -22,6 +23,9 @@ final class BatchColumns {
     static void unpackBatch(ReportBatch batch, ColumnReader<ReportColumn> columns)
             throws InvalidProtocolBufferException {
         columns.unpackColumns(batch.getColumns());
+        if (batch.getReportsChecksum() != ReportBatchWriter.computeChecksum(batch)) {
+            throw new InvalidProtocolBufferException("reports_checksum does not match the content");
+        }
         long totalBytes = 0;
         for (int row = 0; row < columns.getRowCount(); row++) {
             checkModelIndex(columns.getInt(row, ReportColumn.MODEL_INDEX), batch.getModelIdsCount());

@@ -46,14 +46,12 @@ final class BlockSplitter {
 
     /** Returns the age of each report, and fills {@code offsets} with the start of each and the end of the last. */
     private static long[] indexReports(EncodedBlock block, int[] offsets) {
-        ReportCursor cursor = new ReportCursor(block.bytes());
-        cursor.selectRange(block.offset(), block.sizeBytes());
+        ReportCursor cursor = new ReportCursor(block.getReports());
         long[] ages = new long[block.reportCount()];
         offsets[0] = block.offset();
         for (int index = 0; index < ages.length; index++) {
-            cursor.readReport();
-            ages[index] = cursor.getIntervalMillis();
-            offsets[index + 1] = cursor.getOffset();
+            ages[index] = cursor.readReport().intervalMillis();
+            offsets[index + 1] = block.offset() + cursor.getOffset();
         }
         long ageMillis = block.ageMillis();
         for (int index = ages.length - 1; index >= 0; index--) {

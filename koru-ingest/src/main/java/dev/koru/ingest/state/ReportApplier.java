@@ -5,10 +5,10 @@ import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
 import dev.koru.ingest.state.RobotRows.Field;
+import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportColumn;
-import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
@@ -28,7 +28,7 @@ final class ReportApplier {
     private final ReportBatch batch;
     private final ColumnReader<ReportColumn> columns;
     private final byte[] reports;
-    private final ReportCursor cursor;
+
     private final int[] slots;
     private final long batchAgeMillis;
     private final long epochMillis;
@@ -40,7 +40,7 @@ final class ReportApplier {
         this.epochMillis = epochMillis;
         robotRows = state.robots.rows;
         reports = batch.getReports().toByteArray();
-        cursor = new ReportCursor(reports);
+
         columns = state.reportColumns;
         BatchColumns.unpackBatch(batch, columns);
         slots = state.useSlots(envelope, columns.getRowCount(), row -> columns.getInt(row, ReportColumn.ROBOT_ID));
@@ -86,36 +86,40 @@ final class ReportApplier {
     /** Returns false, having stored nothing, if the row is refused. */
     private boolean applyRow(int row, int offset) {
         int slot = slots[row];
-        EncodedBlock block = new EncodedBlock(
-                columns.getLong(row, ReportColumn.FIRST_SEQUENCE),
-                columns.getInt(row, ReportColumn.REPORT_COUNT),
-                columns.getLong(row, ReportColumn.AGE_MILLIS),
-                reports,
-                offset,
-                columns.getInt(row, ReportColumn.SIZE_BYTES));
-        ReportCounters counters = new ReportCounters();
-        long spanMillis =
-                hasValidHeader(block, columns.getInt(row, ReportColumn.SITE_ID)) ? countReports(block, counters) : -1;
-        if (slot == RobotRows.NO_SLOT || spanMillis < 0) {
+        EncodedBlock block = readBlock(row, offset);
+        if (slot == RobotRows.NO_SLOT || !hasValidHeader(block, columns.getInt(row, ReportColumn.SITE_ID))) {
             return false;
         }
         long timelyMillis = getMaxTimelyAge(row) - block.ageMillis();
-        boolean partlyLate = timelyMillis >= 0 && timelyMillis < spanMillis;
+        boolean partlyLate = timelyMillis >= 0 && timelyMillis < columns.getInt(row, ReportColumn.SPAN_MILLIS);
         if (!partlyLate
                 && robotRows.get(slot, Field.TAIL_BOOT_ID) == columns.getLong(row, ReportColumn.BOOT_ID)
                 && robotRows.get(slot, Field.TAIL_NEXT_SEQUENCE) == block.firstSequence()) {
             robotRows.set(slot, Field.TAIL_NEXT_SEQUENCE, block.getLastSequence() + 1);
-        } else {
-            List<RangeSet.Range> newRanges = recordRange(row, block.firstSequence(), block.getLastSequence());
-            if (newRanges == null) {
-                return false;
-            }
-            if (partlyLate || !newRanges.contains(new RangeSet.Range(block.firstSequence(), block.getLastSequence()))) {
-                storeParts(row, block, newRanges);
-                return true;
-            }
+            storeBlock(row, block, readTotals(row));
+            return true;
         }
-        storeBlock(row, block, counters);
+        // A second instance lets the compiler remove the allocation of the first.
+        return applyIrregularBlock(row, readBlock(row, offset), partlyLate);
+    }
+
+    /** Applies a block that does not continue the robot's last range, or is partly late. It may have to be split, so it is decoded. */
+    private boolean applyIrregularBlock(int row, EncodedBlock block, boolean partlyLate) {
+        BlockTotals totals;
+        try {
+            totals = sumBlock(block);
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+        List<RangeSet.Range> newRanges = recordRange(row, block.firstSequence(), block.getLastSequence());
+        if (newRanges == null) {
+            return false;
+        }
+        if (partlyLate || !newRanges.contains(new RangeSet.Range(block.firstSequence(), block.getLastSequence()))) {
+            storeParts(row, block, newRanges);
+        } else {
+            storeBlock(row, block, totals);
+        }
         return true;
     }
 
@@ -135,20 +139,21 @@ final class ReportApplier {
         ReportCounters duplicates = new ReportCounters();
         duplicates.duplicateReportCount = block.isGap() ? 0 : block.reportCount();
         for (EncodedBlock part : BlockSplitter.splitBlock(block, newRanges, getMaxTimelyAge(row))) {
-            ReportCounters counters = new ReportCounters();
-            countReports(part, counters);
-            storeBlock(row, part, counters);
-            duplicates.duplicateReportCount -= counters.reportCount;
+            storeBlock(row, part, sumBlock(part));
+            duplicates.duplicateReportCount -= part.isGap() ? 0 : part.reportCount();
         }
         addCounters(row, duplicates);
     }
 
-    private void storeBlock(int row, EncodedBlock block, ReportCounters counters) {
+    private void storeBlock(int row, EncodedBlock block, BlockTotals totals) {
         boolean late = block.ageMillis() > getMaxTimelyAge(row);
+        ReportCounters counters = new ReportCounters();
         if (block.isGap()) {
             counters.gapReportCount = block.reportCount();
-        } else if (late) {
-            counters.lateReportCount = block.reportCount();
+        } else {
+            counters.reportCount = block.reportCount();
+            counters.lateReportCount = late ? block.reportCount() : 0;
+            counters.addTotals(totals);
         }
         addCounters(row, counters);
         state.openSegment.appendBlock(findStreamIndex(row), block, epochMillis - getMillisSinceArrival(row), late);
@@ -201,20 +206,28 @@ final class ReportApplier {
                 && (siteId == ReportBatchWriter.REMOVED_SITE_ID || state.hasSite(siteId));
     }
 
-    /** Returns the time from the end of the block's first report to the end of its last, or -1 if it is malformed. */
-    private long countReports(EncodedBlock block, ReportCounters counters) {
-        cursor.selectRange(block.offset(), block.sizeBytes());
-        int reportCount = block.isGap() ? 0 : block.reportCount();
-        long spanMillis = 0;
-        try {
-            for (int index = 0; index < reportCount; index++) {
-                cursor.readReport();
-                counters.addReport(cursor);
-                spanMillis += index == 0 ? 0 : cursor.getIntervalMillis();
-            }
-        } catch (IllegalArgumentException e) {
-            return -1;
-        }
-        return cursor.hasRemaining() ? -1 : spanMillis;
+    private EncodedBlock readBlock(int row, int offset) {
+        return new EncodedBlock(
+                columns.getLong(row, ReportColumn.FIRST_SEQUENCE),
+                columns.getInt(row, ReportColumn.REPORT_COUNT),
+                columns.getLong(row, ReportColumn.AGE_MILLIS),
+                reports,
+                offset,
+                columns.getInt(row, ReportColumn.SIZE_BYTES));
+    }
+
+    private BlockTotals readTotals(int row) {
+        return new BlockTotals(
+                columns.getInt(row, ReportColumn.SPAN_MILLIS),
+                columns.getInt(row, ReportColumn.WORKING_MILLIS),
+                columns.getInt(row, ReportColumn.STUCK_COUNT),
+                columns.getInt(row, ReportColumn.SAFETY_STOP_COUNT),
+                columns.getInt(row, ReportColumn.TAKEOVER_COUNT),
+                columns.getInt(row, ReportColumn.PICK_FAILURE_COUNT),
+                columns.getInt(row, ReportColumn.PICK_ATTEMPT_COUNT));
+    }
+
+    private static BlockTotals sumBlock(EncodedBlock block) {
+        return BlockTotals.sumReports(block.getReports(), block.isGap() ? 0 : block.reportCount());
     }
 }

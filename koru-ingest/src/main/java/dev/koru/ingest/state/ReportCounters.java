@@ -1,6 +1,6 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.report.ReportCursor;
+import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.wire.ReportCounts;
 
 /** A mutable {@link ReportCounts}. */
@@ -34,16 +34,13 @@ final class ReportCounters {
                 .build();
     }
 
-    void addReport(ReportCursor report) {
-        reportCount++;
-        workingMillis += report.isWorking() ? report.getIntervalMillis() : 0;
-        pickAttemptCount += report.getPickAttemptCount();
-        if (report.hasIncident()) {
-            stuckCount += report.getStuckCount();
-            safetyStopCount += report.getSafetyStopCount();
-            takeoverCount += report.getTakeoverCount();
-            pickFailureCount += report.getPickFailureCount();
-        }
+    void addTotals(BlockTotals totals) {
+        workingMillis += totals.workingMillis();
+        stuckCount += totals.stuckCount();
+        safetyStopCount += totals.safetyStopCount();
+        takeoverCount += totals.takeoverCount();
+        pickFailureCount += totals.pickFailureCount();
+        pickAttemptCount += totals.pickAttemptCount();
     }
 
     void addTo(long[] totals, int offset) {

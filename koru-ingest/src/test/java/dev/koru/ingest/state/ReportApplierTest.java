@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.ReportBlock;
@@ -125,9 +126,17 @@ class ReportApplierTest {
     @MethodSource("listDefects")
     void refusesInvalidBlockAndStoresTheOthers(Consumer<ReportBlock.Builder> defect) {
         ReportRow.Builder invalid = createReportFrame(0, 1, 2);
+        ReportRow.Builder valid = createReportFrame(1, 1, 5);
+        BlockTotals totals = BlockTotals.sumBlock(invalid.getBlock());
         defect.accept(invalid.getBlockBuilder());
+        ReportBatchWriter batch = new ReportBatchWriter();
+        batch.addBlock(0, invalid.getBootId(), 0, invalid.getBlock(), totals);
+        batch.addBlock(1, valid.getBootId(), 0, valid.getBlock(), BlockTotals.sumBlock(valid.getBlock()));
 
-        assertThat(partition.applyReports(invalid, createReportFrame(1, 1, 5)).refusedRobotIds())
+        assertThat(partition
+                        .applyEntry(PartitionEntry.newBuilder()
+                                .setReportBatch(TestFleet.createReportBatch().setBody(batch.finishBatch())))
+                        .refusedRobotIds())
                 .containsExactly(0);
         assertThat(partition.applyReports(createReportFrame(0, 1, 2)).acceptedCount())
                 .isEqualTo(2);

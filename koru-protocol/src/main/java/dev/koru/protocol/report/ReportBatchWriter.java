@@ -3,8 +3,10 @@ package dev.koru.protocol.report;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.protocol.wire.ReportBatch;
+import dev.koru.protocol.wire.ReportBatchOrBuilder;
 import dev.koru.protocol.wire.ReportBlock;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /** Builds a {@link ReportBatch}. */
 public final class ReportBatchWriter extends BatchWriter {
@@ -17,7 +19,19 @@ public final class ReportBatchWriter extends BatchWriter {
     private byte[] reports = new byte[0];
     private int reportBytes;
 
-    public void addBlock(int robotId, long currentBootId, int waitMillis, ReportBlock block) {
+    /** Returns the expected {@code reports_checksum} of {@code batch}. */
+    public static int computeChecksum(ReportBatchOrBuilder batch) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(batch.getReports().asReadOnlyByteBuffer());
+        for (int index = ReportColumn.SIZE_BYTES.ordinal();
+                index < batch.getColumns().getColumnsCount();
+                index++) {
+            checksum.update(batch.getColumns().getColumns(index).toByteArray());
+        }
+        return (int) checksum.getValue();
+    }
+
+    public void addBlock(int robotId, long currentBootId, int waitMillis, ReportBlock block, BlockTotals totals) {
         int sizeBytes = block.getReports().size();
         columns.addRow()
                 .set(ReportColumn.ROBOT_ID, robotId)
@@ -29,7 +43,14 @@ public final class ReportBatchWriter extends BatchWriter {
                 .set(ReportColumn.BOOT_ID, block.getBootId())
                 .set(ReportColumn.FIRST_SEQUENCE, block.getFirstSequence())
                 .set(ReportColumn.REPORT_COUNT, block.getReportCount())
-                .set(ReportColumn.AGE_MILLIS, block.getAgeMillis());
+                .set(ReportColumn.AGE_MILLIS, block.getAgeMillis())
+                .set(ReportColumn.SPAN_MILLIS, totals.spanMillis())
+                .set(ReportColumn.WORKING_MILLIS, totals.workingMillis())
+                .set(ReportColumn.STUCK_COUNT, totals.stuckCount())
+                .set(ReportColumn.SAFETY_STOP_COUNT, totals.safetyStopCount())
+                .set(ReportColumn.TAKEOVER_COUNT, totals.takeoverCount())
+                .set(ReportColumn.PICK_FAILURE_COUNT, totals.pickFailureCount())
+                .set(ReportColumn.PICK_ATTEMPT_COUNT, totals.pickAttemptCount());
         if (reportBytes + sizeBytes > reports.length) {
             reports = Arrays.copyOf(reports, 2 * (reportBytes + sizeBytes));
         }
@@ -44,11 +65,10 @@ public final class ReportBatchWriter extends BatchWriter {
 
     @Override
     public ByteString finishBatch() {
-        return ReportBatch.newBuilder()
+        ReportBatch.Builder batch = ReportBatch.newBuilder()
                 .setColumns(columns.packColumns())
                 .addAllModelIds(getModelIds())
-                .setReports(UnsafeByteOperations.unsafeWrap(reports, 0, reportBytes))
-                .build()
-                .toByteString();
+                .setReports(UnsafeByteOperations.unsafeWrap(reports, 0, reportBytes));
+        return batch.setReportsChecksum(computeChecksum(batch)).build().toByteString();
     }
 }

@@ -58,12 +58,11 @@ public final class ReportCodec {
      * @throws IllegalArgumentException if {@code encoded} is malformed or a value is out of range
      */
     public static int decode(ByteString encoded, Consumer<HealthReport> consumer) {
-        ReportCursor cursor = new ReportCursor(encoded.toByteArray());
+        ReportCursor cursor = new ReportCursor(encoded);
         int reportCount = 0;
         try {
             for (; cursor.hasRemaining(); reportCount++) {
-                cursor.readReport();
-                consumer.accept(cursor.toReport());
+                consumer.accept(cursor.readReport());
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("report " + reportCount + " is invalid: " + e.getMessage(), e);

@@ -7,13 +7,22 @@ public enum ReportColumn {
     EARLIER_BOOT,
     /** The time from the arrival of the frame to the seal of the batch. */
     WAIT_MILLIS,
-    /** The row's share of the batch's reports. 0 for a gap. */
-    SIZE_BYTES,
+
     /** A site id, or {@link ReportBatchWriter#REMOVED_SITE_ID}. */
     SITE_ID,
     MODEL_INDEX,
     BOOT_ID,
     FIRST_SEQUENCE,
+    AGE_MILLIS,
+
+    /** The row's share of the batch's reports, or 0 for a gap. This and all later columns describe the reports. */
+    SIZE_BYTES,
     REPORT_COUNT,
-    AGE_MILLIS
+    SPAN_MILLIS,
+    WORKING_MILLIS,
+    STUCK_COUNT,
+    SAFETY_STOP_COUNT,
+    TAKEOVER_COUNT,
+    PICK_FAILURE_COUNT,
+    PICK_ATTEMPT_COUNT
 }

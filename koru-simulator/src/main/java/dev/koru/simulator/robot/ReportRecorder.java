@@ -1,5 +1,6 @@
 package dev.koru.simulator.robot;
 
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.SequenceRange;
@@ -90,23 +91,22 @@ final class ReportRecorder {
 
     /** Returns the age of the start of the block. */
     private long countNewReports(ReportBlock block, boolean earlierBoot, SequenceSet sent) {
-        ReportCursor report = new ReportCursor(block.getReports().toByteArray());
+        ReportCursor cursor = new ReportCursor(block.getReports());
         long startAgeMillis = block.getAgeMillis();
-        while (report.hasRemaining()) {
-            report.readReport();
-            startAgeMillis += report.getIntervalMillis();
+        while (cursor.hasRemaining()) {
+            startAgeMillis += cursor.readReport().intervalMillis();
         }
-        report.selectRange(0, block.getReports().size());
+        cursor = new ReportCursor(block.getReports());
         boolean resent = sent.overlapsRange(block.getFirstSequence(), block.getReportCount());
         long ageMillis = startAgeMillis;
-        for (long sequence = block.getFirstSequence(); report.hasRemaining(); sequence++) {
-            report.readReport();
-            ageMillis -= report.getIntervalMillis();
+        for (long sequence = block.getFirstSequence(); cursor.hasRemaining(); sequence++) {
+            HealthReport report = cursor.readReport();
+            ageMillis -= report.intervalMillis();
             if (!resent || !sent.contains(sequence)) {
                 counts.setSentLateCount(
                                 counts.getSentLateCount() + (earlierBoot || ageMillis > LATE_AGE_MILLIS ? 1 : 0))
-                        .setSentTakeoverCount(counts.getSentTakeoverCount() + report.getTakeoverCount())
-                        .setSentPickAttemptCount(counts.getSentPickAttemptCount() + report.getPickAttemptCount());
+                        .setSentTakeoverCount(counts.getSentTakeoverCount() + report.takeoverCount())
+                        .setSentPickAttemptCount(counts.getSentPickAttemptCount() + report.pickAttemptCount());
             }
         }
         return startAgeMillis;

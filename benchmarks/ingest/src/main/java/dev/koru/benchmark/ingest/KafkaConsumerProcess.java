@@ -2,7 +2,6 @@ package dev.koru.benchmark.ingest;
 
 import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.ReportColumn;
-import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.wire.ReportBatch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,12 +74,9 @@ final class KafkaConsumerProcess {
     /** The workload repeats whole blocks only, so a block that overlaps a stored range is a duplicate. */
     private void countBatch(ReportBatch batch) throws IOException {
         columns.unpackColumns(batch.getColumns());
-        ReportCursor cursor = new ReportCursor(batch.getReports().toByteArray());
-        int offset = 0;
+
         for (int row = 0; row < columns.getRowCount(); row++) {
-            int sizeBytes = columns.getInt(row, ReportColumn.SIZE_BYTES);
-            cursor.selectRange(offset, sizeBytes);
-            offset += sizeBytes;
+
             long firstSequence = columns.getLong(row, ReportColumn.FIRST_SEQUENCE);
             int robotId = columns.getInt(row, ReportColumn.ROBOT_ID);
             if (robotId >= lastSequences.length) {
@@ -88,10 +84,8 @@ final class KafkaConsumerProcess {
             }
             if (firstSequence > lastSequences[robotId]) {
                 lastSequences[robotId] = firstSequence + columns.getInt(row, ReportColumn.REPORT_COUNT) - 1;
-                for (; cursor.hasRemaining(); reportCount++) {
-                    cursor.readReport();
-                    pickAttemptCount += cursor.getPickAttemptCount();
-                }
+                reportCount += columns.getInt(row, ReportColumn.REPORT_COUNT);
+                pickAttemptCount += columns.getInt(row, ReportColumn.PICK_ATTEMPT_COUNT);
             }
         }
     }

@@ -1,6 +1,7 @@
 package dev.koru.benchmark.ingest;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportCodec;
@@ -86,8 +87,12 @@ final class Workload {
     /** Returns a serialized {@link ReportBatch}, which is the input of both systems. */
     static ByteString encodeFrames(List<Frame> frames) {
         ReportBatchWriter writer = new ReportBatchWriter();
-        frames.forEach(frame ->
-                writer.addBlock(frame.robotId(), frame.block().getBootId(), frame.waitMillis(), frame.block()));
+        frames.forEach(frame -> writer.addBlock(
+                frame.robotId(),
+                frame.block().getBootId(),
+                frame.waitMillis(),
+                frame.block(),
+                BlockTotals.sumBlock(frame.block())));
         return writer.finishBatch();
     }
 

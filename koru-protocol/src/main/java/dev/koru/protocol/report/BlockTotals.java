@@ -1,0 +1,60 @@
+package dev.koru.protocol.report;
+
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.wire.ReportBlock;
+
+/**
+ * The sums over the reports of a block. The gateway computes them as it validates the block, so replicas need not decode it.
+ *
+ * @param spanMillis the time from the end of the first report to the end of the last
+ */
+public record BlockTotals(
+        int spanMillis,
+        int workingMillis,
+        int stuckCount,
+        int safetyStopCount,
+        int takeoverCount,
+        int pickFailureCount,
+        int pickAttemptCount) {
+
+    public static BlockTotals sumBlock(ReportBlock block) {
+        return sumReports(block.getReports(), block.getGap() ? 0 : block.getReportCount());
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code encoded} is exactly {@code reportCount} valid reports. */
+    public static BlockTotals sumReports(ByteString encoded, int reportCount) {
+        // Within this limit, no sum overflows.
+        HealthReport.checkRange("report_count", reportCount, RobotLimits.MAX_REPORTS_PER_BLOCK);
+        ReportCursor cursor = new ReportCursor(encoded);
+        int decodedCount = 0;
+        int spanMillis = 0;
+        int workingMillis = 0;
+        int stuckCount = 0;
+        int safetyStopCount = 0;
+        int takeoverCount = 0;
+        int pickFailureCount = 0;
+        int pickAttemptCount = 0;
+        for (; cursor.hasRemaining(); decodedCount++) {
+            HealthReport report = cursor.readReport();
+            spanMillis += decodedCount == 0 ? 0 : report.intervalMillis();
+            workingMillis += report.working() ? report.intervalMillis() : 0;
+            stuckCount += report.stuckCount();
+            safetyStopCount += report.safetyStopCount();
+            takeoverCount += report.takeoverCount();
+            pickFailureCount += report.pickFailureCount();
+            pickAttemptCount += report.pickAttemptCount();
+        }
+        if (decodedCount != reportCount) {
+            throw new IllegalArgumentException(
+                    "report_count is " + reportCount + ", but the block has " + decodedCount + " reports");
+        }
+        return new BlockTotals(
+                spanMillis,
+                workingMillis,
+                stuckCount,
+                safetyStopCount,
+                takeoverCount,
+                pickFailureCount,
+                pickAttemptCount);
+    }
+}
