@@ -11,6 +11,9 @@ import dev.koru.consensus.transport.GroupTransport;
 import dev.koru.consensus.wire.MemberId;
 import dev.koru.consensus.wire.RaftMessage;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -183,6 +186,10 @@ final class ReplicaDriver<R> {
 
     private void publishStatus() {
         RaftLog log = node.getLog();
+        List<LogStatus.Member> members = new ArrayList<>();
+        for (MemberId member : Configurations.listMembers(log.getConfiguration())) {
+            members.add(describeMember(member));
+        }
         statusConsumer.accept(new LogStatus(
                 getLeader() != null,
                 node.getLeaderName(),
@@ -194,9 +201,7 @@ final class ReplicaDriver<R> {
                 log.getSnapshotIndex(),
                 getParticipation(),
                 node.listAwaitedNodes(),
-                Configurations.listMembers(log.getConfiguration()).stream()
-                        .map(this::describeMember)
-                        .toList()));
+                Collections.unmodifiableList(members)));
     }
 
     private LogStatus.Participation getParticipation() {
