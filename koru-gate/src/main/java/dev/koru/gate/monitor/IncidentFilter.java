@@ -25,10 +25,14 @@ final class IncidentFilter {
     /** During a rest, an event this long after the last is a further incident, which indicates a lasting problem. */
     private static final long REPEAT_MILLIS = 15_000;
 
+    /** Holds {@link #QUARANTINE_INCIDENT_COUNT}, which no robot exceeds. */
+    private static final int COUNT_BIT_COUNT = 4;
+
     private record Rest(RobotState robot, long lastEventMillis, long endMillis) {}
 
     private final int restingBit;
     private final int quarantinedBit;
+    private final int countShift;
     /** Sorted by end. */
     private final List<Rest> rests = new ArrayList<>(2);
 
@@ -43,6 +47,7 @@ final class IncidentFilter {
     IncidentFilter(Metric metric) {
         restingBit = 1 << (2 * metric.ordinal());
         quarantinedBit = restingBit << 1;
+        countShift = COUNT_BIT_COUNT * metric.ordinal();
     }
 
     /** Sets the rest duration from the cohort's rate, in events per robot-second. */
@@ -94,8 +99,8 @@ final class IncidentFilter {
         int capacity = REMEMBERED_INCIDENTS_PER_ROBOT * Math.max(1, activeCount);
         if (!isResting(robot)) {
             addIncident(robot, capacity);
-            while (rests.size() >= Debounce.computeRestingLimit(activeCount)) {
-                endFirstRest();
+            if (rests.size() >= Debounce.computeRestingLimit(activeCount)) {
+                endRest(findOldestRestIndex());
             }
             startRest(new Rest(robot, nowMillis, nowMillis + restMillis));
         } else if (canExtendRests(activeCount)) {
@@ -124,9 +129,12 @@ final class IncidentFilter {
     void clear(long nowMillis) {
         advanceTime(nowMillis);
         while (!rests.isEmpty()) {
-            endFirstRest();
+            endRest(0);
         }
-        incidents.forEach(robot -> setBit(robot, quarantinedBit, false));
+        for (RobotState robot : incidents) {
+            setBit(robot, quarantinedBit, false);
+            changeIncidentCount(robot, -1);
+        }
         incidents.clear();
     }
 
@@ -149,6 +157,7 @@ final class IncidentFilter {
         }
         for (int i = 0; i < state.getIncidentRobotIdsCount(); i++) {
             incidents.add(robots.apply(state.getIncidentRobotIds(i)));
+            changeIncidentCount(incidents.getLast(), 1);
             setBit(incidents.getLast(), quarantinedBit, state.getQuarantined(i));
         }
     }
@@ -157,10 +166,13 @@ final class IncidentFilter {
         if (isQuarantined(robot) && countIncidents(robot) >= QUARANTINE_INCIDENT_COUNT) {
             // Otherwise one faulty robot would displace the incidents that keep another in quarantine.
             incidents.removeFirstOccurrence(robot);
+        } else {
+            changeIncidentCount(robot, 1);
         }
         incidents.add(robot);
         while (incidents.size() > capacity) {
             RobotState oldest = incidents.remove();
+            changeIncidentCount(oldest, -1);
             if (isQuarantined(oldest)) {
                 updateQuarantine(oldest);
             }
@@ -174,11 +186,11 @@ final class IncidentFilter {
     }
 
     private int countIncidents(RobotState robot) {
-        int count = 0;
-        for (RobotState source : incidents) {
-            count += robot.equals(source) ? 1 : 0;
-        }
-        return count;
+        return (robot.incidentCounts >>> countShift) & ((1 << COUNT_BIT_COUNT) - 1);
+    }
+
+    private void changeIncidentCount(RobotState robot, int change) {
+        robot.incidentCounts += change << countShift;
     }
 
     private boolean isQuarantined(RobotState robot) {
@@ -212,8 +224,17 @@ final class IncidentFilter {
         return rests.remove(index);
     }
 
-    private void endFirstRest() {
-        setBit(rests.remove(0).robot(), restingBit, false);
+    /** Goes by the last event. The rest that ends first is often the newest, whose repeats are still to come. */
+    private int findOldestRestIndex() {
+        int oldest = 0;
+        for (int index = 1; index < rests.size(); index++) {
+            oldest = rests.get(index).lastEventMillis() < rests.get(oldest).lastEventMillis() ? index : oldest;
+        }
+        return oldest;
+    }
+
+    private void endRest(int index) {
+        setBit(rests.remove(index).robot(), restingBit, false);
         nextRestEndMillis = rests.isEmpty() ? Long.MAX_VALUE : rests.get(0).endMillis();
     }
 
@@ -225,7 +246,7 @@ final class IncidentFilter {
     private void expireRests(long nowMillis) {
         while (nextRestEndMillis <= nowMillis) {
             integrateBlockedTime(nextRestEndMillis);
-            endFirstRest();
+            endRest(0);
         }
     }
 

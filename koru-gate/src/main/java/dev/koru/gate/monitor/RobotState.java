@@ -19,6 +19,9 @@ final class RobotState {
     long lastSummaryMillis = Long.MIN_VALUE;
     /** Two bits per metric, owned by the cohort's {@link IncidentFilter}s. */
     int blockedBits;
+
+    /** Four bits per metric, owned by the same filters. */
+    int incidentCounts;
     /** Owned by the cohort's {@link PickPace}. */
     double windowAttemptCount;
     /** Whether the robot has crashed since it last started its cohort's desired model. */

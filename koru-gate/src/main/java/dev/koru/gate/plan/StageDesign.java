@@ -191,8 +191,9 @@ public final class StageDesign {
 
     private ArmRate sumRates(List<PlannedCohort> cohorts, Metric metric) {
         Calibration calibration = plan.getCalibration(metric);
-        double classVariance = calibration.getCohortDrift() * calibration.getCohortDrift()
-                - calibration.getWithinClassDrift() * calibration.getWithinClassDrift();
+        double trackedVariance =
+                calibration.getWithinClassDrift() * calibration.getWithinClassDrift() + 2 * LEVEL_ERROR * LEVEL_ERROR;
+        double classVariance = calibration.getCohortDrift() * calibration.getCohortDrift() - trackedVariance;
         return ArmRate.sumCohorts(
                 cohorts,
                 metric,

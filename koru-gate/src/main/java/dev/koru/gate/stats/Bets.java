@@ -18,9 +18,9 @@ public final class Bets {
     }
 
     /**
-     * The margins of {@link #create} follow from a Chernoff bound on the baseline's error. At the levels of rollback tests, the exact normal quantile needs this share of them.
+     * The margins of {@link #create} follow from a Chernoff bound on the baseline's error. At the levels of rollback tests, the exact normal quantile needs 0.7 of them. The rest covers stages that last for days (journal/gate-class-levels.md).
      */
-    public static final double ROLLBACK_MARGIN_SCALE = 0.7;
+    public static final double ROLLBACK_MARGIN_SCALE = 0.8;
 
     private static final double MAX_LOG_MARGIN = 5;
     private static final double MAX_EXCURSION = 1e300;
