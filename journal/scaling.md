@@ -70,8 +70,38 @@ The remaining machine time allowed about nine minutes of 688 cores, where the fi
 robots had used 2.5 cores of a gateway machine for 18,700 robots, so 4 cores for 15,500 seemed enough. That was wrong. In the storm the
 median machine had 1.4 idle cores, but during downloads it had 0.1, with 0.7 stolen by the host and up to 27% of TCP
 segments retransmitted. Connecting took 68 s and activation 114 s, which left no time for the rollout with killed nodes.
-The history check was still running when the time ended, and the simulator prints the revert times only after it.
+The history check was still running when the time ended, and the simulator then printed the revert times only after it.
 A run at 500,000 robots would have given a complete result.
+
+## The causes, on one machine
+
+**Downloads and summaries.** Two gateway-only nodes held 7,750 robots each, as in the growth layout, and were pinned with `taskset`.
+The cells are the freshness p99 of the worst 5 s between the start of a rollout and its storm, in seconds, from one run each.
+
+| Cores per gateway | Version | First rollout | Second rollout |
+|---|---|---|---|
+| 1 | Unchanged | 1.5; 2.7 | 0.56 |
+| 1 | 16 download handshakes a second while a connection thread lags by 100 ms | 1.9 | 0.48 |
+| 0.5 | Unchanged | 7.0; 4.4 | 1.1 |
+| 0.5 | The same throttle | 3.0 | 1.3 |
+| 0.5 | Download threads at nice 19 | 2.4 | Not run |
+
+The symptom reproduces, but the guess that downloads starve the connection threads was mostly wrong. Freshness returned to about
+200 ms while downloads still ran, and a second rollout with the same downloads was four times better. That points to
+JIT compilation after a process's first downloads and grants, which competes with the code that waits for it; no profile confirms it.
+The throttle's gain is within the spread of the unchanged runs, and at half a core it lengthened the activation from 84 to 104 s. We
+discarded it. A thread at nice 19 can hold up a safepoint of the whole process, so we did not keep that either. What helps is spare cores.
+
+**The controller at 60,000 cohorts.** A harness rolled back 58,000 cohorts four times. CPU time in milliseconds:
+
+| Step | First | Later |
+|---|---|---|
+| Apply the command | 34 | 10 to 17 |
+| Build the assignments | 7 | 2 |
+| Serialize the 60 KB update for 157 nodes | 53 | 14 to 21 |
+| Parse it on one gateway | 6 | 2 |
+
+That is at most 0.1 s of the 3.2 s, and fits the median's growth from about 220 ms to 300 ms. We changed nothing.
 
 ## Open
 

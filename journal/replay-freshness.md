@@ -1,0 +1,55 @@
+# Freshness during a replay, and the concentrated storm's CPU
+
+## Problem
+
+`load/replay.yaml` stored 32.4 million reports in 5 s, where 60 s are allowed, and had a freshness p99 of 317 to 349 ms
+against 250. Three hours of reports fit a robot's credit, so each of 3,000 robots sent all of them in its first frame. The gateway
+paced them towards the partition, but first had to decrypt and validate them, on the threads that ran the other robots' handshakes.
+
+## Options
+
+| Version | p99, ms | Replay, s | Runs |
+|---|---|---|---|
+| Before (`ab73369`) | 269, 379, 295 | 5.6, 5.3, 5.0 | Idle 32 vCPUs, seeds 1011 to 1013, alternating with the next row |
+| The agent delays its backlog by up to 15 s, and gateways flush after 50 ms (`e92de3c`) | 269, 201, 228 | 16.8, 19.4, 14.9 | |
+
+On 10 vCPUs those two changes gave 571 to 383 ms. They were not measured apart. Part of the gain is the longer window: the worst
+5 s still had a p99 of 227 to 299 ms, and later ones 131 to 145 ms.
+
+The delay had a leak. The spool merged new reports into its newest block, which therefore counted as current. Up to 4,096 late
+reports per robot went out at once, and on the lane for current reports. Since `d5089d0`, reports join a large block only once
+they are late. The second merge can move a late report's time by another 0.5 s.
+
+The delay grows with the spooled bytes, so a roaming gap adds almost none. A fixed delay would hold back every short outage.
+Smaller handshake batches were not tried: with the threads' 15 ms sleep, they would slow a mass reconnection.
+
+## Flush delay against CPU
+
+The 80 ms from an acknowledgement to the next batch were meant to keep the gateways in phase, so that they share replication
+rounds. Three clusters of six nodes and 7,000 robots ran at the same time on 10 vCPUs, once each. The figures are the cores of the
+threads that batch, replicate and apply reports, in the last complete 17 s window.
+
+| Delay | Cores | Kept |
+|---|---|---|
+| 80 ms | 0.273 | |
+| 50 ms | 0.279 | Yes. Without a replay, the p99 at 42,000 robots is about 135 ms |
+| 20 ms | 0.318 | No: 0.04 cores, which the concentrated storm cannot spare |
+
+## The concentrated storm
+
+It used 2.84 to 3.03 cores, where the spread storm used 2.5. The guess was that hot robots cost more. They do not: the storm begins 12 s
+after the fleet has connected, so its minute includes JIT compilation and the prefetch of stage 2. With 21,000 robots, the
+optimizing compilers took 0.42, 0.18 and 0.13 cores in its three thirds.
+
+These options ran side by side on the nodes of one cluster of 42,000 robots, on 10 vCPUs, once each.
+
+| Change by itself | Cores per node | Kept |
+|---|---|---|
+| Heap regions of 8 MB instead of 1 MB | Concurrent marking from 0.02-0.05 to about 0.01 or less, on nodes with a partition. Humongous allocations had started a cycle every 10 s | Yes |
+| Sleep 30 ms instead of 15 | Connection threads 0.318, against 0.327 and 0.337 | No |
+| Two connection threads instead of four | 0.309 | No: it would halve the threads of a fan-out |
+| Scan the sessions once a second | 0.329 | No |
+| Huge pages for the heap and `malloc` | 0.315; in another run 0.229 against 0.234 | No |
+
+Half of the connection threads' time is the acknowledgement, and two thirds of that the `send` system call. Only fewer acknowledgements
+would gain much, and [the silence timeout](gateway.md#cost-per-frame) rules that out.
