@@ -106,6 +106,70 @@ Higher loads were not measured reliably. At a load average of 29, 4,200,000 repo
 125,000 robots in one partition 1.84 (176 ms). In three other runs of each, at low priority beside other jobs, the p99 was
 0.7 to 14 s, and two of the three fell behind the offered rate. CPU starvation is the likely cause. Totals were exact.
 
+## Steady state, and work that only one node has to do
+
+The ratio of 0.98 was measured after 120 s, which is still warm-up. With ten rounds a second, most methods take many minutes
+to reach the optimizing compiler. In millicores, with the C2 compiler's share in parentheses:
+
+| Minute | 2 | 3 | 5 | 9 | 15 | 20 |
+|---|---|---|---|---|---|---|
+| Koru | 409 (101) | 262 (39) | 228 (7) | 257 (14) | | |
+| Kafka | 397 (115) | 275 (53) | 277 (57) | 306 (49) | 227 (11) | 205 (4) |
+
+The benchmark now warms up for longer and pre-touches both systems' heaps. Lower compilation thresholds were no shortcut:
+`CompileThresholdScaling=0.03` changed the other threads by about 8%.
+
+Each row compares simultaneous runs with and without the change, on the same six cores, over 36 to 80 s. The figures are
+millicores of the affected threads on all three replicas, without the compilers. Each kept change was measured on top of
+those before it. Two runs of one build differed by 0.1 on the partition threads, and by 2 in total.
+
+| Change by itself | Millicores | Kept |
+|---|---|---|
+| A single partition shares one thread with the Raft and gateway sockets | 156 to 144 | For the Raft sockets only |
+| Heartbeats request a response every 200 ms, and carry the commit index | 144 to 136 | Yes |
+| Bit-packed columns instead of protobuf varints | 129 to 117 | Yes |
+| A segment inherits the stream table; a bit set of sites | 117 to 106 | Yes |
+| Followers copy the leader's segment file | 149 to 125 | Yes |
+| A snapshot every 64 MiB instead of 32 | 10.3 to 5.7 | Yes. It doubles the log's memory |
+| The gateway sums each block, so replicas do not decode it | 109 to 97 | Yes |
+| A replica's status is built without a stream | 88.6 to 85.0 | Yes |
+| Two Raft ticks per wake-up while a leader is known | 107 to 102, with the rarer snapshots | No. It delays elections |
+| A decoder with few branches, fused with counting | 96 to 91 | No. Not decoding at all gave 78 |
+| Followers apply every 500 ms | 96 to 91 | No. It delays a takeover |
+| Aliased protobuf parsing, and a direct buffer for log frames | 88.6 to 85.2 | No. Any retained field would retain its frame |
+| zstd with `hashLog` 6 and `minMatch` 7 | 15.8 to 18.8 | No. Files also grew by 15% |
+| Transparent huge pages, whole processes | 162 to 156 | No. Kafka went from 207 to 219, so it is within the noise |
+
+Reading gateway batches on the partition's thread was a mistake (`0c014d0`, undone in `2728c01`). A batch that arrived during
+a stall waited in the socket, and that time was missing from its age, its late flag and the freshness metric.
+
+Sums from the gateway have a price: a replica no longer notices a malformed block that continues a robot's last range, if a
+faulty gateway gave it a valid checksum. It still decodes every block that it may split, so such a block cannot halt it.
+Decoding without a copy gained nothing by itself: a microbenchmark of validation took 94 ns per block with the copy, and
+121 ns without it but with sums.
+
+Kafka was tuned again, in four simultaneous runs after 400 s. The previous settings used 203 millicores, one I/O and one
+network thread 175, follower fetches that wait 40 ms 208, and no compression 187. The benchmark now uses single threads.
+With those, no compression used 245 beside 239. Kafka's consumer reads the packed columns and the sums too.
+
+In one simultaneous pair on the same two cores, all changes together took Koru from 236 to 175 millicores, and in another,
+with summaries, from 374 to 335. Against Kafka the three final pairs were 152 to 198, 153 to 195 and 167 to 239. The ratio of
+1.30 **misses** the target. Kafka's compilers are slower to finish, so a longer run may lower it.
+
+The roofline explains the miss. With 300 robots and the same ten rounds a second, Koru uses 68 millicores without the
+compilers: about 550 wake-ups a second at 120 µs each, for ticks, heartbeats, TLS and fsync. Twice Kafka is 99, which leaves
+31 for the data. Encoding and storing segments takes 18 of that, snapshots and collections 9, and about 50 go to applying
+126,000 blocks a second and moving their bytes. Fewer rounds for the bulk lane would lower the benchmark's figure, but not a
+cluster's, where summaries need the same rounds. So that was not built.
+
+At ten times the storm the ratio is 0.91. Segment encoding then takes about 100 millicores, while Kafka's compression runs in
+its producers and is not counted. With summaries, the gate's monitor is 40% of the partition threads, and over half of that is
+its incident filter.
+
+A run of 125,000 robots on two cores, shared with the generator, fell at least 56 s behind on the bulk lane during warm-up.
+It then acknowledged 1.84 million reports/s with 1.53 cores, at a summary p99 of 759 ms, and its totals were exact.
+docs/reports.md has the run on four cores.
+
 ## Stalls at 1,000,000 robots
 
 The start of a rollout caused elections. A harness applied a 4.4 MB plan of 60,000 cohorts to a partition of 63,750 robots.
