@@ -232,8 +232,7 @@ public final class StageDesign {
         double classVariance = computeClassVariance(scopeIndex, metric, false);
         double variance = comparison.computeVariance()
                 + computeClassVariance(scopeIndex, metric, isTracked(scopeIndex, trackedClasses));
-        // Only advance tests rely on a level from an earlier stage, because false rollbacks must stay bounded if it is
-        // stale.
+        // A level from an earlier stage can be stale, so it narrows the margins of advance tests only.
         double advanceVariance = comparison.computeVariance()
                 + computeClassVariance(scopeIndex, metric, isTracked(scopeIndex, initiallyTrackedClasses));
         double level = ErrorBudget.computeLevel(plan.getStages(), stage, metric, scope.kind(), fleet ? 1 : classCount);
