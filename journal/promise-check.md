@@ -171,3 +171,38 @@ reached the surviving leader's log in time. Flags are now required from 10 s aft
 
 `48f6366` changed `BadPeerIT` to follow each mutated frame with empty ones. Its seed, trial count and assertion are the same.
 As before, a heartbeat counts as an acknowledgement, so the test shows that the session survives, not that the frame is stored.
+
+## Fourth check
+
+A fourth model that had written none of the code read the changes from `ab73369` to `8d09492`, except the gate's calibration.
+The recorder gained three checks. One build with all three mutations was reported for each of them, in a shortened run.
+
+| Promise | Check | Mutation |
+|---|---|---|
+| The totals, which gateways now compute, match the reports | Reports carry all five counts, which are compared with the export and the totals | A gateway sends the takeover sum as the stuck sum |
+| A damaged known-good file is replaced | It is intact after an agent's restart, and whenever a permit arrives | Verification is never due |
+| Followers, which now copy segments, store the same reports | The export is the same while each node is down | A follower's arrival times differ by 1 ms |
+
+Each run used `8d09492`, on six shared and saturated cores.
+
+| Run | Seed | Result | Violations |
+|---|---|---|---|
+| `run.py` | 12001 | 188,724 confirmed reports; 276 lost, 276 in gaps; 3,252 confirmed writes; slowest undelayed revert 0.7 s; last lease expiry 118.7 s | 0 |
+| `random-faults.yaml`, 3,000 robots, 30 faults | 12002 | Not rolled back; 18.2 million reports; freshness p99 14.8 s, with a generator lag of up to 8.3 s | 0 |
+| `sim seeds` | 1200000 to 1200299 | 5,864 faults, 9,523 decisions | 0 |
+
+A first run of seed 12001 ended unchecked, because a paused server's process had disappeared. The shell that had started the
+run exited at that time, so the probable cause is the SIGHUP to an orphaned process group. It did not recur under `setsid`.
+
+| Suspicion | Result |
+|---|---|
+| A replica no longer decodes a block that continues a robot's last range | Confirmed. A block with a wrong `report_count`, which `ab73369` refused, is stored, and reading it fails. The gateway refuses such a block, so this needs a bug in the gateway |
+| Class levels are frozen in stage 3, so the end of a rise in one task looks like harm in the others | Not reproduced: no rollback in 28 trials, with rises of 1.5 or 2 times for 30 minutes or 2 h, and up to 1 h of stage 3. Hidden harm was not tested |
+
+| Changed test | Verdict at `8d09492` |
+|---|---|
+| `SitePoolTest`: both bounds from 1.4 to 1.3 | Weaker than needed. The values went from 1.415 to 1.393, and from 1.680 to 1.682 |
+| `GatePlannerTest`: the one-task rollout checks stage 3 instead of stage 2 | The bounds are the same, but stage 2 lost its assertion. Its standard deviation fell from 0.040 to 0.026 |
+| `EventMonitorTest`, `FalseRollbackEstimatorTest` | As strict: exact values that follow from the 54 s rest and the new budget |
+| `ReportApplierTest.refusesInvalidBlockAndStoresTheOthers` | The same cases and assertions, but its block is a robot's first, which replicas still decode |
+| Good-model scenarios without `stage_timeout` or `last_stage` | Stricter on false rollbacks, because trials run longer. Counts of held trials are not comparable with earlier ones |

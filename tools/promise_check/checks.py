@@ -4,7 +4,7 @@ import collections
 import math
 from collections.abc import Iterator
 
-from robot import Robot
+from robot import EVENT_FIELDS, Robot, compute_event_counts
 
 GRANT_TTL_SECONDS = 1
 REVERT_SECONDS = 30
@@ -37,7 +37,10 @@ def check_reports(robot: Robot, rows: list[dict], late_intervals: list[tuple[flo
     flags = collections.defaultdict(list)
     for row in rows:
         if row["robot_id"] == robot.name:
-            flags[int(row["pick_attempts"])].append(row["late"] == "true")
+            index = int(row["pick_attempts"])
+            flags[index].append(row["late"] == "true")
+            if {field: int(row[column]) for column, (field, _) in EVENT_FIELDS.items()} != compute_event_counts(index):
+                yield f"P3: report {index} of {robot.name} is stored with other event counts than were sent"
     for index, time in enumerate(robot.report_times):
         copies = flags.pop(index, [])
         unsynced = any(abs(kill_time - time) < UNSYNCED_REPORT_SECONDS for kill_time in robot.kill_times)

@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 
 from client import Client
+from robot import EVENT_FIELDS
 
 
 def find_export_violations(client: Client, export_file: Path, site: str | None = None) -> list[str]:
@@ -18,7 +19,7 @@ def find_export_violations(client: Client, export_file: Path, site: str | None =
     with export_file.open(newline="") as file:
         for row in csv.DictReader(file):
             exported[row["robot_id"]].update(
-                reports=1, late=int(row["late"] == "true"), pick_attempts=int(row["pick_attempts"])
+                {column: int(row[column]) for column in EVENT_FIELDS}, reports=1, late=int(row["late"] == "true")
             )
             sequences[row["robot_id"], row["session_id"]].append(int(row["sequence"]))
     violations = [
@@ -34,7 +35,7 @@ def find_export_violations(client: Client, export_file: Path, site: str | None =
             reports=robot["report_count"],
             gaps=robot["gap_report_count"],
             late=robot["late_report_count"],
-            pick_attempts=robot["events"]["pick_attempts"],
+            **robot["events"],
         )
         for robot in call.body["robots"]
     }

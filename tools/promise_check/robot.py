@@ -1,5 +1,6 @@
 """A real agent process with a control process that records what it sends and is told to run."""
 
+import hashlib
 import json
 import select
 import socket
@@ -11,6 +12,18 @@ from pathlib import Path
 from client import get_time
 
 REPORT_PERIOD_MILLIS = 20
+# By export column: the field of the report, and the period in reports with which it is not 0.
+EVENT_FIELDS = {
+    "takeovers": ("takeover_count", 101),
+    "stuck_events": ("stuck_count", 103),
+    "safety_stops": ("safety_stop_count", 107),
+    "pick_failures": ("pick_failure_count", 109),
+    "pick_attempts": ("pick_attempt_count", 1),
+}
+
+
+def compute_event_counts(report_index: int) -> dict[str, int]:
+    return {field: 0 if report_index % period else report_index for field, period in EVENT_FIELDS.values()}
 
 
 class ConfirmationRecord:
@@ -60,6 +73,7 @@ class Robot:
         self.kill_times: list[float] = []
         self.switches: list[tuple[float, str | None]] = [(0, None)]
         self.permits: list[dict] = []
+        self.permits_without_fallback: list[dict] = []
         self.errors: list[dict] = []
         self._launcher = launcher
         self._directory = directory
@@ -70,6 +84,15 @@ class Robot:
 
     def get_running_digest(self) -> str | None:
         return self.switches[-1][1]
+
+    def get_model_file(self, digest: str) -> Path:
+        return self._directory / "models" / digest
+
+    def has_intact_model(self, digest: str) -> bool:
+        try:
+            return hashlib.sha256(self.get_model_file(digest).read_bytes()).hexdigest() == digest
+        except FileNotFoundError:
+            return False
 
     def restart_agent(self) -> None:
         self.kill_agent()
@@ -123,8 +146,8 @@ class Robot:
                 type="report",
                 interval_millis=REPORT_PERIOD_MILLIS,
                 working=True,
-                pick_attempt_count=len(self.report_times),
                 confirm=True,
+                **compute_event_counts(len(self.report_times)),
             )
             self.confirmations.add_report(len(self.report_times))
             self.report_times.append(get_time())
@@ -144,6 +167,8 @@ class Robot:
         self._assignment = message
         if message.get("permit"):
             self.permits.append(message["permit"])
+            if not self.has_intact_model(message["fallback_digest"]):
+                self.permits_without_fallback.append(message["permit"])
 
     def _select_digest(self) -> str | None:
         permit = self._assignment.get("permit")

@@ -32,6 +32,7 @@ ROBOT_NAMES = [f"robot-{number}" for number in range(6)]
 NODE_NAMES = ["node-1", "node-2", "node-3"]
 FAULTS = ["kill leader", "pause leader", "kill follower", "pause follower", "restart all", "restart agent"]
 BLOCKED_SWITCH_SECONDS = 12
+KNOWN_GOOD_DIGEST = hashlib.sha256(b"good").hexdigest()
 
 
 def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
@@ -131,6 +132,27 @@ class PromiseCheck:
             self.signal_nodes([leader], signal.SIGKILL)
             self.roll_back_and_wait(name, digest)
 
+    def check_model_repair(self) -> None:
+        """One agent must repair its known-good file after a restart, and two before they permit a candidate."""
+        restarted, corrupt, missing = random.sample(self.robots, 3)
+        for robot in (restarted, corrupt):
+            robot.get_model_file(KNOWN_GOOD_DIGEST).write_text("goof")
+        missing.get_model_file(KNOWN_GOOD_DIGEST).unlink()
+        restarted.restart_agent()
+        if not wait_until(lambda: restarted.has_intact_model(KNOWN_GOOD_DIGEST), 60):
+            self.violations.append(f"P4: {restarted.name} did not repair its known-good model after a restart")
+        self.roll_back("repair", self.start_rollout("repair", len(self.robots)))
+
+    def check_replicas(self) -> None:
+        """Each partition loses its leader once, so the export also reads the segment files of a former follower."""
+        expected_lines = sorted((self.directory / "reports.csv").read_text().splitlines())
+        for name in NODE_NAMES:
+            self.signal_nodes([name], signal.SIGKILL)
+            self.run_koru(f"report export without-{name}.csv")
+            if sorted((self.directory / f"without-{name}.csv").read_text().splitlines()) != expected_lines:
+                self.violations.append(f"P3: the export differs while {name} is down")
+            self.recover_cluster()
+
     def delay_reports(self, signal_number: int) -> tuple[float, float]:
         """Return an interval whose reports are late because of their age alone."""
         self.recover_cluster()
@@ -219,6 +241,10 @@ class PromiseCheck:
             self.violations += checks.check_reports(robot, rows, late_intervals)
             self.violations += checks.check_timely_reports(robot, rows, drain_times[robot])
             self.violations += checks.check_gaps(robot, robot_totals[robot.name])
+            self.violations += [
+                f"P4: {robot.name} could activate {permit['digest']} without an intact known-good model"
+                for permit in robot.permits_without_fallback
+            ]
             self.violations += [f"{robot.name} got {message}" for message in robot.errors]
             for digest, saved_time in self.rollback_times.items():
                 self.violations += checks.check_rollback(robot, digest, saved_time)
@@ -246,12 +272,14 @@ def main() -> int:
     try:
         check.start_fleet()
         outage_intervals = [check.delay_reports(signal.SIGKILL), check.delay_reports(signal.SIGSTOP)]
+        check.check_model_repair()
         check.check_rollback_confirmation()
         rounds = [(fault, active_count) for fault in FAULTS for active_count in (0, 1, len(ROBOT_NAMES))]
         for number, (fault, active_count) in enumerate(random.sample(rounds, len(rounds))):
             print(f"Fault: {fault}, once {active_count} robots run the candidate", flush=True)
             check.roll_back_during_fault(f"release-{number}", fault, active_count)
         check.check_robots([*outage_intervals, check.lose_majority()])
+        check.check_replicas()
         writes.stop()
         check.violations += writes.find_violations()
         print(f"Token requests: {dict(writes.count_outcomes())}")
