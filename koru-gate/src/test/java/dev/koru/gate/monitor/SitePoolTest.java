@@ -43,7 +43,7 @@ class SitePoolTest {
         assertThat(scoreCanaryEvent(GatePlan.FLEET_SCOPE)).isLessThan(MAX_SITE_SCORE);
 
         runEvents(3600, cohort -> 1);
-        assertThat(scoreCanaryEvent(GatePlan.FLEET_SCOPE)).isGreaterThan(1.3 * MAX_SITE_SCORE);
+        assertThat(scoreCanaryEvent(GatePlan.FLEET_SCOPE)).isGreaterThan(1.38 * MAX_SITE_SCORE);
 
         startStage(1);
         runEvents(120, cohort -> 1);
@@ -78,7 +78,7 @@ class SitePoolTest {
         runEvents(3600, cohort -> 1);
 
         assertThat(scoreCanaryEvent(FIRST_TASK_SCOPE)).isCloseTo(0.9, within(0.2));
-        assertThat(scoreCanaryEvent(FIRST_TASK_SCOPE + 1)).isGreaterThan(1.3 * MAX_SITE_SCORE);
+        assertThat(scoreCanaryEvent(FIRST_TASK_SCOPE + 1)).isGreaterThan(1.4 * MAX_SITE_SCORE);
     }
 
     @ParameterizedTest

@@ -91,6 +91,8 @@ class GatePlannerTest {
         GatePlan oneTask = GatePlanner.createPlan(cohorts, FLEET.createHistory(), StageSpec.DEFAULTS, false, 1);
         GatePlan allTasks = FLEET.createPlan(StageSpec.DEFAULTS, 1);
 
+        assertThat(oneTask.getDesign(1).getPooledDesigns().get(0).variance()).isGreaterThan(0.025 * 0.025);
+        assertThat(allTasks.getDesign(1).getPooledDesigns().get(0).variance()).isLessThan(0.012 * 0.012);
         // Stage 3 tracks no class. Most of a canary's controls have another task, so most of the drift remains.
         assertThat(oneTask.getDesign(2).getPooledDesigns().get(0).variance()).isGreaterThan(0.05 * 0.05 / 2);
         assertThat(allTasks.getDesign(2).getPooledDesigns().get(0).variance()).isLessThan(0.02 * 0.02);

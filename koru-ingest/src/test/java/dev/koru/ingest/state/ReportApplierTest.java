@@ -124,7 +124,7 @@ class ReportApplierTest {
 
     @ParameterizedTest
     @MethodSource("listDefects")
-    void refusesInvalidBlockAndStoresTheOthers(Consumer<ReportBlock.Builder> defect) {
+    void refusesInvalidFirstBlockAndStoresTheOthers(Consumer<ReportBlock.Builder> defect) {
         ReportRow.Builder invalid = createReportFrame(0, 1, 2);
         ReportRow.Builder valid = createReportFrame(1, 1, 5);
         BlockTotals totals = BlockTotals.sumBlock(invalid.getBlock());
