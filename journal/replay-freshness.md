@@ -53,3 +53,16 @@ These options ran side by side on the nodes of one cluster of 42,000 robots, on 
 
 Half of the connection threads' time is the acknowledgement, and two thirds of that the `send` system call. Only fewer acknowledgements
 would gain much, and [the silence timeout](gateway.md#cost-per-frame) rules that out.
+
+## Result: the CPU target is met, and freshness got worse
+
+At `f6e8889`, on the idle machine, the concentrated storm used 2.67, 2.42 and 2.95 cores. But its freshness p99 was 379, 251 and 395 ms,
+where it had been about 200, and that of the replay was 571, 743 and 683 ms. In the replay the excess is all in the first 5 s.
+
+One more run each gave 871 ms at `2728c01`, on a busier host, and 329 ms at `d5089d0`. So the loss probably came with `0c014d0`, which
+cut [ingest's CPU time](ingest-cpu.md), and not with the spool change. The cause is not known. A comparison of four commits on 10 vCPUs
+showed only the simulator's lag, and a profile missed the burst. The next experiment is to give a single partition its own thread again, instead of
+that of the Raft sockets.
+
+The measurement can also overstate a slow acknowledgement. When one covers two frames, the simulator charges both with the later
+one's storage time, and a reconnecting robot's first frame has 30 summaries.
