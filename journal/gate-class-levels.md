@@ -20,7 +20,7 @@ Geometric mean of all delays in the nine scenarios, 128 trials each on one tunin
 **Debounce.** One rest length served two purposes. Repeats need 15 s, but a blocked aisle needs minutes, and every second of rest discards
 exposure. The first event still always counts, so a model that only turns more stuck events into takeovers remains visible. Extension by other
 metrics helps only if local problems cause several metrics, which the fleet model assumes. `takeover-aisles` and `takeover-faults` drop that
-assumption, and the calibration compensates.
+assumption, and had 1 and 2 false rollbacks in 1,000 tuning trials of stage 1.
 
 A laxer quarantine (seven or eight incidents) counted 2% to 3% more events, but made the burst tails heavier, and was rejected.
 Without any limit on resting robots, five tests at high rates failed, because a x10 effect keeps every robot resting.
@@ -37,6 +37,7 @@ The first version let a storm on a few controls move a level to 0.36. A leaky bu
 
 **A cohort keeps its first budget.** Stage 2 gave each cohort 150 times less budget than stage 1, which raised its minimum excursion.
 That was the suspected reason why a x10 cohort that passed stage 1 was usually promoted. The change was not measured by itself.
+With all changes, 12 of the 18 such cohorts in 1,000 trials were caught later, against 4 of 16 before.
 
 ## What long stages showed
 
