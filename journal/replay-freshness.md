@@ -21,6 +21,8 @@ reports per robot went out at once, and on the lane for current reports. Since `
 they are late. The second merge can move a late report's time by another 0.5 s.
 
 The delay grows with the spooled bytes, so a roaming gap adds almost none. A fixed delay would hold back every short outage.
+Each connection draws it anew, which is the likely reason why `replay-flood.yaml`, with its broken connections, took 59.9 s
+instead of 4.7 s (one run on 10 vCPUs). Keeping the first deadline across reconnections should shorten that, and was not tried.
 Smaller handshake batches were not tried: with the threads' 15 ms sleep, they would slow a mass reconnection.
 
 ## Flush delay against CPU
