@@ -30,7 +30,7 @@ public final class ArchiveReader {
                 .filter(name -> name.matches("partition-\\d+"))
                 .toList()) {
             SegmentFiles files = new SegmentFiles(archive, partitionName, "");
-            for (SegmentId id : files.listSegments().keySet()) {
+            for (SegmentId id : files.listAllSegments()) {
                 readSegment(
                         new SegmentScanner.Position(id, ReportFilter.fromQuery(query), 0),
                         readFile(files, id),

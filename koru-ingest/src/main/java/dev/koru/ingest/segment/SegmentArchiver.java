@@ -1,8 +1,6 @@
 package dev.koru.ingest.segment;
 
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -16,61 +14,57 @@ public final class SegmentArchiver {
     private final SegmentStore store;
     private final SegmentFiles archive;
     private final BlockingWorker worker;
-    private final Set<SegmentId> archivedIds = new HashSet<>();
+    private final Set<SegmentId> unarchivedIds = new LinkedHashSet<>();
     private long nextRunMillis = Long.MIN_VALUE;
 
-    /** {@code worker} must not be the store's worker, so that a stalled archive delays no local write. */
+    /** {@code store} must be unused so far. {@code worker} must not be its worker, so that a stalled archive delays no local write. */
     public SegmentArchiver(SegmentStore store, SegmentFiles archive, BlockingWorker worker) {
         this.store = store;
         this.archive = archive;
         this.worker = worker;
+        store.setFileListener(unarchivedIds::add);
     }
 
     public boolean isArchived(SegmentId id) {
-        return archivedIds.contains(id);
+        return !unarchivedIds.contains(id);
     }
 
     /** Starts to copy the segments that are not archived yet, unless a copy is in progress or failed recently. */
     public void archiveSegments() {
         if (worker.eventLoop().getTimeMillis() >= nextRunMillis) {
             nextRunMillis = Long.MAX_VALUE;
-            archivedIds.retainAll(store.getStoredIds());
-            archiveNextSegment(store.getStoredIds().stream()
-                    .filter(id -> !isArchived(id))
-                    .toList()
-                    .iterator());
+            archiveNextSegment();
         }
     }
 
-    private void archiveNextSegment(Iterator<SegmentId> ids) {
-        if (!ids.hasNext()) {
+    private void archiveNextSegment() {
+        if (unarchivedIds.isEmpty()) {
             nextRunMillis = worker.eventLoop().getTimeMillis() + RETRY_DELAY_MILLIS;
             return;
         }
-        SegmentId id = ids.next();
+        SegmentId id = unarchivedIds.iterator().next();
         worker.submitTask(() -> archive.hasSegment(id))
-                .thenCompose(exists -> exists ? CompletableFuture.completedFuture(true) : copySegment(id))
-                .whenComplete((archived, failure) -> {
+                .thenCompose(exists -> exists ? CompletableFuture.allOf() : copySegment(id))
+                .whenComplete((result, failure) -> {
                     if (failure != null) {
                         LOG.warn(
                                 "Segment {} of {} cannot be archived, and is retained until it is: {}",
                                 id,
                                 archive.getPartitionName(),
                                 failure.getMessage());
-                    } else if (archived) {
-                        archivedIds.add(id);
+                        nextRunMillis = worker.eventLoop().getTimeMillis() + RETRY_DELAY_MILLIS;
+                    } else {
+                        unarchivedIds.remove(id);
+                        archiveNextSegment();
                     }
-                    archiveNextSegment(failure == null ? ids : Collections.emptyIterator());
                 });
     }
 
-    private CompletableFuture<Boolean> copySegment(SegmentId id) {
+    /** Skips a corrupt file. The store drops it from its index, and reports it again once it is repaired. */
+    private CompletableFuture<Void> copySegment(SegmentId id) {
         return store.readSegment(id)
-                .thenCompose(content -> worker.submitTask(() -> {
-                    if (content.isPresent()) {
-                        archive.writeSegment(id, content.get());
-                    }
-                    return content.isPresent();
-                }));
+                .thenCompose(content -> content.isEmpty()
+                        ? CompletableFuture.allOf()
+                        : CompletableFuture.allOf(worker.submitAction(() -> archive.writeSegment(id, content.get()))));
     }
 }

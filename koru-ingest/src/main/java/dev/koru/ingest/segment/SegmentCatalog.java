@@ -71,15 +71,9 @@ public record SegmentCatalog(List<SegmentPeriod> periods, long nextSegmentNumber
                 .filter(period -> period.getFirstSegmentNumber() + period.getSegmentCount() > minNumber)
                 .filter(period -> period.getMaxArrivalEpochMillis() >= fromEpochMillis
                         && period.getMinArrivalEpochMillis() < toEpochMillis)
-                .flatMap(period -> SegmentId.listSegments(period).stream())
-                .filter(id -> id.number() >= minNumber)
-                .findFirst();
-    }
-
-    List<SegmentId> listSegments() {
-        return periods.stream()
-                .flatMap(period -> SegmentId.listSegments(period).stream())
-                .toList();
+                .findFirst()
+                .map(SegmentId::createFirstId)
+                .map(first -> first.withNumber(Math.max(first.number(), minNumber)));
     }
 
     /** A file that a forced recovery left outside the catalog expires together with the hour in which it was sealed. */

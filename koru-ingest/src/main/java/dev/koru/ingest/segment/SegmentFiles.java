@@ -3,7 +3,9 @@ package dev.koru.ingest.segment;
 import dev.koru.protocol.runtime.Disk;
 import dev.koru.protocol.runtime.DiskFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -20,23 +22,33 @@ public final class SegmentFiles {
         this.nodeName = nodeName;
     }
 
-    /** Returns the size of each file, without reading its content. */
-    synchronized Map<SegmentId, Long> listSegments() throws IOException {
+    synchronized List<String> listDirectories() throws IOException {
+        return parent.openDirectory(partitionName).listNames().stream()
+                .filter(SegmentId::isSegmentDirectory)
+                .toList();
+    }
+
+    /** Returns the size of each file in {@code directoryName}, without reading its content. */
+    synchronized Map<SegmentId, Long> listSegments(String directoryName) throws IOException {
         Map<SegmentId, Long> sizes = new LinkedHashMap<>();
-        Disk root = parent.openDirectory(partitionName);
-        for (String directoryName :
-                root.listNames().stream().filter(SegmentId::isSegmentDirectory).toList()) {
-            Disk directory = root.openDirectory(directoryName);
-            for (String fileName : directory.listNames()) {
-                Optional<SegmentId> id = SegmentId.parsePath(directoryName, fileName);
-                if (id.isPresent()) {
-                    try (DiskFile file = directory.openFile(fileName)) {
-                        sizes.put(id.get(), file.getSize());
-                    }
+        Disk directory = parent.openDirectory(partitionName).openDirectory(directoryName);
+        for (String fileName : directory.listNames()) {
+            Optional<SegmentId> id = SegmentId.parsePath(directoryName, fileName);
+            if (id.isPresent()) {
+                try (DiskFile file = directory.openFile(fileName)) {
+                    sizes.put(id.get(), file.getSize());
                 }
             }
         }
         return sizes;
+    }
+
+    List<SegmentId> listAllSegments() throws IOException {
+        List<SegmentId> ids = new ArrayList<>();
+        for (String directoryName : listDirectories()) {
+            ids.addAll(listSegments(directoryName).keySet());
+        }
+        return ids;
     }
 
     synchronized boolean hasSegment(SegmentId id) throws IOException {

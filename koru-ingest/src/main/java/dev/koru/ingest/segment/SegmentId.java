@@ -4,12 +4,10 @@ import dev.koru.ingest.proto.SegmentPeriod;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * The identity and path of a segment. A forced recovery can reuse a number, so the generation is part of both.
@@ -21,16 +19,11 @@ public record SegmentId(long number, long generation, long clockHour, String dir
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmm'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final Pattern PATH_FORMAT = Pattern.compile(".*-h(\\d{1,18})-g(\\d{1,18})/(\\d{1,18})\\.segment");
 
-    static List<SegmentId> listSegments(SegmentPeriod period) {
+    static SegmentId createFirstId(SegmentPeriod period) {
         String directoryName = LABEL_FORMAT.format(Instant.ofEpochMilli(period.getLabelEpochMillis())) + "-h"
                 + period.getClockHour() + "-g" + period.getGeneration();
-        return IntStream.range(0, period.getSegmentCount())
-                .mapToObj(index -> new SegmentId(
-                        period.getFirstSegmentNumber() + index,
-                        period.getGeneration(),
-                        period.getClockHour(),
-                        directoryName))
-                .toList();
+        return new SegmentId(
+                period.getFirstSegmentNumber(), period.getGeneration(), period.getClockHour(), directoryName);
     }
 
     static Optional<SegmentId> parsePath(String directoryName, String fileName) {
@@ -47,6 +40,10 @@ public record SegmentId(long number, long generation, long clockHour, String dir
 
     static boolean isSegmentDirectory(String name) {
         return parsePath(name, "0.segment").isPresent();
+    }
+
+    SegmentId withNumber(long otherNumber) {
+        return new SegmentId(otherNumber, generation, clockHour, directoryName);
     }
 
     String getFileName() {

@@ -6,17 +6,12 @@ import dev.koru.protocol.runtime.Futures;
 import java.io.Flushable;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +49,11 @@ public final class SegmentStore implements SegmentSink {
     private final long reservedBytes;
     private final PeerSource peerSource;
     private final Deque<PendingSegment> pendingSegments = new ArrayDeque<>();
-    private final NavigableMap<SegmentId, Long> storedSizes =
-            new TreeMap<>(Comparator.comparingLong(SegmentId::number).thenComparing(SegmentId::directoryName));
+    private final SegmentIndex index = new SegmentIndex();
     private SegmentCatalog catalog = SegmentCatalog.EMPTY;
     private @Nullable Coverage coverage;
-    private @Nullable SegmentId lastScrubbedId;
+    private Consumer<SegmentId> fileListener = id -> {};
+    private Optional<SegmentId> lastScrubbedId = Optional.empty();
     private long nextScrubMillis = Long.MIN_VALUE;
     private long freeBytes = Long.MAX_VALUE;
     private boolean listed;
@@ -103,7 +98,7 @@ public final class SegmentStore implements SegmentSink {
     public Optional<SegmentId> findStoredSegment(long number, long generation) {
         return Stream.concat(
                         pendingSegments.stream().map(PendingSegment::getId),
-                        listStoredIdsFrom(number).stream().takeWhile(id -> id.number() == number))
+                        index.listSegments(number, number + 1).stream())
                 .filter(id -> id.number() == number && id.generation() == generation)
                 .findFirst();
     }
@@ -114,7 +109,7 @@ public final class SegmentStore implements SegmentSink {
         return worker.submitTask(
                         () -> Optional.of(pending.isPresent() ? pending.get().readFile(files) : files.readSegment(id)))
                 .exceptionally(failure -> {
-                    if (storedSizes.remove(id) != null) {
+                    if (index.removeSegment(id)) {
                         LOG.warn(
                                 "Segment {} of {} will be fetched from a peer: {}",
                                 id,
@@ -135,25 +130,7 @@ public final class SegmentStore implements SegmentSink {
     /** Files beyond the catalog count as stored unless they are from an earlier generation than {@code generation}. */
     public Coverage getCoverage(long generation) {
         if (coverage == null || coverage.generation() != generation) {
-            RangeSet storedNumbers = new RangeSet();
-            List<SegmentId> missing = new ArrayList<>();
-            for (SegmentId id : catalog.listSegments()) {
-                if (storedSizes.containsKey(id) || findPendingSegment(id).isPresent()) {
-                    storedNumbers.addRange(id.number(), id.number());
-                } else {
-                    missing.add(id);
-                }
-            }
-            // After a restart the catalog lags behind the files until the log is replayed.
-            listStoredIdsFrom(catalog.nextSegmentNumber()).stream()
-                    .filter(id -> id.generation() >= generation)
-                    .forEach(id -> storedNumbers.addRange(id.number(), id.number()));
-            coverage = new Coverage(
-                    generation,
-                    storedNumbers,
-                    missing,
-                    storedSizes.values().stream().mapToLong(Long::longValue).sum(),
-                    missing.isEmpty() ? countWrittenReports() : 0);
+            coverage = computeCoverage(generation);
         }
         return coverage;
     }
@@ -202,8 +179,34 @@ public final class SegmentStore implements SegmentSink {
         return worker.submitAction(files::deleteAll);
     }
 
-    Collection<SegmentId> getStoredIds() {
-        return Collections.unmodifiableSet(storedSizes.keySet());
+    /** {@code listener} receives each file that is found at the start, written or repaired from now on. */
+    void setFileListener(Consumer<SegmentId> listener) {
+        fileListener = listener;
+    }
+
+    private Coverage computeCoverage(long generation) {
+        List<SegmentId> missing = catalog.periods().stream()
+                .flatMap(period -> index.listAbsentSegments(period).stream())
+                .filter(id -> findPendingSegment(id).isEmpty())
+                .toList();
+        RangeSet missingNumbers = new RangeSet();
+        missing.forEach(id -> missingNumbers.addRange(id.number(), id.number()));
+        RangeSet storedNumbers = new RangeSet();
+        missingNumbers
+                .findMissingRanges(catalog.getFirstSegmentNumber(), catalog.nextSegmentNumber() - 1)
+                .forEach(range -> storedNumbers.addRange(range.first(), range.last()));
+        // After a restart the catalog lags behind the files until the log is replayed.
+        for (SegmentId id : index.listSegments(catalog.nextSegmentNumber(), Long.MAX_VALUE)) {
+            if (id.generation() >= generation) {
+                storedNumbers.addRange(id.number(), id.number());
+            }
+        }
+        return new Coverage(
+                generation,
+                storedNumbers,
+                missing,
+                index.getTotalBytes(),
+                missing.isEmpty() ? countWrittenReports() : 0);
     }
 
     private long countWrittenReports() {
@@ -211,10 +214,6 @@ public final class SegmentStore implements SegmentSink {
                 - pendingSegments.stream()
                         .mapToLong(PendingSegment::getReportCount)
                         .sum();
-    }
-
-    private Set<SegmentId> listStoredIdsFrom(long number) {
-        return storedSizes.tailMap(new SegmentId(number, 0, 0, "")).keySet();
     }
 
     private Optional<PendingSegment> findPendingSegment(SegmentId id) {
@@ -251,44 +250,50 @@ public final class SegmentStore implements SegmentSink {
     }
 
     private void recordStored(SegmentId id, long sizeBytes) {
-        storedSizes.put(id, sizeBytes);
+        index.addSegment(id, sizeBytes);
         coverage = null;
+        fileListener.accept(id);
     }
 
-    private CompletableFuture<?> listFiles() {
-        return worker.submitTask(files::listSegments).thenAccept(sizes -> {
-            sizes.forEach(this::recordStored);
+    private CompletableFuture<Void> listFiles() {
+        return worker.submitTask(files::listDirectories).thenCompose(names -> listNextDirectory(names.iterator()));
+    }
+
+    /** Uses one task per directory, so that neither segment writes nor summaries wait for the whole listing. */
+    private CompletableFuture<Void> listNextDirectory(Iterator<String> directoryNames) {
+        if (!directoryNames.hasNext()) {
             listed = true;
+            return CompletableFuture.allOf();
+        }
+        String directoryName = directoryNames.next();
+        return worker.submitTask(() -> files.listSegments(directoryName)).thenCompose(sizes -> {
+            sizes.forEach(this::recordStored);
+            return listNextDirectory(directoryNames);
         });
     }
 
     private CompletableFuture<?> deleteExpiredDirectory(Predicate<SegmentId> isDeletable) {
-        if (storedSizes.isEmpty() || !catalog.isExpired(storedSizes.firstKey())) {
+        SegmentId oldest = index.findOldestSegment().filter(catalog::isExpired).orElse(null);
+        if (oldest == null || !index.listDirectory(oldest).stream().allMatch(isDeletable)) {
             return CompletableFuture.allOf();
         }
-        String directoryName = storedSizes.firstKey().directoryName();
-        List<SegmentId> expired = storedSizes.keySet().stream()
-                .filter(id -> id.directoryName().equals(directoryName))
-                .toList();
-        if (!expired.stream().allMatch(isDeletable)) {
-            return CompletableFuture.allOf();
-        }
-        return worker.submitAction(() -> files.deleteDirectory(directoryName)).thenRun(() -> {
-            LOG.info("Deleted the expired segments in {}/{}", files.getPartitionName(), directoryName);
-            expired.forEach(storedSizes::remove);
-            coverage = null;
-        });
+        return worker.submitAction(() -> files.deleteDirectory(oldest.directoryName()))
+                .thenRun(() -> {
+                    LOG.info("Deleted the expired segments in {}/{}", files.getPartitionName(), oldest.directoryName());
+                    index.removeDirectory(oldest);
+                    coverage = null;
+                });
     }
 
     /** Verifies one checksum per period, from the newest segment to the oldest. */
     private CompletableFuture<?> scrubNextSegment() {
         long nowMillis = worker.eventLoop().getTimeMillis();
-        if (storedSizes.isEmpty() || nowMillis < nextScrubMillis) {
+        Optional<SegmentId> next = index.findPreviousSegment(lastScrubbedId);
+        if (next.isEmpty() || nowMillis < nextScrubMillis) {
             return CompletableFuture.allOf();
         }
         nextScrubMillis = nowMillis + SCRUB_PERIOD_MILLIS;
-        SegmentId older = lastScrubbedId == null ? null : storedSizes.lowerKey(lastScrubbedId);
-        lastScrubbedId = older == null ? storedSizes.lastKey() : older;
-        return readSegment(lastScrubbedId);
+        lastScrubbedId = next;
+        return readSegment(next.get());
     }
 }

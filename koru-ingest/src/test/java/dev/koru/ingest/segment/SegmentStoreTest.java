@@ -10,8 +10,10 @@ import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SegmentStoreTest {
@@ -83,7 +85,7 @@ class SegmentStoreTest {
         runSeconds(2, () -> store.runMaintenance(expired -> true));
 
         assertThat(store.getStorageProblem()).isEmpty();
-        assertThat(files.listSegments()).containsOnlyKeys(id);
+        assertThat(files.listAllSegments()).containsExactly(id);
     }
 
     @Test
@@ -102,13 +104,43 @@ class SegmentStoreTest {
 
         archiveDisk.setFreeBytes(0);
         runSeconds(40, maintenance);
-        assertThat(files.listSegments()).containsOnlyKeys(expired, retained);
+        assertThat(files.listAllSegments()).containsExactly(expired, retained);
 
         archiveDisk.setFreeBytes(1 << 20);
         runSeconds(40, maintenance);
-        assertThat(files.listSegments()).containsOnlyKeys(retained);
-        assertThat(archive.listSegments()).containsOnlyKeys(expired, retained);
+        assertThat(files.listAllSegments()).containsExactly(retained);
+        assertThat(archive.listAllSegments()).containsExactly(expired, retained);
         assertThat(archive.readSegment(expired)).isEqualTo(SegmentEncoder.encodeSegment(ROWS));
+    }
+
+    @Test
+    void coverageFollowsListingCorruptionRepairAndExpiry() throws IOException {
+        List<SegmentId> ids = Stream.of(0, 0, 1, 1, 1, 2).map(this::sealSegment).toList();
+        simulation.runFor(Duration.ofSeconds(1));
+        byte[] content = files.readSegment(ids.get(3));
+        SegmentStore restarted = new SegmentStore(files, worker, 0, id -> peerCopy);
+        restarted.setCatalog(store.getCatalog());
+        assertThat(restarted.getCoverage(1).missingSegments()).isEqualTo(ids);
+
+        runSeconds(1, () -> restarted.runMaintenance(expired -> true));
+        assertThat(restarted.getCoverage(1).storedNumbers().toBounds()).containsExactly(0L, 5L);
+
+        environment
+                .getDisk()
+                .openDirectory("partition-0")
+                .openDirectory(ids.get(3).directoryName())
+                .replaceFile(ids.get(3).getFileName(), new byte[1]);
+        simulation.awaitResult(restarted.readSegment(ids.get(3)), Duration.ofSeconds(1));
+        assertThat(restarted.getCoverage(1).missingSegments()).containsExactly(ids.get(3));
+        assertThat(restarted.getCoverage(1).storedNumbers().toBounds()).containsExactly(0L, 2L, 4L, 5L);
+        assertThat(restarted.getCoverage(1).storedBytes()).isEqualTo(5L * content.length);
+
+        simulation.awaitResult(restarted.storeCopy(ids.get(3), content), Duration.ofSeconds(1));
+        restarted.setCatalog(
+                store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
+        runSeconds(1, () -> restarted.runMaintenance(expired -> true));
+        assertThat(restarted.getCoverage(1).storedNumbers().toBounds()).containsExactly(2L, 5L);
+        assertThat(restarted.getCoverage(1).storedBytes()).isEqualTo(4L * content.length);
     }
 
     private SegmentId sealSegment(int clockHour) {
