@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The limits of one replica.
  *
- * @param snapshotIntervalBytes the log growth that triggers a snapshot, unless the previous snapshot is larger. The log
+ * @param snapshotIntervalBytes the largest log growth between snapshots, unless the previous snapshot is larger. The log
  *     normally uses little more than this in memory and on disk, and a restart replays at most about this much.
  * @param maxPendingBytes the size of unapplied entries above which proposals are refused
  * @param batchInterval the shortest time between two batches of a leader. It adds up to this much commit latency under

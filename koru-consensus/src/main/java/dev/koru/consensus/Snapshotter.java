@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,9 @@ final class Snapshotter {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshotter.class);
     private static final int MAX_CHUNK_BYTES = 2 << 20;
     private static final long RETRY_DELAY_MILLIS = 1_000;
+
+    /** Random intervals keep a majority from stalling for the same snapshot. */
+    private static final double MIN_INTERVAL_FRACTION = 0.75;
 
     /** Blocking work that returns its continuation for the event loop. */
     private interface WorkerTask {
@@ -39,6 +43,8 @@ final class Snapshotter {
     private final Applier<?> applier;
     private final LongConsumer segmentReleaser;
     private final Set<MemberId> membersAwaitingChunk = new HashSet<>();
+    private final RandomGenerator random;
+    private double intervalFraction;
     private boolean isWriting;
     private long captureTimeMillis = Long.MIN_VALUE;
     private long requestTimeMillis = Long.MIN_VALUE;
@@ -59,6 +65,8 @@ final class Snapshotter {
         this.stateMachine = stateMachine;
         this.applier = applier;
         this.segmentReleaser = segmentReleaser;
+        this.random = context.environment().createRandom();
+        this.intervalFraction = random.nextDouble(MIN_INTERVAL_FRACTION, 1);
     }
 
     /** Starts a download or a local snapshot if one is due. */
@@ -70,7 +78,7 @@ final class Snapshotter {
         if (isDownloadNeeded && getTimeMillis() >= requestTimeMillis) {
             requestChunk();
         } else if (node.getCompaction()
-                        .isSnapshotDue(applier.getAppliedPosition().index())
+                        .isSnapshotDue(applier.getAppliedPosition().index(), intervalFraction)
                 && getTimeMillis() >= captureTimeMillis) {
             captureSnapshot(applier.getAppliedPosition());
         }
@@ -131,6 +139,7 @@ final class Snapshotter {
                 .setConfiguration(node.getLog().getConfigurationAt(position.index()))
                 .build();
         SnapshotWriter writer = stateMachine.captureSnapshot();
+        intervalFraction = random.nextDouble(MIN_INTERVAL_FRACTION, 1);
         writeOnWorker(() -> {
             store.saveSnapshot(metadata, writer::writeTo);
             long snapshotBytes = store.getSnapshotBytes();

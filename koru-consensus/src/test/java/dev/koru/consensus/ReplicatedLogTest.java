@@ -83,6 +83,20 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void replicasCaptureSnapshotsAtDifferentIndexes() {
+        SimulatedGroup largeGroup = new SimulatedGroup(2, 3, new LogOptions(100_000, 100_000));
+        SimulatedNode currentLeader = largeGroup.awaitConvergence();
+        for (int index = 0; index < 1_000; index++) {
+            largeGroup.awaitResult(currentLeader.proposeCommand(100));
+        }
+
+        assertThat(largeGroup.getNodes())
+                .extracting(node -> node.getStatus().snapshotIndex())
+                .doesNotContain(0L)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void keepsCommittingOnFullDisksInSteadyState() {
         group.commitCommands(leader, 200);
         group.getNodes().forEach(node -> node.getDisk().setFreeBytes(0));

@@ -20,9 +20,12 @@ public final class Compaction {
         compactLog(snapshotBytes, log.getLastIndex());
     }
 
-    /** A group of a later generation always has a snapshot, for the replicas that discarded an earlier one. */
-    public boolean isSnapshotDue(long appliedIndex) {
-        return log.countBytes(log.getSnapshotIndex(), appliedIndex) >= getThresholdBytes()
+    /**
+     * Returns whether the log has grown by {@code intervalFraction} of the snapshot interval.
+     * A group of a later generation always has a snapshot, for the replicas that discarded an earlier one.
+     */
+    public boolean isSnapshotDue(long appliedIndex, double intervalFraction) {
+        return log.countBytes(log.getSnapshotIndex(), appliedIndex) >= intervalFraction * getThresholdBytes()
                 || (log.getSnapshotIndex() == 0
                         && log.getConfigurationAt(appliedIndex).getGeneration() > 1);
     }

@@ -76,6 +76,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         if (state.openSegment.getSizeBytes() >= entry.getSealThresholdBytes()) {
             sealSegment(true);
         }
+        state.robots.refreshSnapshots();
         listener.onStateChanged();
         return result;
     }

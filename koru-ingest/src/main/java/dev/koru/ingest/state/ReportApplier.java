@@ -125,7 +125,7 @@ final class ReportApplier {
 
     /** Marks a range as stored. Returns the parts of it that are new, or null if the robot is at a limit. */
     private @Nullable List<RangeSet.Range> recordRange(int row, long first, long last) {
-        RobotState robot = state.robots.getRobot(slots[row]);
+        RobotState robot = state.robots.getRobotForChange(slots[row]);
         BootState boot = robot.useBoot(columns.getLong(row, ReportColumn.BOOT_ID));
         if (boot == null || !robot.canStoreRange(boot, first, last)) {
             return null;

@@ -33,7 +33,6 @@ final class RobotState {
     private BootArchive archive = BootArchive.EMPTY;
     private @Nullable BootState currentBoot;
     private int rangeCount;
-    private @Nullable RobotSnapshot cachedSnapshot;
 
     RobotState(String name, RobotRows rows) {
         this.name = name;
@@ -56,7 +55,7 @@ final class RobotState {
     /** Returns the state of {@code bootId} for a change, creating it if necessary, or null at {@link #MAX_BOOT_COUNT}. */
     @Nullable
     BootState useBoot(long bootId) {
-        cachedSnapshot = null;
+
         BootState boot = findOrAddBoot(bootId);
         if (boot != null) {
             mergeTail(boot.id, boot.storedSequences);
@@ -112,15 +111,11 @@ final class RobotState {
         return totals.build();
     }
 
-    /** The result is immutable, and is reused until the robot changes. */
-    RobotSnapshot getSnapshot() {
-        if (cachedSnapshot == null) {
-            RobotSnapshot.Builder snapshot =
-                    RobotSnapshot.newBuilder().setName(name).setArchivedBoots(archive.records());
-            boots.forEach(boot -> snapshot.addBoots(boot.toSnapshot()));
-            cachedSnapshot = snapshot.build();
-        }
-        return cachedSnapshot;
+    RobotSnapshot createSnapshot() {
+        RobotSnapshot.Builder snapshot =
+                RobotSnapshot.newBuilder().setName(name).setArchivedBoots(archive.records());
+        boots.forEach(boot -> snapshot.addBoots(boot.toSnapshot()));
+        return snapshot.build();
     }
 
     private void describeRanges(RobotSnapshot.Boot boot, PartitionTotals.Robot.Builder totals) {

@@ -3,6 +3,7 @@ package dev.koru.ingest.state;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.RobotSnapshot;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ final class RobotTable {
 
     private final Map<String, RobotState> robotsByName = new HashMap<>();
     private final List<RobotState> robotsBySlot = new ArrayList<>();
+    private final List<RobotSnapshot> snapshotsBySlot = new ArrayList<>();
+    private final BitSet changedSlots = new BitSet();
     private @Nullable RobotState[] robotsById = {};
     private int[] slotsById = {};
     private List<RobotState> identifiedRobots = List.of();
@@ -34,6 +37,8 @@ final class RobotTable {
         robotsBySlot.add(robot);
         robot.slot = robotsBySlot.size();
         rows.reserveRow(robot.slot);
+        snapshotsBySlot.add(RobotSnapshot.getDefaultInstance());
+        changedSlots.set(robot.slot);
     }
 
     void assignIds(PartitionInventory inventory) {
@@ -73,6 +78,11 @@ final class RobotTable {
         return robotsBySlot.get(slot - 1);
     }
 
+    RobotState getRobotForChange(int slot) {
+        changedSlots.set(slot);
+        return getRobot(slot);
+    }
+
     boolean hasRobot(String name) {
         return robotsByName.containsKey(name);
     }
@@ -82,8 +92,16 @@ final class RobotTable {
         return identifiedRobots;
     }
 
+    /** Runs after each entry, so that a capture does not stall for all robots that a rollout has changed. */
+    void refreshSnapshots() {
+        changedSlots.stream()
+                .forEach(slot -> snapshotsBySlot.set(slot - 1, getRobot(slot).createSnapshot()));
+        changedSlots.clear();
+    }
+
     /** Returns a snapshot for each slot. */
     List<RobotSnapshot> captureRobots() {
-        return robotsBySlot.stream().map(RobotState::getSnapshot).toList();
+        refreshSnapshots();
+        return new ArrayList<>(snapshotsBySlot);
     }
 }

@@ -101,7 +101,7 @@ final class SummaryApplier {
                         || arrivalMillis >= robotRows.get(slot, Field.LAST_SEEN_MILLIS)
                         || robotRows.get(slot, Field.CONNECTION) == RobotRows.NEVER_CONNECTED);
         if (change.hasStatus() || !robotRows.isCurrentBoot(slot, bootId)) {
-            BootState boot = updateBoot(state.robots.getRobot(slot), bootId, change, isLatestFrame);
+            BootState boot = updateBoot(state.robots.getRobotForChange(slot), bootId, change, isLatestFrame);
             if (boot == null) {
                 return false;
             }
