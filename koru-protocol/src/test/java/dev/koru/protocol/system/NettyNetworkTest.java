@@ -1,6 +1,7 @@
 package dev.koru.protocol.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.protocol.runtime.Connection;
 import dev.koru.protocol.runtime.ConnectionListener;
@@ -14,6 +15,9 @@ import dev.koru.protocol.security.Credentials;
 import dev.koru.protocol.security.Identity;
 import dev.koru.protocol.wire.ModelManifest;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -116,6 +120,29 @@ class NettyNetworkTest {
     void reportsARefusedConnection() {
         assertThat(exchangeMessage(AUTHORITY.issueRobotCredentials("r1"), Port.ROBOT_MODELS, "", "a"))
                 .contains("Connection refused");
+    }
+
+    @Test
+    void robotClosesWithAResetThatDiscardsUnsentData() throws IOException {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeAddress address = new NodeAddress(
+                    "", SystemEnvironment.LOOPBACK_HOST, server.getLocalPort() - Port.ROBOT.getOffset());
+            CompletableFuture<Connection<ModelManifest>> connection = CompletableFuture.supplyAsync(
+                    () -> environment
+                            .getNetwork()
+                            .connect(
+                                    createService(Port.ROBOT),
+                                    address,
+                                    eventLoop,
+                                    new Listener(() -> {}, message -> {}, reason -> {})),
+                    eventLoop);
+            try (Socket socket = server.accept()) {
+                assertThat(socket.getInputStream().read()).isNotNegative();
+                connection.thenAcceptAsync(Connection::close, eventLoop);
+
+                assertThatThrownBy(socket.getInputStream()::readAllBytes).hasMessageContaining("reset");
+            }
+        }
     }
 
     /** Returns the echoed text, or the reason for the close. */
