@@ -19,8 +19,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * the robot needs the credit: a write directly after a read finds the connection in the CPU cache, and carries TCP's ACK.
  */
 final class ReportForwarder {
-    /** The gate ignores older summaries, and the raw reports have the same data. */
-    private static final long SUMMARY_EXPIRY_MILLIS = 15_000;
 
     private static final long STATUS_EXPIRY_MILLIS = 600_000;
 
@@ -132,7 +130,7 @@ final class ReportForwarder {
 
         @Override
         boolean isObsolete(long waitMillis) {
-            return waitMillis > SUMMARY_EXPIRY_MILLIS && (closed || statusNumber != statusCount.get());
+            return waitMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS && (closed || statusNumber != statusCount.get());
         }
 
         @Override

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Sends summaries, blocks and the status in frames, at half of the rates that {@link RobotLimits} allows. It keeps the
- * newest 128 unacknowledged summaries: older ones are too late for the gate, and their raw reports stay in the spool.
+ * newest 128 unacknowledged summaries until they expire. Their raw reports stay in the spool.
  * Confined to the agent's event loop.
  */
 public final class FrameSender {
@@ -48,6 +48,7 @@ public final class FrameSender {
     private boolean connected;
     private boolean frameRequired;
     private long lastNonce;
+    private long lastContactMillis = Long.MIN_VALUE;
 
     public FrameSender(EventLoop eventLoop, RandomGenerator random, ReportSpool spool, Consumer<RobotMessage> output) {
         this.eventLoop = eventLoop;
@@ -70,7 +71,14 @@ public final class FrameSender {
         frameRequired = true;
         sentSummaryCount = 0;
         statusSent = false;
-        spool.restartSending(eventLoop.getTimeMillis(), random);
+        long nowMillis = eventLoop.getTimeMillis();
+        summaries.removeIf(queued -> nowMillis - queued.endMillis() > RobotLimits.SUMMARY_EXPIRY_MILLIS);
+        spool.restartSending();
+        // Only an outage delays the backlog, or an unstable connection would postpone it repeatedly.
+        if (lastContactMillis < nowMillis - RobotLimits.LATE_AGE_MILLIS) {
+            spool.delayBacklog(nowMillis, random);
+        }
+        lastContactMillis = nowMillis;
         flush();
     }
 
@@ -85,6 +93,7 @@ public final class FrameSender {
             removeOldestSummary();
         }
         acknowledgement.getRangesList().forEach(spool::acknowledgeRange);
+        lastContactMillis = eventLoop.getTimeMillis();
         flush();
     }
 

@@ -117,14 +117,15 @@ public final class ReportSpool {
         }
     }
 
-    /**
-     * Marks all blocks as unsent. Those that are already late wait for a random time, so that the backlogs of a site do
-     * not compete with its handshakes, directives and summaries.
-     */
-    void restartSending(long nowMillis, RandomGenerator random) {
+    /** Marks all blocks as unsent. */
+    void restartSending() {
         if (!sentBlocks.isEmpty()) {
             resetBlocks(listBlocks());
         }
+    }
+
+    /** Holds late blocks for a random time, so that a site's backlogs do not compete with its handshakes and summaries. */
+    void delayBacklog(long nowMillis, RandomGenerator random) {
         backlogStartMillis = nowMillis + random.nextLong(1 + Math.min(unsentBytes, MAX_BACKLOG_DELAY_MILLIS));
     }
 

@@ -3,14 +3,18 @@ package dev.koru.agent.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.storage.MemoryStorage;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.Summary;
 import dev.koru.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class FrameSenderTest {
@@ -19,11 +23,42 @@ class FrameSenderTest {
     private final Simulation simulation = new Simulation(1);
     private final EventLoop eventLoop = simulation.addMachine("robot").start().createEventLoop("agent");
     private final List<RobotMessage> messages = new ArrayList<>();
-    private final FrameSender sender = new FrameSender(
-            eventLoop,
-            simulation.getRandom(),
-            new ReportSpool(new MemoryStorage(eventLoop), 1 << 20, sequence -> {}),
-            messages::add);
+    private final ReportSpool spool = new ReportSpool(new MemoryStorage(eventLoop), 1 << 20, sequence -> {});
+    private final FrameSender sender = new FrameSender(eventLoop, simulation.getRandom(), spool, messages::add);
+
+    @Test
+    void reconnectionSendsNoExpiredSummary() {
+        for (int second = 0; second < 30; second++) {
+            sender.addSummary(Summary.newBuilder(), eventLoop.getTimeMillis());
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        sender.onConnected();
+
+        assertThat(messages.get(0).getFrame().getSummariesList())
+                .extracting(Summary::getSequence)
+                .isEqualTo(LongStream.rangeClosed(16, 30).boxed().toList());
+    }
+
+    @Test
+    void onlyAnOutageDelaysTheBacklogAgain() {
+        ReportCollector collector = new ReportCollector(eventLoop, 1, spool, sender);
+        collector.setSite(0);
+        collector.addBacklog(Collections.nCopies(10_000, new HealthReport(1000, true, 0, 0, 0, 0, 0)));
+        sender.onConnected();
+        simulation.runFor(Duration.ofSeconds(17));
+        assertThat(countBacklogTransmissions()).isEqualTo(1);
+
+        sender.onAcknowledgement(Acknowledgement.getDefaultInstance());
+        sender.onConnected();
+        assertThat(countBacklogTransmissions()).isEqualTo(2);
+
+        sender.onDisconnected();
+        simulation.runFor(Duration.ofSeconds(11));
+        sender.onConnected();
+        assertThat(countBacklogTransmissions()).isEqualTo(2);
+        simulation.runFor(Duration.ofSeconds(17));
+        assertThat(countBacklogTransmissions()).isEqualTo(3);
+    }
 
     @Test
     void statusSurvivesAnAcknowledgementThatPrecedesTheNextFrame() {
@@ -35,6 +70,13 @@ class FrameSenderTest {
         simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(listSentModelIds()).containsExactly(0L, KNOWN_GOOD_MODEL_ID);
+    }
+
+    private long countBacklogTransmissions() {
+        return messages.stream()
+                .flatMap(message -> message.getFrame().getBlocksList().stream())
+                .filter(block -> block.getFirstSequence() == 1)
+                .count();
     }
 
     private void setRunningModel(long modelId) {

@@ -22,6 +22,9 @@ public final class RobotLimits {
     /** A report that is older than this on arrival is flagged late. */
     public static final long LATE_AGE_MILLIS = 10_000;
 
+    /** Agents and gateways drop older summaries. The gate would ignore them, and the raw reports have the same data. */
+    public static final long SUMMARY_EXPIRY_MILLIS = 15_000;
+
     private static final int BLOCK_OVERHEAD_BYTES = 256;
 
     /** A robot closes its active connection after this long without a message. */
