@@ -57,11 +57,9 @@ public final class Server {
                 Objects.requireNonNullElse(config.bindHost(), config.node().host());
         int basePort = config.node().basePort();
         PrometheusMeterRegistry registry = createRegistry(layout.getDataDirectory());
-        Node node = new Node(
-                new SystemEnvironment(layout.getDataDirectory(), credentials, bindHost, basePort),
-                config,
-                credentials.trustRoots(),
-                registry);
+        SystemEnvironment environment =
+                new SystemEnvironment(layout.getDataDirectory(), credentials, bindHost, basePort);
+        Node node = new Node(environment, config, credentials.trustRoots(), registry);
         ControllerApi api = null;
         if (roles.contains(NodeRole.CONTROLLER)) {
             api = node.startController(new CertificateAuthority(
@@ -79,6 +77,9 @@ public final class Server {
             node.startGateway(Math.min(MAX_GATEWAY_THREADS, Runtime.getRuntime().availableProcessors()));
         }
         ApiServer.start(api, bindHost, basePort + Port.API.getOffset(), credentials, registry, node::isReady);
+        if (roles.contains(NodeRole.CONTROLLER) || roles.contains(NodeRole.INGEST)) {
+            environment.createWorker("gate-warm-up").execute(() -> new GateWarmUp().runRollout());
+        }
     }
 
     private static PrometheusMeterRegistry createRegistry(Path dataDirectory) {

@@ -230,10 +230,11 @@ public final class StageDesign {
         Comparison comparison = compareScope(scopeIndex, metric);
         ArmRate total = comparison.sumCanaries();
         double classVariance = computeClassVariance(scopeIndex, metric, false);
-        double variance = comparison.computeVariance()
-                + computeClassVariance(scopeIndex, metric, isTracked(scopeIndex, trackedClasses));
+        double comparisonVariance = comparison.computeVariance();
+        double variance =
+                comparisonVariance + computeClassVariance(scopeIndex, metric, isTracked(scopeIndex, trackedClasses));
         // A level from an earlier stage can be stale, so it narrows the margins of advance tests only.
-        double advanceVariance = comparison.computeVariance()
+        double advanceVariance = comparisonVariance
                 + computeClassVariance(scopeIndex, metric, isTracked(scopeIndex, initiallyTrackedClasses));
         double level = ErrorBudget.computeLevel(plan.getStages(), stage, metric, scope.kind(), fleet ? 1 : classCount);
         double shockRatio = SHIFT_RATIO * (1 + (SITE_SHOCK_RATIO - 1) * comparison.computeMaxSiteShare());
