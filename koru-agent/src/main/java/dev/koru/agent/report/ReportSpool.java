@@ -24,7 +24,7 @@ public final class ReportSpool {
     private static final int BACKLOG_WINDOW_BYTES = RobotLimits.BULK_WINDOW_BYTES * 5 / 6;
 
     /** The range of a backlog's random delay grows by one millisecond per byte, up to this limit. */
-    private static final long MAX_BACKLOG_DELAY_MILLIS = 15_000;
+    private static final long MAX_BACKLOG_DELAY_MILLIS = 10_000;
 
     private final AgentStorage storage;
     private final long capacityBytes;
