@@ -2,6 +2,7 @@ package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.protocol.runtime.Disk;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import java.io.IOException;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaRecoveryTest {
     private static final List<String> INITIAL_NODES = List.of("a", "b", "c");
@@ -72,6 +75,39 @@ class ReplicaRecoveryTest {
 
         cluster.assignNodes(List.of("a"));
         cluster.waitForFullReplication();
+        cluster.verifyStoredReports(reportCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void isNotFullyReplicatedWhileOnlyRestartedNodesHaveTheSegments(int secondsPerStep) throws IOException {
+        List<String> newNodes = List.of("d", "e", "f");
+        cluster.waitForFullReplication();
+        newNodes.forEach(name -> cluster.getDisk(name).setFreeBytes(IngestCluster.OPTIONS.reservedDiskBytes() - 1));
+        cluster.assignNodes(newNodes);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        for (String name : INITIAL_NODES) {
+            restartWithSlowListing(name, Duration.ofSeconds(secondsPerStep));
+        }
+
+        for (int poll = 0; poll < 300; poll++) {
+            cluster.simulation.runFor(Duration.ofMillis(100));
+            assertThat(cluster.getStatus().getFullyReplicated()).isFalse();
+        }
+        newNodes.forEach(name -> cluster.getDisk(name).setFreeBytes(1L << 30));
+        cluster.waitForFullReplication();
+        INITIAL_NODES.forEach(this::destroyNode);
+        cluster.verifyStoredReports(reportCount);
+    }
+
+    @Test
+    void exportWaitsForPeersThatAreListingTheirSegments() throws IOException {
+        cluster.waitForStatus(
+                status -> status.getFullyReplicated() && status.getLeaderName().equals("a"));
+        restartWithSlowListing("b", Duration.ofSeconds(2));
+        restartWithSlowListing("c", Duration.ofSeconds(2));
+        cluster.getDisk("a").corruptFile(path -> path.endsWith("0000000003.segment"));
+
         cluster.verifyStoredReports(reportCount);
     }
 
@@ -139,6 +175,23 @@ class ReplicaRecoveryTest {
                 status -> status.getFullyReplicated() && status.getLeaderName().equals("a"));
 
         assertThat(cluster.verifyStoredReports(reportCount)).noneMatch(report -> report.getSequence() / 1000 == 1);
+    }
+
+    /** Adds a month of empty segment directories, and waits for {@code stepDuration} after the stop and after the start. */
+    private void restartWithSlowListing(String name, Duration stepDuration) throws IOException {
+        cluster.getMachine(name).kill();
+        cluster.simulation.runFor(stepDuration);
+        Disk segments = cluster.getDisk(name)
+                .getRoot()
+                .openDirectory("ingest")
+                .openDirectory("segments")
+                .openDirectory("partition-0");
+        for (int hour = 0; hour < 720; hour++) {
+            segments.openDirectory("0000-h" + hour + "-g1");
+        }
+        cluster.getMachine(name).setWorkerDelay(Duration.ofMillis(20));
+        cluster.startNode(name);
+        cluster.simulation.runFor(stepDuration);
     }
 
     private void destroyNode(String name) {

@@ -72,7 +72,11 @@ final class ReplicaPlacement {
                 && group.getVoterNames()
                         .equals(context.getAssignedNodes().stream().sorted().toList())
                 && group.members().stream().allMatch(LogStatus.Member::isHealthy)
-                && replicas.stream().allMatch(status -> isActive(status) && isCopiedToAssignedNodes(status));
+                // A missing segment can be on a node that left the group while it was down or listing its files.
+                && replicas.stream()
+                        .allMatch(status -> isActive(status)
+                                && status.getMissingSegmentCount() == 0
+                                && isCopiedToAssignedNodes(status));
         return log.getState()
                 .describeRetention()
                 .setLeaderName(context.getNodeName())

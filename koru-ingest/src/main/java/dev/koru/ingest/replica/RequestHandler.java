@@ -140,7 +140,9 @@ final class RequestHandler {
     private CompletableFuture<Optional<byte[]>> readSegment(SegmentQuery query) {
         return store.findStoredSegment(query.getSegmentNumber(), query.getGeneration())
                 .map(store::readSegment)
-                .orElse(CompletableFuture.completedFuture(Optional.empty()));
+                .orElseGet(() -> store.isListed()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : Responses.deferRequest("the replica is listing its segment files"));
     }
 
     private IngestResponse.Builder describeFailure(IngestRequest request, Throwable failure) {

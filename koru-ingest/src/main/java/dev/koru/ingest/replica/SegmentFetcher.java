@@ -115,7 +115,7 @@ final class SegmentFetcher {
                 });
     }
 
-    /** Asks {@code candidates} in turn, and removes those that do not answer from {@code sources}. */
+    /** Asks {@code candidates} in turn, and removes those that cannot answer from {@code sources}. */
     private CompletableFuture<Optional<byte[]>> fetchSegment(
             SegmentId id, Iterator<String> candidates, Set<String> sources) {
         if (closed || !candidates.hasNext()) {
@@ -123,7 +123,7 @@ final class SegmentFetcher {
         }
         String nodeName = candidates.next();
         return client.sendRequest(nodeName, createRequest(id)).thenCompose(response -> {
-            if (response.isEmpty()) {
+            if (response.isEmpty() || response.get().getStatus() == IngestResponse.Status.STATUS_OVERLOADED) {
                 sources.remove(nodeName);
             } else if (response.get().hasSegment()) {
                 return CompletableFuture.completedFuture(

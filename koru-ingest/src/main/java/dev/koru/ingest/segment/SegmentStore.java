@@ -60,6 +60,7 @@ public final class SegmentStore implements SegmentSink {
     private boolean writing;
     private boolean maintaining;
     private String writeFailure = "";
+    private String relistedDirectoryName = "";
 
     public SegmentStore(SegmentFiles files, BlockingWorker worker, long reservedBytes, PeerSource peerSource) {
         this.peerSource = peerSource;
@@ -265,17 +266,26 @@ public final class SegmentStore implements SegmentSink {
             listed = true;
             return CompletableFuture.allOf();
         }
-        String directoryName = directoryNames.next();
-        return worker.submitTask(() -> files.listSegments(directoryName)).thenCompose(sizes -> {
-            sizes.forEach(this::recordStored);
-            return listNextDirectory(directoryNames);
-        });
+        return listDirectory(directoryNames.next()).thenCompose(result -> listNextDirectory(directoryNames));
+    }
+
+    private CompletableFuture<Void> listDirectory(String directoryName) {
+        return worker.submitTask(() -> files.listSegments(directoryName))
+                .thenAccept(sizes -> sizes.forEach((id, sizeBytes) -> {
+                    if (!index.hasSegment(id)) {
+                        recordStored(id, sizeBytes);
+                    }
+                }));
     }
 
     private CompletableFuture<?> deleteExpiredDirectory(Predicate<SegmentId> isDeletable) {
         SegmentId oldest = index.findOldestSegment().filter(catalog::isExpired).orElse(null);
         if (oldest == null || !index.listDirectory(oldest).stream().allMatch(isDeletable)) {
             return CompletableFuture.allOf();
+        }
+        if (!relistedDirectoryName.equals(oldest.directoryName())) {
+            // Gives the archiver a second attempt at each file that a failed read has removed from the index.
+            return listDirectory(oldest.directoryName()).thenRun(() -> relistedDirectoryName = oldest.directoryName());
         }
         return worker.submitAction(() -> files.deleteDirectory(oldest.directoryName()))
                 .thenRun(() -> {

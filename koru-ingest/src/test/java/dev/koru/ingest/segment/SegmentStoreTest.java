@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.protocol.runtime.Disk;
 import dev.koru.protocol.runtime.Environment;
 import dev.koru.testkit.SimulatedDisk;
 import dev.koru.testkit.SimulatedMachine;
@@ -27,6 +28,8 @@ class SegmentStoreTest {
     private final SegmentFiles files = new SegmentFiles(environment.getDisk(), "partition-0", "a");
     private CompletableFuture<Optional<byte[]>> peerCopy = CompletableFuture.completedFuture(Optional.empty());
     private final SegmentStore store = new SegmentStore(files, worker, 0, id -> peerCopy);
+    private final SimulatedDisk archiveDisk = new SimulatedDisk(simulation.getRandom());
+    private final SegmentFiles archive = new SegmentFiles(archiveDisk.getRoot(), "partition-0", "a");
 
     @Test
     void storesPeerCopyInsteadOfEncoding() throws IOException {
@@ -90,13 +93,7 @@ class SegmentStoreTest {
 
     @Test
     void deletesExpiredSegmentsOnlyAfterArchivingThem() throws IOException {
-        SimulatedDisk archiveDisk = new SimulatedDisk(simulation.getRandom());
-        SegmentFiles archive = new SegmentFiles(archiveDisk.getRoot(), "partition-0", "a");
-        SegmentArchiver archiver = new SegmentArchiver(store, archive, worker);
-        Runnable maintenance = () -> {
-            store.runMaintenance(archiver::isArchived);
-            archiver.archiveSegments();
-        };
+        Runnable maintenance = createArchivingMaintenance();
         SegmentId expired = sealSegment(0);
         SegmentId retained = sealSegment(1);
         store.setCatalog(
@@ -138,9 +135,39 @@ class SegmentStoreTest {
         simulation.awaitResult(restarted.storeCopy(ids.get(3), content), Duration.ofSeconds(1));
         restarted.setCatalog(
                 store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
-        runSeconds(1, () -> restarted.runMaintenance(expired -> true));
+        runSeconds(2, () -> restarted.runMaintenance(expired -> true));
         assertThat(restarted.getCoverage(1).storedNumbers().toBounds()).containsExactly(2L, 5L);
         assertThat(restarted.getCoverage(1).storedBytes()).isEqualTo(4L * content.length);
+    }
+
+    @Test
+    void archivesExpiredSegmentAfterOneFailedRead() throws IOException {
+        Runnable maintenance = createArchivingMaintenance();
+        List<SegmentId> ids = Stream.of(0, 0, 1).map(this::sealSegment).toList();
+        runSeconds(2, () -> store.runMaintenance(expired -> false));
+        store.setCatalog(
+                store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
+        Disk directory = environment
+                .getDisk()
+                .openDirectory("partition-0")
+                .openDirectory(ids.get(1).directoryName());
+
+        directory.rename(ids.get(1).getFileName(), "unreadable");
+        runSeconds(1, maintenance);
+        directory.rename("unreadable", ids.get(1).getFileName());
+        assertThat(archive.listAllSegments()).containsExactly(ids.get(0), ids.get(2));
+        runSeconds(40, maintenance);
+
+        assertThat(archive.listAllSegments()).isEqualTo(ids);
+        assertThat(files.listAllSegments()).containsExactly(ids.get(2));
+    }
+
+    private Runnable createArchivingMaintenance() {
+        SegmentArchiver archiver = new SegmentArchiver(store, archive, worker);
+        return () -> {
+            store.runMaintenance(archiver::isArchived);
+            archiver.archiveSegments();
+        };
     }
 
     private SegmentId sealSegment(int clockHour) {
