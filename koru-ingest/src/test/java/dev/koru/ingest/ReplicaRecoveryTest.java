@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.protocol.runtime.Disk;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.protocol.wire.ReportQuery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -94,6 +95,8 @@ class ReplicaRecoveryTest {
             cluster.simulation.runFor(Duration.ofMillis(100));
             assertThat(cluster.getStatus().getFullyReplicated()).isFalse();
         }
+        assertThat(cluster.exportReports(ReportQuery.newBuilder()).getLostSegmentCount())
+                .isZero();
         newNodes.forEach(name -> cluster.getDisk(name).setFreeBytes(1L << 30));
         cluster.waitForFullReplication();
         INITIAL_NODES.forEach(this::destroyNode);
@@ -108,6 +111,21 @@ class ReplicaRecoveryTest {
         restartWithSlowListing("c", Duration.ofSeconds(2));
         cluster.getDisk("a").corruptFile(path -> path.endsWith("0000000003.segment"));
 
+        cluster.verifyStoredReports(reportCount);
+    }
+
+    @Test
+    void departedNodesKeepASegmentThatTheyCannotReadDuringTheMove() throws IOException {
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        renameOnInitialNodes("0000000003.segment", "unreadable");
+        assertThat(cluster.exportReports(ReportQuery.newBuilder()).getLostSegmentCount())
+                .isEqualTo(1);
+        cluster.assignNodes(List.of("d", "e", "f"));
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.getStatus().getFullyReplicated()).isFalse();
+
+        renameOnInitialNodes("unreadable", "0000000003.segment");
+        cluster.waitForFullReplication();
         cluster.verifyStoredReports(reportCount);
     }
 
@@ -181,17 +199,28 @@ class ReplicaRecoveryTest {
     private void restartWithSlowListing(String name, Duration stepDuration) throws IOException {
         cluster.getMachine(name).kill();
         cluster.simulation.runFor(stepDuration);
-        Disk segments = cluster.getDisk(name)
-                .getRoot()
-                .openDirectory("ingest")
-                .openDirectory("segments")
-                .openDirectory("partition-0");
+        Disk segments = openSegmentRoot(name);
         for (int hour = 0; hour < 720; hour++) {
             segments.openDirectory("0000-h" + hour + "-g1");
         }
         cluster.getMachine(name).setWorkerDelay(Duration.ofMillis(20));
         cluster.startNode(name);
         cluster.simulation.runFor(stepDuration);
+    }
+
+    private void renameOnInitialNodes(String sourceName, String targetName) throws IOException {
+        for (String name : INITIAL_NODES) {
+            Disk segments = openSegmentRoot(name);
+            segments.openDirectory(segments.listNames().get(0)).rename(sourceName, targetName);
+        }
+    }
+
+    private Disk openSegmentRoot(String name) throws IOException {
+        return cluster.getDisk(name)
+                .getRoot()
+                .openDirectory("ingest")
+                .openDirectory("segments")
+                .openDirectory("partition-0");
     }
 
     private void destroyNode(String name) {

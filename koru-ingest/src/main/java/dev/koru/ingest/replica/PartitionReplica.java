@@ -83,7 +83,9 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     }
 
     boolean isRedundant() {
-        return placement.isRedundant() && store.isListed();
+        return placement.isRedundant()
+                && store.isListed()
+                && archiver.map(SegmentArchiver::hasArchivedAll).orElse(true);
     }
 
     void onViewChanged() {

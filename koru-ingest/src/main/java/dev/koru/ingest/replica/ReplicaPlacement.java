@@ -53,8 +53,8 @@ final class ReplicaPlacement {
             return false;
         }
         return getAssignedStatuses()
-                        .allMatch(status ->
-                                isActive(status) && !status.getMemberNamesList().contains(context.getNodeName()))
+                        .allMatch(status -> isComplete(status)
+                                && !status.getMemberNamesList().contains(context.getNodeName()))
                 && isCopiedToAssignedNodes(statuses.getLocalStatus());
     }
 
@@ -72,11 +72,7 @@ final class ReplicaPlacement {
                 && group.getVoterNames()
                         .equals(context.getAssignedNodes().stream().sorted().toList())
                 && group.members().stream().allMatch(LogStatus.Member::isHealthy)
-                // A missing segment can be on a node that left the group while it was down or listing its files.
-                && replicas.stream()
-                        .allMatch(status -> isActive(status)
-                                && status.getMissingSegmentCount() == 0
-                                && isCopiedToAssignedNodes(status));
+                && replicas.stream().allMatch(status -> isComplete(status) && isCopiedToAssignedNodes(status));
         return log.getState()
                 .describeRetention()
                 .setLeaderName(context.getNodeName())
@@ -131,6 +127,11 @@ final class ReplicaPlacement {
                                 .findMissingRanges(
                                         Math.max(range.first(), target.getFirstSegmentNumber()), range.last())
                                 .isEmpty());
+    }
+
+    /** A missing segment can be on a node that does not report it: one that is down, is listing its files or failed a read. */
+    private static boolean isComplete(ReplicaStatus status) {
+        return isActive(status) && status.getMissingSegmentCount() == 0;
     }
 
     private static boolean isActive(ReplicaStatus status) {

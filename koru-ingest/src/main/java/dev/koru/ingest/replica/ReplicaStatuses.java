@@ -1,6 +1,7 @@
 package dev.koru.ingest.replica;
 
 import dev.koru.consensus.LogStatus;
+import dev.koru.ingest.segment.SegmentCoverage;
 import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
@@ -80,7 +81,7 @@ final class ReplicaStatuses {
 
     ReplicaStatus getLocalStatus() {
         LogStatus status = log.getGroup().getStatus();
-        SegmentStore.Coverage coverage = store.getCoverage(status.generation());
+        SegmentCoverage coverage = store.getCoverage(status.generation());
         ReplicaStatus.State state = switch (status.participation()) {
             case JOINING -> ReplicaStatus.State.STATE_JOINING;
             case RECOVERING -> ReplicaStatus.State.STATE_RECOVERING;

@@ -56,13 +56,7 @@ final class SegmentFetcher {
                 store.getCoverage(statuses.getLocalStatus().getGeneration()).missingSegments();
         if (store.isListed() && !missing.isEmpty() && context.eventLoop().getTimeMillis() >= nextRepairMillis) {
             nextRepairMillis = Long.MAX_VALUE;
-            // A node that has left the group keeps its files until they are copied, so it is a source of last resort.
-            Set<String> sources = new LinkedHashSet<>(listReachablePeers());
-            Set<String> replicaNames = statuses.getReplicaNames();
-            context.services().context().directory().getNodeNames(Topology.Node::getIngest).stream()
-                    .filter(name -> !replicaNames.contains(name) && !name.equals(context.getNodeName()))
-                    .forEach(sources::add);
-            repairNextSegment(missing.iterator(), sources);
+            repairNextSegment(missing.iterator(), listSources());
         }
     }
 
@@ -75,11 +69,12 @@ final class SegmentFetcher {
             if (local.isPresent()) {
                 return CompletableFuture.completedFuture(local);
             }
-            Set<String> sources = new LinkedHashSet<>(listReachablePeers());
+            Set<String> sources = listSources();
             return fetchSegment(id, List.copyOf(sources).iterator(), sources)
                     .thenCompose(copy -> copy.isEmpty()
-                                    && sources.size()
-                                            < statuses.getReplicaNames().size() - 1
+                                    && statuses.getReplicaNames().stream()
+                                            .anyMatch(name ->
+                                                    !name.equals(context.getNodeName()) && !sources.contains(name))
                             ? Responses.deferRequest("no reachable replica has segment " + id)
                             : CompletableFuture.completedFuture(copy));
         });
@@ -137,6 +132,16 @@ final class SegmentFetcher {
         return IngestRequest.newBuilder()
                 .setSegmentQuery(
                         SegmentQuery.newBuilder().setSegmentNumber(id.number()).setGeneration(id.generation()));
+    }
+
+    /** A node that has left the group keeps its files until they are copied, so it is a source of last resort. */
+    private Set<String> listSources() {
+        Set<String> sources = new LinkedHashSet<>(listReachablePeers());
+        Set<String> replicaNames = statuses.getReplicaNames();
+        context.services().context().directory().getNodeNames(Topology.Node::getIngest).stream()
+                .filter(name -> !replicaNames.contains(name) && !name.equals(context.getNodeName()))
+                .forEach(sources::add);
+        return sources;
     }
 
     private List<String> listReachablePeers() {

@@ -1,6 +1,9 @@
 package dev.koru.ingest.segment;
 
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -29,42 +32,47 @@ public final class SegmentArchiver {
         return !unarchivedIds.contains(id);
     }
 
+    public boolean hasArchivedAll() {
+        return unarchivedIds.isEmpty();
+    }
+
     /** Starts to copy the segments that are not archived yet, unless a copy is in progress or failed recently. */
     public void archiveSegments() {
         if (worker.eventLoop().getTimeMillis() >= nextRunMillis) {
             nextRunMillis = Long.MAX_VALUE;
-            archiveNextSegment();
+            archiveNextSegment(List.copyOf(unarchivedIds).iterator());
         }
     }
 
-    private void archiveNextSegment() {
-        if (unarchivedIds.isEmpty()) {
+    private void archiveNextSegment(Iterator<SegmentId> ids) {
+        if (!ids.hasNext()) {
             nextRunMillis = worker.eventLoop().getTimeMillis() + RETRY_DELAY_MILLIS;
             return;
         }
-        SegmentId id = unarchivedIds.iterator().next();
+        SegmentId id = ids.next();
         worker.submitTask(() -> archive.hasSegment(id))
-                .thenCompose(exists -> exists ? CompletableFuture.allOf() : copySegment(id))
-                .whenComplete((result, failure) -> {
+                .thenCompose(exists -> exists ? CompletableFuture.completedFuture(true) : copySegment(id))
+                .whenComplete((archived, failure) -> {
                     if (failure != null) {
                         LOG.warn(
                                 "Segment {} of {} cannot be archived, and is retained until it is: {}",
                                 id,
                                 archive.getPartitionName(),
                                 failure.getMessage());
-                        nextRunMillis = worker.eventLoop().getTimeMillis() + RETRY_DELAY_MILLIS;
-                    } else {
+                    } else if (archived) {
                         unarchivedIds.remove(id);
-                        archiveNextSegment();
                     }
+                    archiveNextSegment(failure == null ? ids : Collections.emptyIterator());
                 });
     }
 
-    /** Skips a corrupt file. The store drops it from its index, and reports it again once it is repaired. */
-    private CompletableFuture<Void> copySegment(SegmentId id) {
+    private CompletableFuture<Boolean> copySegment(SegmentId id) {
         return store.readSegment(id)
-                .thenCompose(content -> content.isEmpty()
-                        ? CompletableFuture.allOf()
-                        : CompletableFuture.allOf(worker.submitAction(() -> archive.writeSegment(id, content.get()))));
+                .thenCompose(content -> worker.submitTask(() -> {
+                    if (content.isPresent()) {
+                        archive.writeSegment(id, content.get());
+                    }
+                    return content.isPresent();
+                }));
     }
 }

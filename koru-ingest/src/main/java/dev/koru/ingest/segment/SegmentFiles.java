@@ -77,6 +77,12 @@ public final class SegmentFiles {
         parent.openDirectory(partitionName).delete(directoryName);
     }
 
+    synchronized void deleteSegments(List<SegmentId> ids) throws IOException {
+        for (SegmentId id : ids) {
+            openDirectory(id).delete(id.getFileName());
+        }
+    }
+
     synchronized void deleteAll() throws IOException {
         parent.delete(partitionName);
         parent.sync();

@@ -30,10 +30,6 @@ final class SegmentIndex {
         addNumber(id);
     }
 
-    boolean hasSegment(SegmentId id) {
-        return sizes.containsKey(id);
-    }
-
     /** Returns false if the index does not have {@code id}. */
     boolean removeSegment(SegmentId id) {
         List<SegmentId> remaining = new ArrayList<>(listDirectory(id));

@@ -1,6 +1,5 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.protocol.runtime.Futures;
 import java.io.Flushable;
@@ -29,14 +28,6 @@ public final class SegmentStore implements SegmentSink {
 
     private static final long SCRUB_PERIOD_MILLIS = 10_000;
 
-    /** The replica's files compared with the catalog. */
-    public record Coverage(
-            long generation,
-            RangeSet storedNumbers,
-            List<SegmentId> missingSegments,
-            long storedBytes,
-            long storedReportCount) {}
-
     /** Supplies files that another replica has encoded. */
     @FunctionalInterface
     public interface PeerSource {
@@ -50,8 +41,12 @@ public final class SegmentStore implements SegmentSink {
     private final PeerSource peerSource;
     private final Deque<PendingSegment> pendingSegments = new ArrayDeque<>();
     private final SegmentIndex index = new SegmentIndex();
+
+    /** Files that a failed read has removed from the index. The failure can be transient, so they are retried in turn. */
+    private final Deque<SegmentId> unreadableIds = new ArrayDeque<>();
+
     private SegmentCatalog catalog = SegmentCatalog.EMPTY;
-    private @Nullable Coverage coverage;
+    private @Nullable SegmentCoverage coverage;
     private Consumer<SegmentId> fileListener = id -> {};
     private Optional<SegmentId> lastScrubbedId = Optional.empty();
     private long nextScrubMillis = Long.MIN_VALUE;
@@ -60,7 +55,6 @@ public final class SegmentStore implements SegmentSink {
     private boolean writing;
     private boolean maintaining;
     private String writeFailure = "";
-    private String relistedDirectoryName = "";
 
     public SegmentStore(SegmentFiles files, BlockingWorker worker, long reservedBytes, PeerSource peerSource) {
         this.peerSource = peerSource;
@@ -111,6 +105,7 @@ public final class SegmentStore implements SegmentSink {
                         () -> Optional.of(pending.isPresent() ? pending.get().readFile(files) : files.readSegment(id)))
                 .exceptionally(failure -> {
                     if (index.removeSegment(id)) {
+                        unreadableIds.add(id);
                         LOG.warn(
                                 "Segment {} of {} will be fetched from a peer: {}",
                                 id,
@@ -129,9 +124,9 @@ public final class SegmentStore implements SegmentSink {
     }
 
     /** Files beyond the catalog count as stored unless they are from an earlier generation than {@code generation}. */
-    public Coverage getCoverage(long generation) {
+    public SegmentCoverage getCoverage(long generation) {
         if (coverage == null || coverage.generation() != generation) {
-            coverage = computeCoverage(generation);
+            coverage = SegmentCoverage.compute(generation, catalog, index, pendingSegments);
         }
         return coverage;
     }
@@ -161,8 +156,9 @@ public final class SegmentStore implements SegmentSink {
         }
         maintaining = true;
         CompletableFuture.allOf(
-                        listed ? deleteExpiredDirectory(isDeletable) : listFiles(),
-                        scrubNextSegment(),
+                        // Reads precede the deletion, so that they do not change the index while it runs.
+                        scrubSegments()
+                                .thenCompose(scrubbed -> listed ? deleteExpiredDirectory(isDeletable) : listFiles()),
                         worker.submitTask(files::getFreeBytes).thenAccept(bytes -> freeBytes = bytes))
                 .whenComplete((result, failure) -> {
                     maintaining = false;
@@ -183,38 +179,6 @@ public final class SegmentStore implements SegmentSink {
     /** {@code listener} receives each file that is found at the start, written or repaired from now on. */
     void setFileListener(Consumer<SegmentId> listener) {
         fileListener = listener;
-    }
-
-    private Coverage computeCoverage(long generation) {
-        List<SegmentId> missing = catalog.periods().stream()
-                .flatMap(period -> index.listAbsentSegments(period).stream())
-                .filter(id -> findPendingSegment(id).isEmpty())
-                .toList();
-        RangeSet missingNumbers = new RangeSet();
-        missing.forEach(id -> missingNumbers.addRange(id.number(), id.number()));
-        RangeSet storedNumbers = new RangeSet();
-        missingNumbers
-                .findMissingRanges(catalog.getFirstSegmentNumber(), catalog.nextSegmentNumber() - 1)
-                .forEach(range -> storedNumbers.addRange(range.first(), range.last()));
-        // After a restart the catalog lags behind the files until the log is replayed.
-        for (SegmentId id : index.listSegments(catalog.nextSegmentNumber(), Long.MAX_VALUE)) {
-            if (id.generation() >= generation) {
-                storedNumbers.addRange(id.number(), id.number());
-            }
-        }
-        return new Coverage(
-                generation,
-                storedNumbers,
-                missing,
-                index.getTotalBytes(),
-                missing.isEmpty() ? countWrittenReports() : 0);
-    }
-
-    private long countWrittenReports() {
-        return catalog.countReports()
-                - pendingSegments.stream()
-                        .mapToLong(PendingSegment::getReportCount)
-                        .sum();
     }
 
     private Optional<PendingSegment> findPendingSegment(SegmentId id) {
@@ -252,6 +216,7 @@ public final class SegmentStore implements SegmentSink {
 
     private void recordStored(SegmentId id, long sizeBytes) {
         index.addSegment(id, sizeBytes);
+        unreadableIds.remove(id);
         coverage = null;
         fileListener.accept(id);
     }
@@ -266,44 +231,50 @@ public final class SegmentStore implements SegmentSink {
             listed = true;
             return CompletableFuture.allOf();
         }
-        return listDirectory(directoryNames.next()).thenCompose(result -> listNextDirectory(directoryNames));
+        String directoryName = directoryNames.next();
+        return worker.submitTask(() -> files.listSegments(directoryName)).thenCompose(sizes -> {
+            sizes.forEach(this::recordStored);
+            return listNextDirectory(directoryNames);
+        });
     }
 
-    private CompletableFuture<Void> listDirectory(String directoryName) {
-        return worker.submitTask(() -> files.listSegments(directoryName))
-                .thenAccept(sizes -> sizes.forEach((id, sizeBytes) -> {
-                    if (!index.hasSegment(id)) {
-                        recordStored(id, sizeBytes);
-                    }
-                }));
-    }
-
-    private CompletableFuture<?> deleteExpiredDirectory(Predicate<SegmentId> isDeletable) {
+    private CompletableFuture<Void> deleteExpiredDirectory(Predicate<SegmentId> isDeletable) {
         SegmentId oldest = index.findOldestSegment().filter(catalog::isExpired).orElse(null);
         if (oldest == null || !index.listDirectory(oldest).stream().allMatch(isDeletable)) {
             return CompletableFuture.allOf();
         }
-        if (!relistedDirectoryName.equals(oldest.directoryName())) {
-            // Gives the archiver a second attempt at each file that a failed read has removed from the index.
-            return listDirectory(oldest.directoryName()).thenRun(() -> relistedDirectoryName = oldest.directoryName());
-        }
-        return worker.submitAction(() -> files.deleteDirectory(oldest.directoryName()))
-                .thenRun(() -> {
-                    LOG.info("Deleted the expired segments in {}/{}", files.getPartitionName(), oldest.directoryName());
-                    index.removeDirectory(oldest);
-                    coverage = null;
-                });
+        Predicate<SegmentId> isInDirectory = id -> id.directoryName().equals(oldest.directoryName());
+        unreadableIds.removeIf(isInDirectory.and(isDeletable));
+        List<SegmentId> readableIds = index.listDirectory(oldest);
+        BlockingWorker.Action deletion = unreadableIds.stream().anyMatch(isInDirectory)
+                ? () -> files.deleteSegments(readableIds)
+                : () -> files.deleteDirectory(oldest.directoryName());
+        return worker.submitAction(deletion).thenRun(() -> {
+            LOG.info("Deleted the expired segments in {}/{}", files.getPartitionName(), oldest.directoryName());
+            index.removeDirectory(oldest);
+            coverage = null;
+        });
     }
 
-    /** Verifies one checksum per period, from the newest segment to the oldest. */
-    private CompletableFuture<?> scrubNextSegment() {
+    /** Verifies one checksum per period, from the newest segment to the oldest, and retries one unreadable file. */
+    private CompletableFuture<Void> scrubSegments() {
         long nowMillis = worker.eventLoop().getTimeMillis();
-        Optional<SegmentId> next = index.findPreviousSegment(lastScrubbedId);
-        if (next.isEmpty() || nowMillis < nextScrubMillis) {
+        if (nowMillis < nextScrubMillis) {
             return CompletableFuture.allOf();
         }
         nextScrubMillis = nowMillis + SCRUB_PERIOD_MILLIS;
-        lastScrubbedId = next;
-        return readSegment(next.get());
+        lastScrubbedId = index.findPreviousSegment(lastScrubbedId);
+        return CompletableFuture.allOf(
+                retryUnreadableSegment(),
+                lastScrubbedId.isEmpty() ? CompletableFuture.allOf() : readSegment(lastScrubbedId.get()));
+    }
+
+    private CompletableFuture<Void> retryUnreadableSegment() {
+        SegmentId id = unreadableIds.poll();
+        if (id == null) {
+            return CompletableFuture.allOf();
+        }
+        unreadableIds.add(id);
+        return readSegment(id).thenAccept(content -> content.ifPresent(file -> recordStored(id, file.length)));
     }
 }

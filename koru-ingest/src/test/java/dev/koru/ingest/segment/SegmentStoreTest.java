@@ -135,13 +135,13 @@ class SegmentStoreTest {
         simulation.awaitResult(restarted.storeCopy(ids.get(3), content), Duration.ofSeconds(1));
         restarted.setCatalog(
                 store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
-        runSeconds(2, () -> restarted.runMaintenance(expired -> true));
+        runSeconds(1, () -> restarted.runMaintenance(expired -> true));
         assertThat(restarted.getCoverage(1).storedNumbers().toBounds()).containsExactly(2L, 5L);
         assertThat(restarted.getCoverage(1).storedBytes()).isEqualTo(4L * content.length);
     }
 
     @Test
-    void archivesExpiredSegmentAfterOneFailedRead() throws IOException {
+    void keepsUnreadableSegmentUntilItIsArchived() throws IOException {
         Runnable maintenance = createArchivingMaintenance();
         List<SegmentId> ids = Stream.of(0, 0, 1).map(this::sealSegment).toList();
         runSeconds(2, () -> store.runMaintenance(expired -> false));
@@ -153,7 +153,9 @@ class SegmentStoreTest {
                 .openDirectory(ids.get(1).directoryName());
 
         directory.rename(ids.get(1).getFileName(), "unreadable");
-        runSeconds(1, maintenance);
+        directory.replaceFile(ids.get(1).getFileName(), new byte[1]);
+        runSeconds(40, maintenance);
+        assertThat(files.listAllSegments()).containsExactly(ids.get(1), ids.get(2));
         directory.rename("unreadable", ids.get(1).getFileName());
         assertThat(archive.listAllSegments()).containsExactly(ids.get(0), ids.get(2));
         runSeconds(40, maintenance);
