@@ -91,7 +91,11 @@ final class IngestCluster {
     }
 
     void startNode(String name) throws IOException {
-        nodes.put(name, IngestNode.start(createContext(getMachine(name)), registry, OPTIONS));
+        startNode(name, OPTIONS);
+    }
+
+    void startNode(String name, IngestOptions options) throws IOException {
+        nodes.put(name, IngestNode.start(createContext(getMachine(name)), registry, options));
     }
 
     List<String> getAssignedNodes() {

@@ -6,6 +6,7 @@ import dev.koru.protocol.runtime.Disk;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ReportQuery;
+import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -127,6 +128,23 @@ class ReplicaRecoveryTest {
         renameOnInitialNodes("unreadable", "0000000003.segment");
         cluster.waitForFullReplication();
         cluster.verifyStoredReports(reportCount);
+    }
+
+    @Test
+    void departedNodeKeepsItsFilesUntilTheyAreArchived() throws IOException {
+        SimulatedDisk archive = new SimulatedDisk(cluster.simulation.getRandom());
+        archive.setFreeBytes(0);
+        cluster.getMachine("a").kill();
+        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(archive.getRoot()));
+        cluster.assignNodes(List.of("b", "c", "d"));
+        cluster.waitForFullReplication();
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.getDisk("a").getUsedBytes()).isPositive();
+
+        archive.setFreeBytes(1L << 30);
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+        assertThat(archive.getUsedBytes()).isPositive();
+        assertThat(cluster.getDisk("a").getUsedBytes()).isZero();
     }
 
     @Test

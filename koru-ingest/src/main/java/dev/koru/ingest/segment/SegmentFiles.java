@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The segment files of one partition on one disk. Methods block and are thread-safe. A write is durable on return. */
 public final class SegmentFiles {
@@ -28,15 +29,17 @@ public final class SegmentFiles {
                 .toList();
     }
 
-    /** Returns the size of each file in {@code directoryName}, without reading its content. */
-    synchronized Map<SegmentId, Long> listSegments(String directoryName) throws IOException {
-        Map<SegmentId, Long> sizes = new LinkedHashMap<>();
+    /** Returns the size of each file in {@code directoryName}, which is empty if the file cannot be opened. */
+    synchronized Map<SegmentId, OptionalLong> listSegments(String directoryName) throws IOException {
+        Map<SegmentId, OptionalLong> sizes = new LinkedHashMap<>();
         Disk directory = parent.openDirectory(partitionName).openDirectory(directoryName);
         for (String fileName : directory.listNames()) {
             Optional<SegmentId> id = SegmentId.parsePath(directoryName, fileName);
             if (id.isPresent()) {
                 try (DiskFile file = directory.openFile(fileName)) {
-                    sizes.put(id.get(), file.getSize());
+                    sizes.put(id.get(), OptionalLong.of(file.getSize()));
+                } catch (IOException unreadable) {
+                    sizes.put(id.get(), OptionalLong.empty());
                 }
             }
         }

@@ -42,7 +42,7 @@ public final class SegmentStore implements SegmentSink {
     private final Deque<PendingSegment> pendingSegments = new ArrayDeque<>();
     private final SegmentIndex index = new SegmentIndex();
 
-    /** Files that a failed read has removed from the index. The failure can be transient, so they are retried in turn. */
+    /** Files that are not in the index because a read failed. The failure can be transient, so they are retried in turn. */
     private final Deque<SegmentId> unreadableIds = new ArrayDeque<>();
 
     private SegmentCatalog catalog = SegmentCatalog.EMPTY;
@@ -233,7 +233,11 @@ public final class SegmentStore implements SegmentSink {
         }
         String directoryName = directoryNames.next();
         return worker.submitTask(() -> files.listSegments(directoryName)).thenCompose(sizes -> {
-            sizes.forEach(this::recordStored);
+            sizes.forEach((id, size) -> size.ifPresentOrElse(sizeBytes -> recordStored(id, sizeBytes), () -> {
+                LOG.warn("Segment {} of {} cannot be opened", id, files.getPartitionName());
+                unreadableIds.add(id);
+                fileListener.accept(id);
+            }));
             return listNextDirectory(directoryNames);
         });
     }

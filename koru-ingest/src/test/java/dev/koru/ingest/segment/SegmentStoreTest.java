@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.protocol.runtime.Disk;
 import dev.koru.protocol.runtime.Environment;
+import dev.koru.protocol.system.LocalDisk;
 import dev.koru.testkit.SimulatedDisk;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SegmentStoreTest {
     private static final SegmentRows ROWS = SegmentEncoderTest.createJitteredRows(3, 200);
@@ -162,6 +166,21 @@ class SegmentStoreTest {
 
         assertThat(archive.listAllSegments()).isEqualTo(ids);
         assertThat(files.listAllSegments()).containsExactly(ids.get(2));
+    }
+
+    @Test
+    void listsTheOtherFilesIfOneCannotBeOpened(@TempDir Path directory) throws IOException {
+        List<SegmentId> ids = Stream.of(0, 0).map(this::sealSegment).toList();
+        SegmentFiles localFiles = new SegmentFiles(LocalDisk.open(directory), "partition-0", "a");
+        Files.createDirectories(directory.resolve("partition-0/" + ids.get(0)));
+        localFiles.writeSegment(ids.get(1), SegmentEncoder.encodeSegment(ROWS));
+        SegmentStore restarted = new SegmentStore(localFiles, worker, 0, id -> peerCopy);
+        restarted.setCatalog(store.getCatalog());
+
+        runSeconds(1, () -> restarted.runMaintenance(expired -> true));
+
+        assertThat(restarted.isListed()).isTrue();
+        assertThat(restarted.getCoverage(1).missingSegments()).containsExactly(ids.get(0));
     }
 
     private Runnable createArchivingMaintenance() {
