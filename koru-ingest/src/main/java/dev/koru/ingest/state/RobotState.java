@@ -55,7 +55,6 @@ final class RobotState {
     /** Returns the state of {@code bootId} for a change, creating it if necessary, or null at {@link #MAX_BOOT_COUNT}. */
     @Nullable
     BootState useBoot(long bootId) {
-
         BootState boot = findOrAddBoot(bootId);
         if (boot != null) {
             mergeTail(boot.id, boot.storedSequences);

@@ -88,8 +88,7 @@ final class NettyNetwork implements Network {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 // Lets a restarting node bind a port that this socket took as its ephemeral port.
                 .option(ChannelOption.SO_REUSEADDR, true)
-                // A close discards unsent frames. The kernel would deliver them after an outage, with ages that are too
-                // low.
+                // A close discards unsent frames. The kernel would deliver them after an outage, with stale ages.
                 .option(ChannelOption.SO_LINGER, service.port() == Port.ROBOT ? 0 : -1)
                 .resolver(BackgroundResolver.GROUP)
                 .handler(createInitializer(
