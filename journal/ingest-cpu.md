@@ -211,3 +211,10 @@ successor waits 1.1 s for old grants to expire.
 I suspected send queues for a missing peer. With a pre-touched 1,400 MB heap and a follower frozen for 30 s in a storm, direct
 memory rose from at most 62 MB to 82 MB with three partitions, and from 42 MB to 52 MB with one. Peak RSS was 1.71 GB. So a
 full heap explains 1.65 GB, and ingest does not explain the 2.2 to 2.4 GB of nodes with all roles.
+
+## What is left of the gap to Kafka
+
+At `3cc98cb`, after 480 s of warm-up, three pairs used 144 and 199, 155 and 215, and 151 and 205 millicores. The longer warm-up, not a code change,
+may explain the ratio's rise to 1.38. A 40 s profile of `6cc81be` had 165 millicores, of which applying took 35, encoding segments 13 and
+the compilers 19. With all three free, Koru would only just reach half of Kafka's time. The rest is spread over TLS, system calls,
+fsync and timers. So no further redesign was tried: the whole gap is 0.05 cores, or 2% of a cluster in a storm.

@@ -56,7 +56,7 @@ These options ran side by side on the nodes of one cluster of 42,000 robots, on 
 Half of the connection threads' time is the acknowledgement, and two thirds of that the `send` system call. Only fewer acknowledgements
 would gain much, and [the silence timeout](gateway.md#cost-per-frame) rules that out.
 
-## Result: the CPU target is met, and freshness got worse
+## First result: the CPU target is met, and freshness got worse
 
 At `f6e8889`, on the idle machine, the concentrated storm used 2.67, 2.42 and 2.95 cores. But its freshness p99 was 379, 251 and 395 ms,
 where it had been about 200, and that of the replay was 571, 743 and 683 ms. In the replay the excess is all in the first 5 s.
@@ -68,3 +68,48 @@ that of the Raft sockets.
 
 The measurement can also overstate a slow acknowledgement. When one covers two frames, the simulator charges both with the later
 one's storage time, and a reconnecting robot's first frame has 30 summaries.
+
+## The cause: stalls of the partition's thread
+
+The shared thread was the wrong suspect. A log of every task over 25 ms showed a snapshot capture of 172 ms on the leader, directly
+followed by captures of 200 ms on both followers, which learn of the commit later. A summary batch then took 336 ms. The longer snapshot
+interval of `0c014d0` had probably moved the first capture into the measured window. In the concentrated storm, the start of the rollout
+stalled the leader for 369 ms and caused an election. Both ran code for the first time: a second capture of the gate's monitor took 20 ms,
+against 150 to 190 ms.
+
+Each row is from one run with that log.
+
+| Change | Effect | Kept |
+|---|---|---|
+| Refresh a robot's snapshot when it changes | That part of a capture, from 34-81 ms to under 1 ms | Yes |
+| Each replica draws its snapshot interval | Captures are seconds apart instead of consecutive | Yes |
+| The agent drops summaries over 15 s old | Half as many after a 30 s outage. Not measured by itself | Yes |
+| The first snapshot at 1/16 of the interval | Replay p99 from 339 to 203 ms, with the three above. But that capture met the fleet's handshakes, and took 446 ms | No |
+| Intervals that grow fourfold from 1/256 | Captures under 70 ms from the third on. The rollout's start still gave a p99 of 289 ms | No |
+| A synthetic rollout when a node starts (`GateWarmUp`) | First capture 29-42 ms, start of a rollout 117-191 ms and no election, p99 138 ms. It takes 1.2 s on a worker | Yes |
+
+Rollouts are rare, so in production the gate's code would be uncompiled for a node's first one, however long it has run.
+
+All together, alternating with `6cc81be` on an idle machine:
+
+| Freshness p99, ms | Before | After |
+|---|---|---|
+| Replay, `d6e03f2` | 309, 213, 651 | 180, 152, 184 |
+| Replay, `761405c` | 181, 463, 283 | 154, 329, 147 |
+| Concentrated storm, `d6e03f2` | 277, 261, 327 | 141, 142, 138 |
+| Concentrated storm, `96e5650` | 236, 261, 519 | 138, 135, 133 |
+| Ten times the storm, `761405c` | 255, 177, 238 | 147, 149, 144 |
+
+One concentrated storm before the change had an `evidence_to_revert` of 1.8 s, with a p99 of 327 ms. In stage 1 the reference gate can
+alarm an event or two before the cluster's, which is the likely cause.
+
+A reconnection now redraws the backlog's delay only after an outage of 10 s. `replay-flood.yaml` then took 16 s. But `replay.yaml` took 53, 37
+and 15 s: robots that are offline for other reasons return during the replay, and each extends it by its own delay. With a limit of 10 s
+instead of 15 it took 23, 17 and 15 s, on other seeds.
+
+Huge pages were measured a third time, on one of three gateways: 0.346 cores for its connection and forwarding threads, against 0.365
+and 0.373. Three small gains in a row made them the default.
+
+The simulated link delivers frames that were sent into an outage, and so does TCP. In a network namespace, bytes that were written and
+closed during a 12 s outage arrived after it. On a standby connection, which has no idle timeout, their ages would make late reports
+look timely. Robots now close with `SO_LINGER` 0, and then nothing arrived.

@@ -40,3 +40,31 @@ page seals it, so an export reads immutable files and is linearizable. The price
 **What failed.** Later pages trusted the local leader flag. A resumed, deposed leader whose catalog ended before the page
 token returned an empty last page, so the export looked complete. The independent promise check found it. Every page now
 confirms leadership first.
+
+## A month of segments
+
+Every test had few segments, but 30 days are about 144,000. The comparison of files and catalog visited each of them on the partition's
+thread, at least twice per new segment. With ranges per directory, its median on a busy host fell from 16, 76 and 81 ms to 7, 8 and 8 ms.
+The archiver now keeps only the files that it has yet to copy. The listing at the start still takes 3 s, but in one task per directory,
+so segment writes do not wait for it.
+
+## Files that a replica has but does not report
+
+Independent reviews reproduced these losses in the simulated cluster. In each, a replica's list of files was taken for what is on its disk.
+
+| Case | Result | Fix |
+|---|---|---|
+| Departing nodes restart during a move, report no files and leave the group | `fully_replicated` was true. After their disks were discarded, 3,600 of 20,000 reports remained | It also requires that no replica misses a segment |
+| One read fails on each replica, and the partition then moves | The old nodes deleted the only copies | Failed files are retried, and a departed node waits until no segment is missing |
+| The archiver fails to read an expired file | It was deleted unarchived | The file stays until it is archived |
+
+The first fix of the last case listed the directory once more before deleting it, and a failure of 5 s defeated it. Keeping unreachable
+nodes in the group would also fix the first case, but a dead node would then count toward the majority for the whole copy. The price of the
+chosen rule is a warning that lasts until a lost segment expires.
+
+These were reproduced and remain. None loses data.
+
+- An export of a segment that no member has asks the other ingest nodes, and times out if one is frozen. If they are down, it reports the
+  segment as lost.
+- A corrupt, expired and unarchived file keeps a departed replica on disk, and can stay after a peer has archived its own copy.
+- One unreadable file is retried every 10 s, so 33 files that no peer could supply took 325 s.
