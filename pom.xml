@@ -9,7 +9,12 @@
   <description>Staged rollout and automatic rollback of control models for robot fleets</description>
 
   <modules>
+    <module>koru-runtime</module>
     <module>koru-protocol</module>
+    <module>koru-security</module>
+    <module>koru-transfer</module>
+    <module>koru-netty</module>
+    <module>koru-cluster</module>
     <module>koru-testkit</module>
     <module>koru-consensus</module>
     <module>koru-gate</module>
@@ -22,6 +27,8 @@
     <module>koru-server</module>
     <module>koru-simulator</module>
     <module>koru-cli</module>
+    <module>benchmarks/gate-peers</module>
+    <module>koru-tools</module>
   </modules>
 
   <properties>

@@ -9,7 +9,7 @@ with the old leader has not. Stamps are therefore necessary but not sufficient.
 
 ## Options
 
-`models/fencing.pml` has one robot, two leaders, three nonces, unbounded delays and a robot clock that can run slow. Each
+`specs/fencing.pml` has one robot, two leaders, three nonces, unbounded delays and a robot clock that can run slow. Each
 row removes one rule from the full design.
 
 | Without | Counterexample | States until found |

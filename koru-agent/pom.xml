@@ -13,7 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.koru</groupId>
-      <artifactId>koru-protocol</artifactId>
+      <artifactId>koru-netty</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.koru</groupId>
+      <artifactId>koru-transfer</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -44,6 +49,32 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+      <!-- The in-memory test doubles go into their own jar, which only the simulator uses. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <configuration>
+              <excludes>
+                <exclude>**/Memory*</exclude>
+              </excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>doubles</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>doubles</classifier>
+              <includes>
+                <include>**/Memory*</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

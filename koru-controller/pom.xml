@@ -13,7 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.koru</groupId>
-      <artifactId>koru-protocol</artifactId>
+      <artifactId>koru-cluster</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.koru</groupId>
+      <artifactId>koru-transfer</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

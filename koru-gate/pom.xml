@@ -12,8 +12,9 @@
 
   <dependencies>
     <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
+      <groupId>dev.koru</groupId>
+      <artifactId>koru-protocol</artifactId>
+      <version>${project.version}</version>
     </dependency>
   </dependencies>
 

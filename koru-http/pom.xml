@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.koru</groupId>
-      <artifactId>koru-protocol</artifactId>
+      <artifactId>koru-security</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.koru</groupId>
-      <artifactId>koru-protocol</artifactId>
+      <artifactId>koru-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -37,6 +37,12 @@
     <dependency>
       <groupId>dev.koru</groupId>
       <artifactId>koru-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.koru</groupId>
+      <artifactId>koru-netty</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.koru</groupId>
+      <artifactId>koru-netty</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.koru</groupId>
       <artifactId>koru-controller</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -23,6 +23,12 @@
     </dependency>
     <dependency>
       <groupId>dev.koru</groupId>
+      <artifactId>koru-agent</artifactId>
+      <version>${project.version}</version>
+      <classifier>doubles</classifier>
+    </dependency>
+    <dependency>
+      <groupId>dev.koru</groupId>
       <artifactId>koru-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -7,7 +7,7 @@
   <baseDirectory>koru</baseDirectory>
   <fileSets>
     <fileSet>
-      <directory>${project.build.directory}/lib</directory>
+      <directory>${koru.outputDirectory}/lib</directory>
       <outputDirectory>lib</outputDirectory>
     </fileSet>
     <fileSet>

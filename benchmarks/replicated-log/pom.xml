@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.koru</groupId>
+      <artifactId>koru-netty</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.koru</groupId>
       <artifactId>koru-consensus</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,6 +1,6 @@
 package dev.koru.agent;
 
-import dev.koru.protocol.runtime.NodeAddress;
+import dev.koru.runtime.NodeAddress;
 import java.time.Duration;
 import java.util.List;
 

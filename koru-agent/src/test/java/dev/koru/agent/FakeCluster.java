@@ -1,8 +1,6 @@
 package dev.koru.agent;
 
 import dev.koru.protocol.ModelDigests;
-import dev.koru.protocol.security.ClusterAuthority;
-import dev.koru.protocol.security.Signatures;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.ModelManifest;
@@ -11,6 +9,8 @@ import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Signatures;
 import dev.koru.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,11 +1,6 @@
 package dev.koru.agent;
 
 import dev.koru.protocol.Services;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
@@ -15,6 +10,11 @@ import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
 import dev.koru.testkit.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,6 +12,8 @@ final class CompletionCommand implements Runnable {
 
     @Override
     public void run() {
-        command.commandLine().getOut().println(AutoComplete.bash("koru", Koru.createCommandLine()));
+        command.commandLine()
+                .getOut()
+                .println(AutoComplete.bash("koru", command.root().commandLine()));
     }
 }

@@ -5,14 +5,11 @@ import dev.koru.cli.access.AuditCommand;
 import dev.koru.cli.access.TokenCommand;
 import dev.koru.cli.cluster.ClusterCommand;
 import dev.koru.cli.fleet.FleetCommand;
-import dev.koru.cli.gate.GateCommand;
 import dev.koru.cli.model.ModelCommand;
 import dev.koru.cli.node.NodeCommand;
 import dev.koru.cli.report.ReportCommand;
 import dev.koru.cli.rollout.RolloutCommand;
 import dev.koru.cli.server.ServerCommand;
-import dev.koru.cli.sim.DemoCommand;
-import dev.koru.cli.sim.SimCommand;
 import dev.koru.cli.webhook.WebhookCommand;
 import java.util.Map;
 import java.util.Set;
@@ -48,15 +45,19 @@ public final class Koru {
     public static void main(String[] arguments) throws InterruptedException, ExecutionException {
         boolean callsApi = arguments.length > 0 && API_GROUPS.contains(arguments[0]);
         CommandLine commandLine = callsApi
-                ? ClientPreloader.callWhilePreloading(() -> createCommandLine(arguments))
-                : createCommandLine(arguments);
+                ? ClientPreloader.callWhilePreloading(() -> createCommandLine(Map.of(), arguments))
+                : createCommandLine(Map.of(), arguments);
         System.exit(commandLine.execute(arguments));
     }
 
-    /** Creates the parser for {@code arguments}. It has every command group unless the first argument names one. */
-    public static CommandLine createCommandLine(String... arguments) {
+    /**
+     * Creates the parser for {@code arguments}. It has every command group and {@code extraGroups}, unless the first
+     * argument names a group other than {@code completion}.
+     */
+    public static CommandLine createCommandLine(Map<String, Class<?>> extraGroups, String... arguments) {
         Map<String, Class<?>> groups = listCommandGroups();
-        if (arguments.length > 0 && groups.containsKey(arguments[0])) {
+        groups.putAll(extraGroups);
+        if (arguments.length > 0 && groups.containsKey(arguments[0]) && !arguments[0].equals("completion")) {
             groups.keySet().retainAll(Set.of(arguments[0]));
         }
         CommandLine commandLine = new CommandLine(new Koru());
@@ -87,8 +88,6 @@ public final class Koru {
         groups.put("agent", AgentCommand.class);
         groups.put("cluster", ClusterCommand.class);
         groups.put("completion", CompletionCommand.class);
-        groups.put("demo", DemoCommand.class);
-        groups.put("gate", GateCommand.class);
         groups.put("rollout", RolloutCommand.class);
         groups.put("audit", AuditCommand.class);
         groups.put("fleet", FleetCommand.class);
@@ -98,7 +97,6 @@ public final class Koru {
         groups.put("webhook", WebhookCommand.class);
         groups.put("server", ServerCommand.class);
         groups.put("node", NodeCommand.class);
-        groups.put("sim", SimCommand.class);
         return groups;
     }
 }

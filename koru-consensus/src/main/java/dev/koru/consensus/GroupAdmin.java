@@ -7,7 +7,7 @@ import dev.koru.consensus.wire.Configuration;
 import dev.koru.consensus.wire.GroupMetadata;
 import dev.koru.consensus.wire.MemberId;
 import dev.koru.consensus.wire.SnapshotMetadata;
-import dev.koru.protocol.runtime.Disk;
+import dev.koru.runtime.Disk;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;

@@ -2,11 +2,11 @@ package dev.koru.consensus;
 
 import dev.koru.consensus.storage.GroupDirectory;
 import dev.koru.consensus.transport.HostTransport;
-import dev.koru.protocol.cluster.AddressResolver;
-import dev.koru.protocol.runtime.Disk;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.Port;
+import dev.koru.runtime.AddressResolver;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Port;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

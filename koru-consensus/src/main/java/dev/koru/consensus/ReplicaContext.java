@@ -1,7 +1,7 @@
 package dev.koru.consensus;
 
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
 import java.util.concurrent.Executor;
 
 /**

@@ -4,7 +4,7 @@ import dev.koru.consensus.storage.CorruptDataException;
 import dev.koru.consensus.storage.GroupDirectory;
 import dev.koru.consensus.wire.GroupMetadata;
 import dev.koru.consensus.wire.MemberId;
-import dev.koru.protocol.runtime.Disk;
+import dev.koru.runtime.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;

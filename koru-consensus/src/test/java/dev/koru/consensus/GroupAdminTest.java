@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.koru.consensus.simulation.HashStateMachine;
 import dev.koru.consensus.simulation.SimulatedGroup;
 import dev.koru.consensus.simulation.SimulatedNode;
-import dev.koru.protocol.runtime.Disk;
+import dev.koru.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

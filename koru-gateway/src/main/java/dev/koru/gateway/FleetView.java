@@ -1,7 +1,7 @@
 package dev.koru.gateway;
 
+import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.Stamps;
-import dev.koru.protocol.cluster.ClusterView;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;

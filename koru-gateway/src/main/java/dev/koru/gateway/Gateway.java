@@ -1,12 +1,12 @@
 package dev.koru.gateway;
 
+import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.ControllerClient;
+import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.Services;
-import dev.koru.protocol.cluster.ClusterView;
-import dev.koru.protocol.cluster.ControllerClient;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.runtime.Network;
+import dev.koru.runtime.Network;
 import java.util.List;
 
 /**

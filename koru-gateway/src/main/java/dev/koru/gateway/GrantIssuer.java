@@ -1,11 +1,11 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

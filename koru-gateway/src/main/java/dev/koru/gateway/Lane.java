@@ -1,11 +1,11 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.cluster.PartitionClient;
+import dev.koru.cluster.PartitionClient;
 import dev.koru.protocol.report.BatchWriter;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

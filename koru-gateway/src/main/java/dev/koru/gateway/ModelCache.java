@@ -1,16 +1,16 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.model.ModelDownloader;
-import dev.koru.protocol.model.ModelServer;
-import dev.koru.protocol.model.ModelServices;
-import dev.koru.protocol.model.ModelStore;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.NodeAddress;
+import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.transfer.ModelDownloader;
+import dev.koru.transfer.ModelServer;
+import dev.koru.transfer.ModelServices;
+import dev.koru.transfer.ModelStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

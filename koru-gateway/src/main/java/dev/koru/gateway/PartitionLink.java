@@ -1,14 +1,14 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.cluster.PartitionClient;
+import dev.koru.cluster.NodeContext;
+import dev.koru.cluster.PartitionClient;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryBatchWriter;
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
 
 /** The lanes to one partition, and whether its summaries reach the gate. Any thread may call the getters. */
 final class PartitionLink {

@@ -1,8 +1,8 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.ConfirmationRequest;
 import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;

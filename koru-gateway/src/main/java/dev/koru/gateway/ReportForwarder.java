@@ -1,6 +1,6 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.cluster.SitePartitions;
+import dev.koru.cluster.SitePartitions;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportBatchWriter;

@@ -3,11 +3,11 @@ package dev.koru.gateway;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.TokenBucket;
 import dev.koru.protocol.report.RobotLimits;
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

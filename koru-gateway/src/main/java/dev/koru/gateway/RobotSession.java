@@ -2,8 +2,6 @@ package dev.koru.gateway;
 
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.RobotLimits;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.DirectiveUpdate;
@@ -12,6 +10,8 @@ import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.SequenceRange;
 import dev.koru.protocol.wire.Stamp;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.EventLoop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.PauseDetector;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.PauseDetector;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;

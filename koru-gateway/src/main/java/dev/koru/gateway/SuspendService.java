@@ -1,18 +1,19 @@
 package dev.koru.gateway;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.NodeContext;
+import dev.koru.cluster.SuspendClient;
 import dev.koru.protocol.Services;
-import dev.koru.protocol.cluster.ClusterView;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.security.Signatures;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
+import dev.koru.security.Signatures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

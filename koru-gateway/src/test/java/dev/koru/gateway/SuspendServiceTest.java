@@ -2,13 +2,13 @@ package dev.koru.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.protocol.security.ClusterAuthority;
-import dev.koru.protocol.security.Signatures;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.SuspendResponse;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Signatures;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -6,7 +6,7 @@ import dev.koru.http.route.ApiRoutes;
 import dev.koru.http.route.ErrorResponses;
 import dev.koru.http.route.HealthRoutes;
 import dev.koru.http.webhook.WebhookDispatcher;
-import dev.koru.protocol.security.Credentials;
+import dev.koru.security.Credentials;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

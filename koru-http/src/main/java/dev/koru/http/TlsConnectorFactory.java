@@ -1,6 +1,6 @@
 package dev.koru.http;
 
-import dev.koru.protocol.security.Identity;
+import dev.koru.security.Identity;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;

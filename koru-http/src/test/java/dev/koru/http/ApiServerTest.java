@@ -6,7 +6,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
 import dev.koru.api.endpoint.Endpoints;
 import dev.koru.api.json.Json;
-import dev.koru.protocol.security.Credentials;
+import dev.koru.security.Credentials;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.swagger.v3.parser.OpenAPIV3Parser;

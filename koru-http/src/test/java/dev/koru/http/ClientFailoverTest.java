@@ -10,7 +10,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.Endpoints;
 import dev.koru.api.fleet.Robot;
 import dev.koru.api.json.Json;
-import dev.koru.protocol.security.ClusterAuthority;
+import dev.koru.security.ClusterAuthority;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;

@@ -11,7 +11,7 @@ import dev.koru.api.client.HttpsTransport;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.json.Json;
-import dev.koru.protocol.security.ClusterAuthority;
+import dev.koru.security.ClusterAuthority;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package dev.koru.ingest;
 
+import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.GroupAdmin;
 import dev.koru.consensus.RaftHost;
 import dev.koru.ingest.replica.ClientSession;
@@ -9,14 +11,12 @@ import dev.koru.ingest.replica.NodeServices;
 import dev.koru.ingest.replica.PartitionHost;
 import dev.koru.ingest.replica.StorageServices;
 import dev.koru.protocol.Services;
-import dev.koru.protocol.cluster.ClusterView;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.runtime.Disk;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.PauseDetector;
-import dev.koru.protocol.runtime.Port;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.PauseDetector;
+import dev.koru.runtime.Port;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;

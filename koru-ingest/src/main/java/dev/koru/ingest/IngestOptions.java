@@ -2,7 +2,7 @@ package dev.koru.ingest;
 
 import dev.koru.consensus.LogOptions;
 import dev.koru.protocol.report.HealthReport;
-import dev.koru.protocol.runtime.Disk;
+import dev.koru.runtime.Disk;
 import java.util.Optional;
 
 /**

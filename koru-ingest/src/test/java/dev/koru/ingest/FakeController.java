@@ -1,9 +1,6 @@
 package dev.koru.ingest;
 
 import dev.koru.protocol.Services;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.Environment;
 import dev.koru.protocol.wire.ControllerHeartbeat;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
@@ -13,6 +10,9 @@ import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

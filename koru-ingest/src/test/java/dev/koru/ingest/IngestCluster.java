@@ -2,11 +2,10 @@ package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.cluster.NodeContext;
+import dev.koru.cluster.NodeDirectory;
+import dev.koru.cluster.PartitionClient;
 import dev.koru.consensus.LogOptions;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.cluster.NodeDirectory;
-import dev.koru.protocol.cluster.PartitionClient;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.PartitionStatus;
@@ -17,6 +16,7 @@ import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.protocol.wire.TotalsQuery;
+import dev.koru.runtime.EventLoop;
 import dev.koru.testkit.SimulatedDisk;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;

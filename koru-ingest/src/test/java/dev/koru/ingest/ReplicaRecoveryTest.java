@@ -2,10 +2,10 @@ package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.protocol.runtime.Disk;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ReportQuery;
+import dev.koru.runtime.Disk;
 import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;

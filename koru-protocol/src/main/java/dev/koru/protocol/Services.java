@@ -1,8 +1,6 @@
 package dev.koru.protocol;
 
 import dev.koru.protocol.report.RobotLimits;
-import dev.koru.protocol.runtime.Port;
-import dev.koru.protocol.runtime.Service;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.GatewayMessage;
@@ -11,6 +9,8 @@ import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
+import dev.koru.runtime.Port;
+import dev.koru.runtime.Service;
 
 /** The services that more than one module speaks. */
 public final class Services {

@@ -3,7 +3,7 @@ package dev.koru.server;
 import dev.koru.api.Validation;
 import dev.koru.controller.Controller;
 import dev.koru.ingest.IngestNode;
-import dev.koru.protocol.system.LocalDisk;
+import dev.koru.runtime.LocalDisk;
 import dev.koru.server.config.NodeDirectoryLayout;
 import java.io.Closeable;
 import java.io.IOException;

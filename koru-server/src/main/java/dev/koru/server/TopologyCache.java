@@ -1,12 +1,12 @@
 package dev.koru.server;
 
 import com.google.protobuf.ByteString;
+import dev.koru.cluster.NodeDirectory;
 import dev.koru.protocol.ModelDigests;
-import dev.koru.protocol.cluster.NodeDirectory;
-import dev.koru.protocol.runtime.Disk;
-import dev.koru.protocol.runtime.Environment;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.Environment;
 import dev.koru.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.Optional;

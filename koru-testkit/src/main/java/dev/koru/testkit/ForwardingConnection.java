@@ -1,7 +1,7 @@
 package dev.koru.testkit;
 
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.EventLoop;
 
 /**
  * The base class of connections that intercept {@link #send}. All other calls go to the delegate.

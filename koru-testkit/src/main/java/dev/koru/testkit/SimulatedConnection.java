@@ -1,10 +1,10 @@
 package dev.koru.testkit;
 
 import com.google.protobuf.MessageLite;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.Port;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Port;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;

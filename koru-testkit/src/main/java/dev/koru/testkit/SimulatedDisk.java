@@ -1,6 +1,6 @@
 package dev.koru.testkit;
 
-import dev.koru.protocol.runtime.Disk;
+import dev.koru.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.koru.testkit;
 
 import com.google.protobuf.ByteString;
-import dev.koru.protocol.runtime.DiskFile;
+import dev.koru.runtime.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

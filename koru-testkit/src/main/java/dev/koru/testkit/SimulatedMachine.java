@@ -1,6 +1,6 @@
 package dev.koru.testkit;
 
-import dev.koru.protocol.runtime.Environment;
+import dev.koru.runtime.Environment;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

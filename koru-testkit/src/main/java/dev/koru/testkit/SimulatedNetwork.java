@@ -1,14 +1,14 @@
 package dev.koru.testkit;
 
 import com.google.protobuf.MessageLite;
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.Network;
-import dev.koru.protocol.runtime.NodeAddress;
-import dev.koru.protocol.runtime.Port;
-import dev.koru.protocol.runtime.Service;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.Port;
+import dev.koru.runtime.Service;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumSet;

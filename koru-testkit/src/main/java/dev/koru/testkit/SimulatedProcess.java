@@ -1,10 +1,10 @@
 package dev.koru.testkit;
 
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.Disk;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.Network;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;

@@ -3,7 +3,7 @@ package dev.koru.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.koru.protocol.runtime.DiskFile;
+import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.koru.agent.control;
 
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.koru.agent.daemon;
 
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.EventLoop;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

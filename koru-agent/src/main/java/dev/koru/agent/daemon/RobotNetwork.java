@@ -1,16 +1,16 @@
 package dev.koru.agent.daemon;
 
 import com.google.protobuf.MessageLite;
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.Network;
-import dev.koru.protocol.runtime.NodeAddress;
-import dev.koru.protocol.runtime.Service;
-import dev.koru.protocol.security.Credentials;
-import dev.koru.protocol.security.TrustRoots;
-import dev.koru.protocol.system.SystemEnvironment;
+import dev.koru.netty.SystemEnvironment;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.Service;
+import dev.koru.security.Credentials;
+import dev.koru.security.TrustRoots;
 import java.util.List;
 import java.util.function.Function;
 

@@ -1,16 +1,16 @@
 package dev.koru.agent.daemon;
 
 import dev.koru.agent.model.SiteCache;
-import dev.koru.protocol.model.ModelDownloader;
-import dev.koru.protocol.model.ModelServer;
-import dev.koru.protocol.model.ModelServices;
-import dev.koru.protocol.model.ModelStore;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.NodeAddress;
-import dev.koru.protocol.runtime.Port;
-import dev.koru.protocol.security.Credentials;
-import dev.koru.protocol.system.LocalDisk;
-import dev.koru.protocol.system.SystemEnvironment;
+import dev.koru.netty.SystemEnvironment;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.Port;
+import dev.koru.security.Credentials;
+import dev.koru.transfer.ModelDownloader;
+import dev.koru.transfer.ModelServer;
+import dev.koru.transfer.ModelServices;
+import dev.koru.transfer.ModelStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;

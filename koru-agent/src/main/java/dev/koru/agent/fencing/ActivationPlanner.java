@@ -1,10 +1,10 @@
 package dev.koru.agent.fencing;
 
 import dev.koru.agent.storage.Activation;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.RobotStatus.Condition;
+import dev.koru.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

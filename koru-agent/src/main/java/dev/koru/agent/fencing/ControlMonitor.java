@@ -2,8 +2,8 @@ package dev.koru.agent.fencing;
 
 import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.ModelAssignment;
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package dev.koru.agent.fencing;
 
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;

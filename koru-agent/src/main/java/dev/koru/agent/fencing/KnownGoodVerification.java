@@ -1,8 +1,8 @@
 package dev.koru.agent.fencing;
 
 import dev.koru.protocol.TokenBucket;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.runtime.EventLoop;
 
 /**
  * Decides when the known-good model is staged again, which replaces a damaged or missing file: after a start, a recall or

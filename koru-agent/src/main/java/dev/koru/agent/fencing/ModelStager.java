@@ -2,9 +2,9 @@ package dev.koru.agent.fencing;
 
 import dev.koru.agent.model.ModelSource;
 import dev.koru.protocol.ModelDigests;
-import dev.koru.protocol.model.ModelDownloader;
-import dev.koru.protocol.runtime.Cancellable;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.runtime.Cancellable;
+import dev.koru.transfer.ModelDownloader;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,8 @@
 package dev.koru.agent.fencing;
 
 import dev.koru.agent.storage.Activation;
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package dev.koru.agent.fencing;
 
 import com.google.protobuf.MessageLite;
-import dev.koru.protocol.security.Signatures;
-import dev.koru.protocol.security.TrustRoots;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.security.Signatures;
+import dev.koru.security.TrustRoots;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;

@@ -2,7 +2,7 @@ package dev.koru.agent.local;
 
 import dev.koru.agent.Agent;
 import dev.koru.api.json.Json;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.EventLoop;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.koru.agent.local;
 
 import dev.koru.agent.control.ModelAssignment;
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.koru.agent.model;
 
-import dev.koru.protocol.model.ModelDownloader;
-import dev.koru.protocol.runtime.Cancellable;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.runtime.Cancellable;
+import dev.koru.transfer.ModelDownloader;
 import java.io.IOException;
 import java.util.List;
 import org.slf4j.Logger;

@@ -1,8 +1,8 @@
 package dev.koru.agent.model;
 
-import dev.koru.protocol.model.ModelDownloader;
-import dev.koru.protocol.runtime.Cancellable;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.runtime.Cancellable;
+import dev.koru.transfer.ModelDownloader;
 import java.util.List;
 
 /** Puts verified model files on the robot. All calls in both directions are on the agent's event loop, and never nested. */

@@ -1,10 +1,10 @@
 package dev.koru.agent.model;
 
-import dev.koru.protocol.model.ModelDownloader;
-import dev.koru.protocol.model.ModelServer;
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.EventLoop;
+import dev.koru.transfer.ModelDownloader;
+import dev.koru.transfer.ModelServer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -2,13 +2,13 @@ package dev.koru.agent.report;
 
 import dev.koru.protocol.TokenBucket;
 import dev.koru.protocol.report.RobotLimits;
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;

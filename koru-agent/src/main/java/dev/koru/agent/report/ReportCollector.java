@@ -3,9 +3,9 @@ package dev.koru.agent.report;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotLimits;
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Summary;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package dev.koru.agent.storage;
 
 import com.google.protobuf.ByteString;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

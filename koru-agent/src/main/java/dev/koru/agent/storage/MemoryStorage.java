@@ -1,6 +1,6 @@
 package dev.koru.agent.storage;
 
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.EventLoop;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.koru.agent.storage;
 
 import com.google.protobuf.MessageLite;
-import dev.koru.protocol.runtime.BlockingCall;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.BlockingCall;
+import dev.koru.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

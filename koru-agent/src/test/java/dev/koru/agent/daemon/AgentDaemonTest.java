@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.local.ControlSocket;
-import dev.koru.protocol.runtime.Port;
+import dev.koru.runtime.Port;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;

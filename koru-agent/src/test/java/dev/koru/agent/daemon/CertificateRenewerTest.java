@@ -3,7 +3,7 @@ package dev.koru.agent.daemon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.FakeCluster;
-import dev.koru.protocol.security.Credentials;
+import dev.koru.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;

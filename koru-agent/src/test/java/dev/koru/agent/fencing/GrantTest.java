@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.SingleRobotFixture;
 import dev.koru.protocol.ModelDigests;
-import dev.koru.protocol.security.Identity;
-import dev.koru.protocol.security.Signatures;
 import dev.koru.protocol.wire.RobotStatus.Condition;
+import dev.koru.security.Identity;
+import dev.koru.security.Signatures;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.ModelAssignment;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.EventLoop;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;

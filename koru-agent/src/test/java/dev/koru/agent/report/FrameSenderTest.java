@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.storage.MemoryStorage;
 import dev.koru.protocol.report.HealthReport;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
+import dev.koru.runtime.EventLoop;
 import dev.koru.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.koru.agent.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.koru.protocol.runtime.Disk;
+import dev.koru.runtime.Disk;
 import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.koru.cli.common.OutputFiles;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.controller.api.ReportPager;
 import dev.koru.ingest.segment.ArchiveReader;
-import dev.koru.protocol.system.LocalDisk;
+import dev.koru.runtime.LocalDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

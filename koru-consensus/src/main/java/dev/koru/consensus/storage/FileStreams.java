@@ -1,6 +1,6 @@
 package dev.koru.consensus.storage;
 
-import dev.koru.protocol.runtime.DiskFile;
+import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -2,7 +2,7 @@ package dev.koru.consensus.storage;
 
 import com.google.protobuf.CodedOutputStream;
 import dev.koru.consensus.wire.LogBatch;
-import dev.koru.protocol.Checksums;
+import dev.koru.runtime.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;

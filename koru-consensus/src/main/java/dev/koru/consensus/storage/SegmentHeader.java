@@ -1,7 +1,7 @@
 package dev.koru.consensus.storage;
 
-import dev.koru.protocol.Checksums;
-import dev.koru.protocol.runtime.DiskFile;
+import dev.koru.runtime.Checksums;
+import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;

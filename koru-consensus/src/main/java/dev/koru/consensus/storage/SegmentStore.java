@@ -1,8 +1,8 @@
 package dev.koru.consensus.storage;
 
 import dev.koru.consensus.wire.LogBatch;
-import dev.koru.protocol.runtime.Disk;
-import dev.koru.protocol.runtime.DiskFile;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package dev.koru.consensus.transport;
 
 import dev.koru.consensus.wire.RaftMessage;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

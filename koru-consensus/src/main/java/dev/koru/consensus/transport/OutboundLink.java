@@ -1,9 +1,9 @@
 package dev.koru.consensus.transport;
 
 import dev.koru.consensus.wire.RaftMessage;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;

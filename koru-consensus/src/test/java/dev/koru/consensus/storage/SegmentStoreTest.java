@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.koru.consensus.wire.Entry;
 import dev.koru.consensus.wire.LogBatch;
-import dev.koru.protocol.runtime.Disk;
+import dev.koru.runtime.Disk;
 import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;

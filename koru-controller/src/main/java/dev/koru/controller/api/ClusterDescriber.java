@@ -1,13 +1,13 @@
 package dev.koru.controller.api;
 
 import dev.koru.api.cluster.ClusterStatus;
+import dev.koru.cluster.NodeContext;
 import dev.koru.controller.peer.NodeReplicas;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Lineages;
-import dev.koru.protocol.cluster.NodeContext;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.PartitionStatus;

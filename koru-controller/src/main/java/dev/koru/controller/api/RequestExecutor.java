@@ -9,7 +9,7 @@ import dev.koru.controller.proto.Origin;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
-import dev.koru.protocol.runtime.Environment;
+import dev.koru.runtime.Environment;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

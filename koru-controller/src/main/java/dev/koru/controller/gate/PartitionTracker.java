@@ -1,8 +1,8 @@
 package dev.koru.controller.gate;
 
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
+import dev.koru.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,13 +1,13 @@
 package dev.koru.controller.peer;
 
 import com.google.protobuf.MessageLite;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.DeadlineTimer;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.NodeAddress;
-import dev.koru.protocol.runtime.Service;
+import dev.koru.cluster.NodeContext;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

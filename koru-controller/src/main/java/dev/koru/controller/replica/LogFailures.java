@@ -3,12 +3,12 @@ package dev.koru.controller.replica;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.RefusedException;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.runtime.Futures;
-import dev.koru.protocol.runtime.Port;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.Futures;
+import dev.koru.runtime.Port;
 import java.net.URI;
 
 /** Explains failures of the replicated log to operators. */

@@ -1,6 +1,7 @@
 package dev.koru.controller.replica;
 
 import dev.koru.api.ApiException;
+import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogOptions;
 import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.RaftHost;
@@ -8,11 +9,10 @@ import dev.koru.consensus.ReplicatedLog;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Origin;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.runtime.Disk;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

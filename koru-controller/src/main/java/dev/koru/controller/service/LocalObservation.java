@@ -1,10 +1,10 @@
 package dev.koru.controller.service;
 
+import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
-import dev.koru.protocol.cluster.NodeContext;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import java.util.List;
 import java.util.Map;

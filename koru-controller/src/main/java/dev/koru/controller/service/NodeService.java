@@ -1,20 +1,20 @@
 package dev.koru.controller.service;
 
+import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
 import dev.koru.protocol.Services;
-import dev.koru.protocol.cluster.ClusterView;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.Network;
 import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.ControllerHeartbeat;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.ReplicaStatus;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

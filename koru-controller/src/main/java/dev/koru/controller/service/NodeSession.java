@@ -1,12 +1,12 @@
 package dev.koru.controller.service;
 
-import dev.koru.protocol.cluster.ClusterView;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
 
 /**
  * One connection from a gateway, an ingest node or another controller. It runs on the connection's event loop, so that

@@ -1,14 +1,14 @@
 package dev.koru.controller.service;
 
+import dev.koru.cluster.NodeContext;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.security.Signatures;
 import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.security.Signatures;
 import java.util.HashSet;
 import java.util.Set;
 import org.slf4j.Logger;

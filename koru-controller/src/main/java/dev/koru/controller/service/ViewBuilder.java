@@ -1,11 +1,11 @@
 package dev.koru.controller.service;
 
+import dev.koru.cluster.ClusterView;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.ModelDigests;
-import dev.koru.protocol.cluster.ClusterView;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
 

@@ -6,9 +6,9 @@ import dev.koru.controller.proto.ChangeNodes;
 import dev.koru.controller.proto.ChangeSettings;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.GrantBound;
-import dev.koru.protocol.runtime.Port;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.Port;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
 

@@ -1,11 +1,11 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.cluster.FleetChanges;
 import dev.koru.controller.proto.CommitImport;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.InventoryFragment;
-import dev.koru.protocol.cluster.FleetChanges;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.Arrays;
 

@@ -1,10 +1,10 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.PauseDetector;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.PauseDetector;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

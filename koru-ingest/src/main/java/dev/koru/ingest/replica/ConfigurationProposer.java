@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.cluster.ClusterView;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
@@ -8,7 +9,6 @@ import dev.koru.ingest.state.PartitionQueries;
 import dev.koru.ingest.state.RobotQueries;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Stamps;
-import dev.koru.protocol.cluster.ClusterView;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.MonitoredRollout;

@@ -1,12 +1,12 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.ControllerClient;
+import dev.koru.cluster.NodeContext;
 import dev.koru.ingest.state.GatePlanCache;
-import dev.koru.protocol.cluster.ClusterView;
-import dev.koru.protocol.cluster.ControllerClient;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.PartitionUpdate;
+import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;

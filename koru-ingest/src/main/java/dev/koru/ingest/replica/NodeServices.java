@@ -1,8 +1,8 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogOptions;
 import dev.koru.consensus.RaftHost;
-import dev.koru.protocol.cluster.NodeContext;
 
 /** What the replicas of one node share. */
 public record NodeServices(

@@ -1,8 +1,8 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,12 +1,12 @@
 package dev.koru.ingest.replica;
 
 import dev.koru.protocol.Services;
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.NodeAddress;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.NodeAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

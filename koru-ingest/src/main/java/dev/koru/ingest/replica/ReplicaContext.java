@@ -1,7 +1,7 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.EventLoop;
 import java.util.List;
 
 /** What the parts of one replica share. All of them run on {@code eventLoop}. */

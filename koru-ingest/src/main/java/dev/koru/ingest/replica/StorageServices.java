@@ -4,9 +4,9 @@ import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.SegmentArchiver;
 import dev.koru.ingest.segment.SegmentFiles;
 import dev.koru.ingest.segment.SegmentStore;
-import dev.koru.protocol.runtime.Disk;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 

@@ -1,8 +1,8 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.protocol.runtime.Disk;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
+import dev.koru.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

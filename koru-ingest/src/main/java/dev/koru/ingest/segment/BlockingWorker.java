@@ -1,6 +1,6 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

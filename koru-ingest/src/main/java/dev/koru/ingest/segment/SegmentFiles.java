@@ -1,7 +1,7 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.protocol.runtime.Disk;
-import dev.koru.protocol.runtime.DiskFile;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package dev.koru.ingest.segment;
 
 import dev.koru.ingest.proto.SegmentColumns;
-import dev.koru.protocol.Checksums;
+import dev.koru.runtime.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

@@ -1,7 +1,7 @@
 package dev.koru.ingest.segment;
 
 import dev.koru.ingest.proto.SegmentRows;
-import dev.koru.protocol.runtime.Futures;
+import dev.koru.runtime.Futures;
 import java.io.Flushable;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -2,7 +2,7 @@ package dev.koru.server.config;
 
 import dev.koru.api.Validation;
 import dev.koru.api.cluster.NodeSpec;
-import dev.koru.protocol.runtime.NodeAddress;
+import dev.koru.runtime.NodeAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

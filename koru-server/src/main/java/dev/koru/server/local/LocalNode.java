@@ -1,7 +1,7 @@
 package dev.koru.server.local;
 
 import dev.koru.api.cluster.NodeSpec;
-import dev.koru.protocol.runtime.NodeAddress;
+import dev.koru.runtime.NodeAddress;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeDirectoryLayout;
 import java.io.IOException;

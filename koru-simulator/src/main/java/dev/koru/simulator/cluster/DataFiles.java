@@ -2,7 +2,7 @@ package dev.koru.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.koru.protocol.system.LocalDisk;
+import dev.koru.runtime.LocalDisk;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

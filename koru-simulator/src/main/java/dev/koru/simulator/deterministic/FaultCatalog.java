@@ -1,6 +1,6 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.protocol.runtime.Port;
+import dev.koru.runtime.Port;
 import dev.koru.testkit.SimulatedDisk;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.SimulatedNetwork;

@@ -1,8 +1,8 @@
 package dev.koru.simulator.deterministic;
 
 import dev.koru.agent.fencing.SignatureVerifier;
-import dev.koru.protocol.security.ClusterAuthority;
-import dev.koru.protocol.security.Signatures;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Signatures;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -2,7 +2,7 @@ package dev.koru.simulator.deterministic;
 
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
-import dev.koru.protocol.runtime.NodeAddress;
+import dev.koru.runtime.NodeAddress;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeConfig;
 import dev.koru.testkit.Simulation;

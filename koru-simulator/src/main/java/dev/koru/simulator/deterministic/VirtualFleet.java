@@ -5,7 +5,7 @@ import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.HistoryRow;
 import dev.koru.protocol.ModelDigests;
-import dev.koru.protocol.runtime.NodeAddress;
+import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package dev.koru.simulator.fault;
 
-import dev.koru.protocol.runtime.NodeAddress;
-import dev.koru.protocol.runtime.PeerKind;
-import dev.koru.protocol.runtime.Port;
-import dev.koru.protocol.system.FreePorts;
-import dev.koru.protocol.system.SystemEnvironment;
+import dev.koru.netty.FreePorts;
+import dev.koru.netty.SystemEnvironment;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.PeerKind;
+import dev.koru.runtime.Port;
 import dev.koru.server.local.LocalNode;
 import java.io.Closeable;
 import java.io.IOException;

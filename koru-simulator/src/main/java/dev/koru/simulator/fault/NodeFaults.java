@@ -5,7 +5,7 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.endpoint.Endpoints;
 import dev.koru.api.json.Json;
-import dev.koru.protocol.system.FreePorts;
+import dev.koru.netty.FreePorts;
 import dev.koru.server.local.LocalCluster;
 import dev.koru.server.local.LocalNode;
 import dev.koru.simulator.cluster.ClusterProbe;

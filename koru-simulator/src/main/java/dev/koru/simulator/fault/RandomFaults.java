@@ -1,6 +1,6 @@
 package dev.koru.simulator.fault;
 
-import dev.koru.protocol.runtime.Port;
+import dev.koru.runtime.Port;
 import dev.koru.simulator.scenario.Action;
 import java.time.Duration;
 import java.util.List;

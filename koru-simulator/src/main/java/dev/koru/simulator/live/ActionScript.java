@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.koru.api.ApiException;
-import dev.koru.gateway.RolloutSuspender;
-import dev.koru.protocol.runtime.NodeAddress;
+import dev.koru.cluster.RolloutSuspender;
+import dev.koru.runtime.NodeAddress;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.fault.RandomFaults;
 import dev.koru.simulator.fault.Undo;

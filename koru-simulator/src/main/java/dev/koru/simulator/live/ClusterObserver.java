@@ -1,9 +1,9 @@
 package dev.koru.simulator.live;
 
 import dev.koru.api.report.HistoryRow;
-import dev.koru.protocol.cluster.ClusterView;
-import dev.koru.protocol.cluster.ControllerClient;
-import dev.koru.protocol.cluster.NodeContext;
+import dev.koru.cluster.ClusterView;
+import dev.koru.cluster.ControllerClient;
+import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.fleet.FleetLayout;

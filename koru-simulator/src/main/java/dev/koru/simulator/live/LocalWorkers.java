@@ -1,6 +1,6 @@
 package dev.koru.simulator.live;
 
-import dev.koru.protocol.runtime.NodeAddress;
+import dev.koru.runtime.NodeAddress;
 import dev.koru.server.local.KoruLauncher;
 import dev.koru.simulator.worker.WorkerProtocol;
 import java.io.IOException;

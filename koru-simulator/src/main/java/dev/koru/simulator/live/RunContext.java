@@ -1,7 +1,7 @@
 package dev.koru.simulator.live;
 
-import dev.koru.gateway.RolloutSuspender;
-import dev.koru.protocol.runtime.Cancellable;
+import dev.koru.cluster.RolloutSuspender;
+import dev.koru.runtime.Cancellable;
 import dev.koru.server.ClusterDirectory;
 import dev.koru.simulator.cluster.ClusterProbe;
 import dev.koru.simulator.cluster.RunClock;

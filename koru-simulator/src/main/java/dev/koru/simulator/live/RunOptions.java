@@ -1,6 +1,6 @@
 package dev.koru.simulator.live;
 
-import dev.koru.protocol.runtime.NodeAddress;
+import dev.koru.runtime.NodeAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

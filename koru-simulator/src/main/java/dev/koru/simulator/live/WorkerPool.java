@@ -2,11 +2,11 @@ package dev.koru.simulator.live;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.Network;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.measurement.LoadWindow;
 import dev.koru.simulator.wire.CoordinatorMessage;

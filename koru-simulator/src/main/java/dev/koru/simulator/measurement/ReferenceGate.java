@@ -3,6 +3,7 @@ package dev.koru.simulator.measurement;
 import static java.util.Objects.requireNonNull;
 
 import dev.koru.api.report.HistoryRow;
+import dev.koru.cluster.ClusterView;
 import dev.koru.controller.gate.GateConversions;
 import dev.koru.gate.Metric;
 import dev.koru.gate.decision.DataFreshness;
@@ -15,7 +16,6 @@ import dev.koru.gate.monitor.MonitoredCohort;
 import dev.koru.gate.monitor.MonitoredRollout;
 import dev.koru.gate.plan.GatePlan;
 import dev.koru.protocol.ModelDigests;
-import dev.koru.protocol.cluster.ClusterView;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.simulator.fleet.FleetLayout;

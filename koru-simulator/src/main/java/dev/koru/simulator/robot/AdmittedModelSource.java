@@ -1,11 +1,11 @@
 package dev.koru.simulator.robot;
 
 import dev.koru.agent.model.ModelSource;
-import dev.koru.protocol.model.ModelDownloader;
-import dev.koru.protocol.model.ModelStore;
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.EventLoop;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.EventLoop;
+import dev.koru.transfer.ModelDownloader;
+import dev.koru.transfer.ModelStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

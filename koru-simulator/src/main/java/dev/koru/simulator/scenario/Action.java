@@ -1,7 +1,7 @@
 package dev.koru.simulator.scenario;
 
-import dev.koru.protocol.runtime.PeerKind;
-import dev.koru.protocol.runtime.Port;
+import dev.koru.runtime.PeerKind;
+import dev.koru.runtime.Port;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,15 +1,15 @@
 package dev.koru.simulator.worker;
 
 import com.google.protobuf.MessageLite;
-import dev.koru.protocol.runtime.Cancellable;
-import dev.koru.protocol.runtime.Connection;
-import dev.koru.protocol.runtime.ConnectionListener;
-import dev.koru.protocol.runtime.Disk;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.EventLoop;
-import dev.koru.protocol.runtime.Network;
-import dev.koru.protocol.runtime.NodeAddress;
-import dev.koru.protocol.runtime.Service;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.Service;
 import dev.koru.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.time.Instant;

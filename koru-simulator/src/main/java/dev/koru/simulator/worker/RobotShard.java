@@ -2,7 +2,7 @@ package dev.koru.simulator.worker;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.Metric;
-import dev.koru.protocol.runtime.EventLoop;
+import dev.koru.runtime.EventLoop;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.SiteListener;
 import dev.koru.simulator.fleet.SiteSimulation;

@@ -1,9 +1,9 @@
 package dev.koru.simulator.worker;
 
 import com.google.protobuf.ByteString;
-import dev.koru.protocol.runtime.NodeAddress;
-import dev.koru.protocol.runtime.Port;
-import dev.koru.protocol.runtime.Service;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.Port;
+import dev.koru.runtime.Service;
 import dev.koru.simulator.wire.CoordinatorMessage;
 import dev.koru.simulator.wire.WorkerMessage;
 import java.nio.ByteBuffer;

@@ -3,10 +3,10 @@ package dev.koru.simulator.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.koru.protocol.runtime.NodeAddress;
-import dev.koru.protocol.runtime.Port;
-import dev.koru.protocol.system.FreePorts;
-import dev.koru.protocol.system.SystemEnvironment;
+import dev.koru.netty.FreePorts;
+import dev.koru.netty.SystemEnvironment;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.Port;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;

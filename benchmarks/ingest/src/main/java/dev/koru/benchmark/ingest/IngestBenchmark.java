@@ -1,6 +1,6 @@
 package dev.koru.benchmark.ingest;
 
-import dev.koru.protocol.system.LocalDisk;
+import dev.koru.runtime.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.koru.benchmark.ingest;
 
-import dev.koru.protocol.system.FreePorts;
+import dev.koru.netty.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

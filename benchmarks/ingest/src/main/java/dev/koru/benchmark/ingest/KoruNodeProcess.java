@@ -2,12 +2,12 @@ package dev.koru.benchmark.ingest;
 
 import dev.koru.ingest.IngestNode;
 import dev.koru.ingest.IngestOptions;
-import dev.koru.protocol.cluster.NodeContext;
-import dev.koru.protocol.cluster.NodeDirectory;
-import dev.koru.protocol.runtime.Environment;
-import dev.koru.protocol.runtime.NodeAddress;
-import dev.koru.protocol.security.Credentials;
-import dev.koru.protocol.system.SystemEnvironment;
+import dev.koru.cluster.NodeContext;
+import dev.koru.cluster.NodeDirectory;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.security.Credentials;
+import dev.koru.netty.SystemEnvironment;
 import dev.koru.protocol.wire.Topology;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;

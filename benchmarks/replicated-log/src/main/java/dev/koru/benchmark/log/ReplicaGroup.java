@@ -1,7 +1,7 @@
 package dev.koru.benchmark.log;
 
-import dev.koru.protocol.security.ClusterAuthority;
-import dev.koru.protocol.system.LocalDisk;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.runtime.LocalDisk;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintStream;

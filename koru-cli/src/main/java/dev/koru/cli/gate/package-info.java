@@ -1,2 +1,0 @@
-/** The {@code koru gate} commands, which run the gate offline. */
-package dev.koru.cli.gate;

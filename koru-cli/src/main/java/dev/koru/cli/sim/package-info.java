@@ -1,2 +1,0 @@
-/** The commands {@code koru sim} and {@code koru demo}. */
-package dev.koru.cli.sim;

@@ -1,0 +1,114 @@
+package dev.koru.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.ClusterSettings;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.MonitoredRollout;
+import dev.koru.protocol.wire.MonitoredRollouts;
+import dev.koru.protocol.wire.Revocations;
+import dev.koru.protocol.wire.Stamp;
+import dev.koru.protocol.wire.Topology;
+import dev.koru.protocol.wire.ViewUpdate;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/**
+ * The committed state at one stamp. Immutable. A section that an update omits keeps its instance, so {@code equals} on
+ * an unchanged section is cheap.
+ */
+public record ClusterView(
+        Stamp stamp,
+        ClusterSettings settings,
+        Topology topology,
+        FleetTable fleet,
+        Assignments assignments,
+        MonitoredRollouts rollouts,
+        Revocations revocations) {
+    public static final ClusterView EMPTY = new ClusterView(
+            Stamp.getDefaultInstance(),
+            ClusterSettings.getDefaultInstance(),
+            Topology.getDefaultInstance(),
+            FleetTable.getDefaultInstance(),
+            Assignments.getDefaultInstance(),
+            MonitoredRollouts.getDefaultInstance(),
+            Revocations.getDefaultInstance());
+
+    public ClusterView applyUpdate(ViewUpdate update) {
+        return new ClusterView(
+                update.getStamp(),
+                update.hasSettings() ? update.getSettings() : settings,
+                update.hasTopology() ? update.getTopology() : topology,
+                updateFleet(update),
+                update.hasAssignments() ? update.getAssignments() : assignments,
+                update.hasRollouts() ? mapKnownPlans(update.getRollouts(), UnaryOperator.identity()) : rollouts,
+                update.hasRevocations() ? update.getRevocations() : revocations);
+    }
+
+    /** Returns the update that turns this view into {@code next}. */
+    public ViewUpdate computeUpdate(ClusterView next) {
+        ViewUpdate.Builder update = ViewUpdate.newBuilder().setStamp(next.stamp);
+        findChange(next, ClusterView::settings).ifPresent(update::setSettings);
+        findChange(next, ClusterView::topology).ifPresent(update::setTopology);
+        findChange(next, ClusterView::assignments).ifPresent(update::setAssignments);
+        findChange(next, ClusterView::revocations).ifPresent(update::setRevocations);
+        if (!hasSameGeneration(next)) {
+            return update.setFleet(next.fleet).setRollouts(next.rollouts).build();
+        }
+        findChange(next, ClusterView::fleet)
+                .ifPresent(changed -> update.setFleetChange(FleetChanges.computeChange(fleet, changed)));
+        findChange(next, ClusterView::rollouts)
+                .ifPresent(changed -> update.setRollouts(mapKnownPlans(changed, plan -> ByteString.EMPTY)));
+        return update.build();
+    }
+
+    public DesiredState getDesiredState(int cohortId) {
+        return assignments.getStates(assignments.getCohortStateIndexes(cohortId));
+    }
+
+    /** Returns an equal view that uses the instances of {@code other} for the large sections that are equal. */
+    ClusterView shareSections(ClusterView other) {
+        return new ClusterView(
+                stamp,
+                settings,
+                topology,
+                share(fleet, other.fleet),
+                share(assignments, other.assignments),
+                share(rollouts, other.rollouts),
+                revocations);
+    }
+
+    private boolean hasSameGeneration(ClusterView other) {
+        return stamp.getGeneration() == other.stamp.getGeneration();
+    }
+
+    private <T> Optional<T> findChange(ClusterView next, Function<ClusterView, T> section) {
+        return Optional.of(section.apply(next))
+                .filter(value -> !hasSameGeneration(next) || !value.equals(section.apply(this)));
+    }
+
+    private FleetTable updateFleet(ViewUpdate update) {
+        if (update.hasFleetChange()) {
+            return FleetChanges.applyChange(fleet.toBuilder(), update.getFleetChange())
+                    .build();
+        }
+        return update.hasFleet() ? update.getFleet() : fleet;
+    }
+
+    /** Gives each rollout of {@code next} that is also in this view the result of {@code mapping} on this view's plan. */
+    private MonitoredRollouts mapKnownPlans(MonitoredRollouts next, UnaryOperator<ByteString> mapping) {
+        MonitoredRollouts.Builder mapped = next.toBuilder();
+        for (MonitoredRollout.Builder rollout : mapped.getRolloutsBuilderList()) {
+            rollouts.getRolloutsList().stream()
+                    .filter(known -> known.getRolloutId() == rollout.getRolloutId())
+                    .forEach(known -> rollout.setGatePlan(mapping.apply(known.getGatePlan())));
+        }
+        return mapped.build();
+    }
+
+    private static <T> T share(T section, T existing) {
+        return section.equals(existing) ? existing : section;
+    }
+}

@@ -1,0 +1,164 @@
+package dev.koru.cluster;
+
+import dev.koru.protocol.Services;
+import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.protocol.wire.ControllerResponse;
+import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.protocol.wire.Topology;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.NodeAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps a connection to every controller replica and follows the highest stamp, so a controller failure does not delay
+ * a committed decision. Construct it on any thread; call it, and receive its events, on its event loop.
+ */
+public final class ControllerClient {
+    private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(250);
+    /** Longer than the transfer of the largest view, during which no other message arrives. */
+    private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
+
+    private static final long LEADER_CONTACT_TIMEOUT_MILLIS = 3000;
+
+    /** Receives the client's events. */
+    public interface Listener {
+        /** Runs for each view whose stamp is higher than all earlier ones. */
+        void onView(ClusterView view);
+
+        /** Runs after {@link #onView} has delivered every decision that was committed before the request was sent. */
+        default void onConfirmation(long requestId) {}
+
+        /** Runs when a replica first answers a heartbeat as the leader. Not a basis for fencing. */
+        default void onNewLeader() {}
+
+        default NodeHeartbeat createHeartbeat() {
+            return NodeHeartbeat.getDefaultInstance();
+        }
+    }
+
+    private final NodeContext context;
+    private final EventLoop eventLoop;
+    private final Listener listener;
+    private final Map<String, Replica> replicas = new TreeMap<>();
+    private ClusterView view = ClusterView.EMPTY;
+    private long leaderContactDeadlineMillis = Long.MIN_VALUE;
+
+    public ControllerClient(NodeContext context, EventLoop eventLoop, Listener listener) {
+        this.context = context;
+        this.eventLoop = eventLoop;
+        this.listener = listener;
+    }
+
+    /** Starts connecting. Any thread may call it. */
+    public void start() {
+        eventLoop.execute(this::maintainConnections);
+        eventLoop.scheduleRepeating(HEARTBEAT_PERIOD, this::maintainConnections);
+    }
+
+    /** Sends {@code request} to every replica whose connection is writable. Callers repeat what must arrive. */
+    public void broadcast(ControllerRequest request) {
+        for (Replica replica : replicas.values()) {
+            if (replica.connection.isWritable()) {
+                replica.connection.send(request);
+            }
+        }
+    }
+
+    /** Returns true if a controller leader answered a heartbeat during the last 3 s. */
+    public boolean isLeaderReachable() {
+        return eventLoop.getTimeMillis() < leaderContactDeadlineMillis;
+    }
+
+    private void maintainConnections() {
+        List<String> names = context.directory().getNodeNames(Topology.Node::getController);
+        replicas.forEach((name, replica) -> {
+            if (eventLoop.getTimeMillis() - replica.lastMessageMillis > SILENCE_TIMEOUT_MILLIS) {
+                replica.connection.close();
+            }
+        });
+        for (String name : names) {
+            if (!replicas.containsKey(name)) {
+                context.directory().findAddress(name).ifPresent(address -> replicas.put(name, new Replica(address)));
+            }
+        }
+        replicas.values().forEach(Replica::sendHeartbeat);
+    }
+
+    private final class Replica implements ConnectionListener<ControllerResponse> {
+        private final String name;
+        private final Connection<ControllerRequest> connection;
+        private ClusterView replicaView = ClusterView.EMPTY;
+        private final NodeHeartbeat.Builder heartbeat = NodeHeartbeat.newBuilder();
+        private long lastMessageMillis = eventLoop.getTimeMillis();
+        private boolean leader;
+
+        Replica(NodeAddress address) {
+            name = address.name();
+            connection = context.environment().getNetwork().connect(Services.CONTROLLER, address, eventLoop, this);
+        }
+
+        void sendHeartbeat() {
+            if (connection.isWritable()) {
+                connection.send(ControllerRequest.newBuilder()
+                        .setHeartbeat(heartbeat.mergeFrom(listener.createHeartbeat()))
+                        .build());
+            }
+        }
+
+        @Override
+        public void onOpen() {
+            sendHeartbeat();
+        }
+
+        @Override
+        public void onMessage(ControllerResponse response) {
+            lastMessageMillis = eventLoop.getTimeMillis();
+            if (response.hasHeartbeat()) {
+                heartbeat.setEchoedTimeMillis(response.getHeartbeat().getTimeMillis());
+            }
+            if (response.hasViewUpdate()) {
+                applyUpdate(response.getViewUpdate());
+            }
+            // The survivors of a generation that a forced recovery replaced may still form a majority of their own.
+            if (replicaView.stamp().getGeneration() < Math.max(1, view.stamp().getGeneration())) {
+                return;
+            }
+            if (response.getConfirmationResponse().getConfirmed()) {
+                listener.onConfirmation(response.getConfirmationResponse().getRequestId());
+            } else if (response.hasHeartbeat()) {
+                recordRole(response.getHeartbeat().getLeader());
+            }
+        }
+
+        private void recordRole(boolean nowLeader) {
+            if (nowLeader) {
+                leaderContactDeadlineMillis = lastMessageMillis + LEADER_CONTACT_TIMEOUT_MILLIS;
+                if (!leader) {
+                    listener.onNewLeader();
+                }
+            }
+            leader = nowLeader;
+        }
+
+        private void applyUpdate(ViewUpdate update) {
+            replicaView = replicaView.applyUpdate(update).shareSections(view);
+            if (Stamps.isOlder(view.stamp(), replicaView.stamp())) {
+                view = replicaView;
+                context.directory().update(view.stamp(), view.topology());
+                listener.onView(view);
+            }
+        }
+
+        @Override
+        public void onClose(String reason) {
+            replicas.remove(name);
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package dev.koru.netty;
+
+import io.netty.channel.SelectStrategy;
+import io.netty.util.IntSupplier;
+import java.util.concurrent.locks.LockSupport;
+
+/** Sleeps briefly when the event loop runs out of work, so that one wake-up serves the frames of many connections. */
+record BatchingSelectStrategy(long sleepNanos) implements SelectStrategy {
+
+    @Override
+    public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
+        int readyCount = selectNow.get();
+        if (hasTasks || readyCount > 0) {
+            return readyCount;
+        }
+        LockSupport.parkNanos(sleepNanos);
+        return SELECT;
+    }
+}

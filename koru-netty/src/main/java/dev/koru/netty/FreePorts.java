@@ -1,0 +1,44 @@
+package dev.koru.netty;
+
+import dev.koru.runtime.Port;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Finds unused loopback ports for local clusters, within {@code KORU_PORT_RANGE} (FIRST-LAST) if that is set. */
+public final class FreePorts {
+    /** Below the ephemeral range, which the outgoing connections of a simulated fleet can exhaust. */
+    private static final String DEFAULT_RANGE = "7000-15999";
+
+    private FreePorts() {}
+
+    /** Returns the base ports of {@code nodeCount} distinct port blocks that are free now. */
+    public static List<Integer> findBasePorts(int nodeCount) {
+        String[] range =
+                System.getenv().getOrDefault("KORU_PORT_RANGE", DEFAULT_RANGE).split("-", 2);
+        int firstPort = Integer.parseInt(range[0]);
+        int blockCount = (Integer.parseInt(range[1]) + 1 - firstPort) / Port.COUNT;
+        List<Integer> basePorts = IntStream.range(0, blockCount)
+                .mapToObj(block -> firstPort + block * Port.COUNT)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(basePorts);
+        return basePorts.stream()
+                .filter(basePort ->
+                        IntStream.range(basePort, basePort + Port.COUNT).allMatch(FreePorts::isFree))
+                .limit(nodeCount)
+                .toList();
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException inUse) {
+            return false;
+        }
+    }
+}

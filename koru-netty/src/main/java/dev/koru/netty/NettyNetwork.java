@@ -1,0 +1,127 @@
+package dev.koru.netty;
+
+import com.google.protobuf.MessageLite;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.PeerKind;
+import dev.koru.runtime.Port;
+import dev.koru.runtime.Service;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** TCP connections with mutual TLS. A frame is a 4-byte big-endian length and one protobuf message. */
+final class NettyNetwork implements Network {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+    private static final WriteBufferWaterMark NODE_WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
+
+    private final TlsContexts tlsContexts;
+    private final String bindHost;
+    private final int basePort;
+    private final AtomicInteger robotSocketCount = new AtomicInteger();
+
+    NettyNetwork(TlsContexts tlsContexts, String bindHost, int basePort) {
+        this.tlsContexts = tlsContexts;
+        this.bindHost = bindHost;
+        this.basePort = basePort;
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> Cancellable listen(
+            Service<Q, R> service,
+            List<EventLoop> eventLoops,
+            Function<Connection<R>, ConnectionListener<Q>> acceptor) {
+        PeerKind clientKind = service.port().getClientKind();
+        SslContext tls = tlsContexts.createServerContext(clientKind);
+        SocketAcceptor socketAcceptor = new SocketAcceptor(
+                eventLoops,
+                clientKind == PeerKind.ROBOT ? robotSocketCount : new AtomicInteger(),
+                eventLoop -> createInitializer(
+                        service.port(),
+                        tls,
+                        service.maxRequestBytes(),
+                        new NettyConnection<>(eventLoop, service.requestParser(), "", acceptor)));
+        int port = basePort + service.port().getOffset();
+        ChannelFuture bound = new Bootstrap()
+                .group(((NettyEventLoop) eventLoops.get(0)).getGroup())
+                .channel(NettyEventLoop.getServerChannelType())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                // Empties the kernel's queue in each round, because sockets that wait there outlast their peers'
+                // timeouts.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(NetUtil.SOMAXCONN))
+                .handler(socketAcceptor)
+                .bind(bindHost, port)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IllegalStateException(
+                    "cannot listen on " + bindHost + ":" + port + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        return () -> bound.channel().close();
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> Connection<Q> connect(
+            Service<Q, R> service, NodeAddress address, EventLoop eventLoop, ConnectionListener<R> listener) {
+        NettyConnection<R, Q> connection =
+                NettyConnection.createOutgoing(eventLoop, service.responseParser(), address.name(), listener);
+        new Bootstrap()
+                .group(((NettyEventLoop) eventLoop).getGroup())
+                .channel(NettyEventLoop.getClientChannelType())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                // Lets a restarting node bind a port that this socket took as its ephemeral port.
+                .option(ChannelOption.SO_REUSEADDR, true)
+                // A close discards unsent frames. The kernel would deliver them after an outage, with stale ages.
+                .option(ChannelOption.SO_LINGER, service.port() == Port.ROBOT ? 0 : -1)
+                .resolver(BackgroundResolver.GROUP)
+                .handler(createInitializer(
+                        service.port(), tlsContexts.getClientContext(), service.maxResponseBytes(), connection))
+                .connect(address.host(), address.getPort(service.port()))
+                .addListener(result -> {
+                    if (!result.isSuccess()) {
+                        connection.closeWithReason(result.cause().toString());
+                    }
+                });
+        return connection;
+    }
+
+    @Override
+    public boolean isNearConnectionLimit() {
+        return robotSocketCount.get() > SocketAcceptor.MAX_SOCKET_COUNT / 10 * 9;
+    }
+
+    private static ChannelInitializer<Channel> createInitializer(
+            Port port, SslContext tls, int maxFrameBytes, NettyConnection<?, ?> connection) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                if (port.getClientKind() == PeerKind.NODE) {
+                    channel.config().setWriteBufferWaterMark(NODE_WATER_MARK);
+                }
+                channel.pipeline()
+                        .addLast(
+                                tls.newHandler(channel.alloc()),
+                                new LengthFieldBasedFrameDecoder(
+                                        maxFrameBytes + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+                                connection);
+            }
+        };
+    }
+}

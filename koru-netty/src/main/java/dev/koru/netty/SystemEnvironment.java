@@ -1,0 +1,136 @@
+package dev.koru.netty;
+
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.runtime.Network;
+import dev.koru.security.Credentials;
+import io.netty.channel.DefaultSelectStrategyFactory;
+import io.netty.channel.SelectStrategyFactory;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The environment of a real process. Its threads are daemon threads. */
+public final class SystemEnvironment implements Environment, AutoCloseable {
+    public static final String LOOPBACK_HOST = "127.0.0.1";
+
+    private static final Logger LOG = LoggerFactory.getLogger(SystemEnvironment.class);
+    private static final int HALT_EXIT_CODE = 70;
+
+    static {
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
+
+    private final Disk disk;
+    private final Network network;
+    private final List<NettyEventLoop> eventLoops = new CopyOnWriteArrayList<>();
+    private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
+    private volatile boolean closed;
+
+    /** Creates the environment of a process that only opens outgoing connections. */
+    public SystemEnvironment(Path dataDirectory, Credentials credentials) throws IOException {
+        this(dataDirectory, credentials, LOOPBACK_HOST, 0);
+    }
+
+    public SystemEnvironment(Path dataDirectory, Credentials credentials, String bindHost, int basePort)
+            throws IOException {
+        this.disk = LocalDisk.open(dataDirectory);
+        this.network = new NettyNetwork(new TlsContexts(credentials), bindHost, basePort);
+    }
+
+    /** Creates a network for outgoing connections under another identity, on the event loops of this environment. */
+    public Network createNetwork(Credentials credentials) {
+        return new NettyNetwork(new TlsContexts(credentials), LOOPBACK_HOST, 0);
+    }
+
+    @Override
+    public EventLoop createEventLoop(String name) {
+        return addEventLoop(name, DefaultSelectStrategyFactory.INSTANCE);
+    }
+
+    @Override
+    public EventLoop createBatchingEventLoop(String name, Duration maxDelay) {
+        return addEventLoop(name, () -> new BatchingSelectStrategy(maxDelay.toNanos()));
+    }
+
+    private EventLoop addEventLoop(String name, SelectStrategyFactory selectStrategy) {
+        NettyEventLoop eventLoop = new NettyEventLoop(name, selectStrategy, this::guardTask);
+        eventLoops.add(eventLoop);
+        return eventLoop;
+    }
+
+    @Override
+    public Executor createWorker(String name) {
+        ExecutorService worker = Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, true));
+        workers.add(worker);
+        return task -> worker.execute(guardTask(task));
+    }
+
+    @Override
+    public Network getNetwork() {
+        return network;
+    }
+
+    @Override
+    public Disk getDisk() {
+        return disk;
+    }
+
+    @Override
+    public RandomGenerator createRandom() {
+        return new SecureRandom();
+    }
+
+    @Override
+    public Instant getWallTime() {
+        return Instant.now();
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+        if (!closed) {
+            LOG.error("Halting after an unrecoverable error", cause);
+            Runtime.getRuntime().halt(HALT_EXIT_CODE);
+        }
+    }
+
+    /** Closes all sockets and stops all threads. */
+    @Override
+    public void close() {
+        closed = true;
+        eventLoops.forEach(NettyEventLoop::shutDown);
+        workers.forEach(ExecutorService::shutdown);
+        try {
+            for (ExecutorService worker : workers) {
+                worker.awaitTermination(10, TimeUnit.SECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private Runnable guardTask(Runnable task) {
+        return () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                halt(e);
+            }
+        };
+    }
+}

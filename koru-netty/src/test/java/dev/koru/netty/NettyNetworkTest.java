@@ -1,0 +1,188 @@
+package dev.koru.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.Port;
+import dev.koru.runtime.Service;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Credentials;
+import dev.koru.security.Identity;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NettyNetworkTest {
+    private static final ClusterAuthority AUTHORITY = ClusterAuthority.create();
+
+    private final int basePort = FreePorts.findBasePorts(1).get(0);
+    private final List<String> admittedNames = new CopyOnWriteArrayList<>();
+    private SystemEnvironment environment;
+    private EventLoop eventLoop;
+
+    @BeforeEach
+    void startEchoServer(@TempDir Path directory) throws IOException {
+        environment = new SystemEnvironment(
+                directory,
+                AUTHORITY.issueNodeCredentials("node-1", "localhost"),
+                SystemEnvironment.LOOPBACK_HOST,
+                basePort);
+        eventLoop = environment.createEventLoop("test");
+        for (Port port : List.of(Port.ROBOT, Port.CONTROLLER, Port.SUSPEND)) {
+            environment.getNetwork().listen(createService(port), List.of(eventLoop), connection -> {
+                admittedNames.add(connection.getPeerName());
+                return new Listener(
+                        () -> {},
+                        message -> {
+                            connection.send(message);
+                            connection.close();
+                        },
+                        reason -> {});
+            });
+        }
+    }
+
+    @AfterEach
+    void stopServer() {
+        environment.close();
+    }
+
+    @Test
+    void admitsEachKindOfPeerOnItsOwnPort() {
+        assertThat(exchangeMessage(AUTHORITY.issueRobotCredentials("#r,1+é"), Port.ROBOT, "", "a"))
+                .isEqualTo("a");
+        assertThat(exchangeMessage(
+                        AUTHORITY.issueNodeCredentials("node-2", "host"),
+                        Port.CONTROLLER,
+                        "node-1",
+                        "b".repeat(90_000)))
+                .hasSize(90_000);
+        assertThat(exchangeMessage(AUTHORITY.getOperatorCredentials(), Port.SUSPEND, "", "c"))
+                .isEqualTo("c");
+        assertThat(admittedNames).containsExactly("#r,1+é", "node-2", "Koru operator");
+    }
+
+    @Test
+    void refusesARobotOnNodeAndOperatorPorts() {
+        Credentials robot = AUTHORITY.issueRobotCredentials("node-2");
+
+        assertThat(exchangeMessage(robot, Port.CONTROLLER, "", "a")).startsWith("closed: ");
+        assertThat(exchangeMessage(robot, Port.SUSPEND, "", "a")).startsWith("closed: ");
+        assertThat(admittedNames).isEmpty();
+    }
+
+    @Test
+    void refusesForeignAndExpiredRobotCertificates() {
+        for (Identity identity : List.of(
+                ClusterAuthority.create().issueRobotCredentials("r1").identity(),
+                AUTHORITY.robots().issueIdentity("r1", List.of(), Duration.ofHours(-1)))) {
+            assertThat(exchangeMessage(new Credentials(identity, AUTHORITY.getTrustRoots()), Port.ROBOT, "", "a"))
+                    .startsWith("closed: ");
+        }
+        assertThat(admittedNames).isEmpty();
+    }
+
+    @Test
+    void refusesAServerOfAnotherClusterOrName() {
+        assertThat(exchangeMessage(ClusterAuthority.create().issueRobotCredentials("r1"), Port.ROBOT, "", "a"))
+                .contains("TLS handshake failed");
+        assertThat(exchangeMessage(AUTHORITY.issueRobotCredentials("r1"), Port.ROBOT, "node-2", "a"))
+                .isEqualTo("closed: the peer is node-1, expected node-2");
+    }
+
+    @Test
+    void closesOnAnOversizedFrame() {
+        assertThat(exchangeMessage(AUTHORITY.issueRobotCredentials("r1"), Port.ROBOT, "", "a".repeat(100_001)))
+                .startsWith("closed: ");
+        assertThat(admittedNames).containsExactly("r1");
+    }
+
+    @Test
+    void reportsARefusedConnection() {
+        assertThat(exchangeMessage(AUTHORITY.issueRobotCredentials("r1"), Port.ROBOT_MODELS, "", "a"))
+                .contains("Connection refused");
+    }
+
+    @Test
+    void robotClosesWithAResetThatDiscardsUnsentData() throws IOException {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeAddress address = new NodeAddress(
+                    "", SystemEnvironment.LOOPBACK_HOST, server.getLocalPort() - Port.ROBOT.getOffset());
+            CompletableFuture<Connection<ModelManifest>> connection = CompletableFuture.supplyAsync(
+                    () -> environment
+                            .getNetwork()
+                            .connect(
+                                    createService(Port.ROBOT),
+                                    address,
+                                    eventLoop,
+                                    new Listener(() -> {}, message -> {}, reason -> {})),
+                    eventLoop);
+            try (Socket socket = server.accept()) {
+                assertThat(socket.getInputStream().read()).isNotNegative();
+                connection.thenAcceptAsync(Connection::close, eventLoop);
+
+                assertThatThrownBy(socket.getInputStream()::readAllBytes).hasMessageContaining("reset");
+            }
+        }
+    }
+
+    /** Returns the echoed text, or the reason for the close. */
+    private String exchangeMessage(Credentials credentials, Port port, String serverName, String text) {
+        CompletableFuture<String> outcome = new CompletableFuture<>();
+        AtomicReference<Connection<ModelManifest>> connection = new AtomicReference<>();
+        Listener listener = new Listener(
+                () -> connection
+                        .get()
+                        .send(ModelManifest.newBuilder().setName(text).build()),
+                message -> outcome.complete(message.getName()),
+                reason -> outcome.complete("closed: " + reason));
+        Network network = environment.createNetwork(credentials);
+        eventLoop.execute(() -> connection.set(network.connect(
+                createService(port),
+                new NodeAddress(serverName, SystemEnvironment.LOOPBACK_HOST, basePort),
+                eventLoop,
+                listener)));
+        return outcome.orTimeout(60, TimeUnit.SECONDS).join();
+    }
+
+    private static Service<ModelManifest, ModelManifest> createService(Port port) {
+        return new Service<>(port, ModelManifest.parser(), 100_000, ModelManifest.parser(), 100_000);
+    }
+
+    private record Listener(Runnable openHandler, Consumer<ModelManifest> messageHandler, Consumer<String> closeHandler)
+            implements ConnectionListener<ModelManifest> {
+        @Override
+        public void onOpen() {
+            openHandler.run();
+        }
+
+        @Override
+        public void onMessage(ModelManifest message) {
+            messageHandler.accept(message);
+        }
+
+        @Override
+        public void onClose(String reason) {
+            closeHandler.accept(reason);
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** How a node finds and talks to the controllers and the partition leaders. */
-package dev.koru.protocol.cluster;

@@ -1,2 +1,0 @@
-/** Content-addressed storage of model files, and their resumable transfer in constant memory. */
-package dev.koru.protocol.model;

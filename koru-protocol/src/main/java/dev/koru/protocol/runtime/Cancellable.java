@@ -1,7 +1,0 @@
-package dev.koru.protocol.runtime;
-
-/** A handle to a timer or a listening socket. Cancellation is idempotent. */
-@FunctionalInterface
-public interface Cancellable {
-    void cancel();
-}

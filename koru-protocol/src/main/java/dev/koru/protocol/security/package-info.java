@@ -1,2 +1,0 @@
-/** Certificates, keys and signatures. All keys are ECDSA P-256. */
-package dev.koru.protocol.security;

@@ -1,0 +1,82 @@
+package dev.koru.security;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.X509EncodedKeySpec;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** PEM encoding. The parse methods throw {@link IllegalArgumentException} on malformed text. */
+public final class Pem {
+    private Pem() {}
+
+    public static String formatCertificate(X509Certificate certificate) {
+        try {
+            return formatObject("CERTIFICATE", certificate.getEncoded());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    public static String formatPrivateKey(PrivateKey key) {
+        return formatObject("PRIVATE KEY", key.getEncoded());
+    }
+
+    public static String formatPublicKey(PublicKey key) {
+        return formatObject("PUBLIC KEY", key.getEncoded());
+    }
+
+    public static X509Certificate parseCertificate(String text) {
+        try {
+            return (X509Certificate) CertificateFactory.getInstance("X.509")
+                    .generateCertificate(new ByteArrayInputStream(parseObject(text)));
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalArgumentException("expected a PEM X.509 certificate", e);
+        }
+    }
+
+    public static PrivateKey parsePrivateKey(String text) {
+        try {
+            return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(parseObject(text)));
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalArgumentException("expected a PEM PKCS #8 elliptic-curve private key", e);
+        }
+    }
+
+    public static PublicKey parsePublicKey(String text) {
+        try {
+            return KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(parseObject(text)));
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalArgumentException("expected a PEM elliptic-curve public key", e);
+        }
+    }
+
+    private static String formatObject(String type, byte[] content) {
+        StringWriter text = new StringWriter();
+        try (PemWriter writer = new PemWriter(text)) {
+            writer.writeObject(new PemObject(type, content));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString();
+    }
+
+    private static byte[] parseObject(String text) throws IOException {
+        PemObject object = new PemReader(new StringReader(text)).readPemObject();
+        if (object == null) {
+            throw new IOException("no PEM header");
+        }
+        return object.getContent();
+    }
+}

@@ -1,0 +1,2 @@
+/** Certificates, keys and signatures. All keys are ECDSA P-256. */
+package dev.koru.security;

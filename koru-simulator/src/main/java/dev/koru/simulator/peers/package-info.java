@@ -1,5 +1,0 @@
-/**
- * Benchmark baselines for the gate: independent implementations of three published decision rules, and their tuning.
- * No server uses this package.
- */
-package dev.koru.simulator.peers;

@@ -1,0 +1,10 @@
+package dev.koru.tools.gate;
+
+import picocli.CommandLine.Command;
+
+/** The {@code koru gate} command group. */
+@Command(
+        name = "gate",
+        description = "Run the health gate offline, on simulated or recorded reports.",
+        subcommands = {EvaluateCommand.class, CompareCommand.class, ReplayCommand.class})
+public final class GateCommand {}

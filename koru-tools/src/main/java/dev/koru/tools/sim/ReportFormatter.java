@@ -1,0 +1,64 @@
+package dev.koru.tools.sim;
+
+import dev.koru.api.json.Json;
+import dev.koru.simulator.live.LiveRunner;
+import dev.koru.simulator.live.RunResult;
+import dev.koru.simulator.measurement.RolloutResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The text form of a run's result. It omits the figures that were not measured. */
+final class ReportFormatter {
+    private final List<String> lines = new ArrayList<>();
+
+    private ReportFormatter() {}
+
+    static String formatReport(LiveRunner.Report report) {
+        ReportFormatter formatter = new ReportFormatter();
+        formatter.lines.add("\nTimeline");
+        formatter.lines.addAll(report.timeline());
+        report.result().rollouts().forEach(formatter::addRollout);
+        formatter.addRun(report.result());
+        return String.join("\n", formatter.lines);
+    }
+
+    private void addRollout(RolloutResult rollout) {
+        lines.add("\n" + rollout.rollout() + ": "
+                + Json.formatEnum(rollout.outcome()).replace('_', ' '));
+        addFigure("Onset of harm to last robot on the old model", rollout.onsetToRevertMs(), " ms");
+        addFigure("Enough evidence to start of last revert", rollout.evidenceToRevertMs(), " ms");
+        addFigure("Saved rollback to start of last revert", rollout.savedToRevertMs(), " ms");
+        addFigure("Suspend to last robot on the old model", rollout.suspendToRevertMs(), " ms");
+        addFigure("Majority loss to last robot on the old model", rollout.majorityLossToRevertMs(), " ms");
+        addCount("Robots reverted", rollout.revertedRobotCount());
+        addCount("Robots unreachable at the rollback", rollout.unreachableRobotCount());
+        addCount("Robots that got a deposed leader's grant", rollout.staleGrantRobotCount());
+    }
+
+    private void addRun(RunResult result) {
+        lines.add("\n%d robots, %d nodes, %d node faults"
+                .formatted(result.robotCount(), result.nodeCount(), result.faultCount()));
+        addFigure("Reports stored", result.storedReportCount(), "");
+        addFigure("Reports flagged late", result.lateReportCount(), "");
+        addFigure("Storm, offered", result.stormOfferedReportsPerSecond(), " reports/s");
+        addFigure("Storm, acknowledged", result.stormReportsPerSecond(), " reports/s");
+        addFigure("Storm, CPU of all servers", result.stormServerCores(), " cores");
+        addFigure("Summary freshness, p99", result.freshnessP99Ms(), " ms");
+        addFigure("Replay of the backlog", result.replayDrainMs(), " ms");
+        addFigure("Reconnection", result.reconnectMs(), " ms");
+        addFigure("Violations of the promises P1 to P5", result.violationCount(), "");
+        lines.addAll(result.violations());
+        lines.addAll(result.unmetExpectations());
+    }
+
+    private void addCount(String label, int count) {
+        addFigure(label, count == 0 ? null : count, "");
+    }
+
+    private void addFigure(String label, @Nullable Number value, String unit) {
+        if (value != null) {
+            lines.add("  %-46s %s%s".formatted(label, value, unit));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The commands {@code koru sim} and {@code koru demo}. */
+package dev.koru.tools.sim;

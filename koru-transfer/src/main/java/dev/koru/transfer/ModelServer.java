@@ -1,0 +1,220 @@
+package dev.koru.transfer;
+
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.ModelChunk;
+import dev.koru.protocol.wire.ModelChunkRequest;
+import dev.koru.runtime.BlockingCall;
+import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
+import dev.koru.runtime.PeerKind;
+import dev.koru.runtime.Service;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the models of a store. It runs on one event loop and reads on a worker. At most 64 chunks are in memory;
+ * further requests, one per connection, wait in arrival order. Above 2,000 connections, new clients are told to retry.
+ * A robot's ninth connection closes its oldest one.
+ */
+public final class ModelServer {
+    private static final Logger LOG = LoggerFactory.getLogger(ModelServer.class);
+    private static final int MAX_ACTIVE_REQUESTS = 64;
+    private static final int MAX_CONNECTIONS = 2000;
+    /** A site cache downloads this many models at a time. */
+    private static final int MAX_CONNECTIONS_PER_ROBOT = 8;
+
+    private static final int OVERLOAD_RETRY_MILLIS = 10_000;
+    private static final int RETRY_MILLIS = 500;
+    private static final Duration SEND_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Decides who may read what. Called on the server's event loop. */
+    public interface Policy {
+        default boolean isAuthorized(String peerName, String digest) {
+            return true;
+        }
+
+        /** Returns false to make the peer retry later. {@code byteCount} is at most {@link ModelStore#CHUNK_BYTES}. */
+        default boolean tryAcquireBandwidth(String peerName, int byteCount) {
+            return true;
+        }
+
+        /** Runs for each authorized request for an absent model. A cache starts its download here. */
+        default void onMiss(String digest) {}
+
+        /** Returns true to make clients wait for an absent model instead of trying another server. */
+        default boolean isFetching(String digest) {
+            return false;
+        }
+    }
+
+    private final ModelStore store;
+    private final EventLoop eventLoop;
+    private final Executor worker;
+    private final Policy policy;
+    private final Queue<Session> waitingSessions = new ArrayDeque<>();
+    private final Map<String, Queue<Session>> sessionsByPeer = new HashMap<>();
+    private int activeRequestCount;
+    private int connectionCount;
+
+    public ModelServer(ModelStore store, EventLoop eventLoop, Executor worker, Policy policy) {
+        this.store = store;
+        this.eventLoop = eventLoop;
+        this.worker = worker;
+        this.policy = policy;
+    }
+
+    /** Starts serving one of {@link ModelServices}. Any thread may call it. */
+    public Cancellable listen(Network network, Service<ModelChunkRequest, ModelChunk> service) {
+        int maxPeerConnections =
+                service.port().getClientKind() == PeerKind.ROBOT ? MAX_CONNECTIONS_PER_ROBOT : MAX_CONNECTIONS;
+        return network.listen(service, List.of(eventLoop), connection -> openSession(connection, maxPeerConnections));
+    }
+
+    private Session openSession(Connection<ModelChunk> connection, int maxPeerConnections) {
+        Queue<Session> peerSessions =
+                sessionsByPeer.computeIfAbsent(connection.getPeerName(), name -> new ArrayDeque<>());
+        if (peerSessions.size() == maxPeerConnections) {
+            peerSessions.remove().connection.close();
+        }
+        Session session = new Session(connection);
+        peerSessions.add(session);
+        return session;
+    }
+
+    private void serveWaitingSessions() {
+        while (activeRequestCount < MAX_ACTIVE_REQUESTS && !waitingSessions.isEmpty()) {
+            activeRequestCount++;
+            waitingSessions.remove().serveRequest();
+        }
+    }
+
+    private final class Session implements ConnectionListener<ModelChunkRequest> {
+        private final Connection<ModelChunk> connection;
+        private final DeadlineTimer closeTimer;
+        private final boolean admitted = connectionCount < MAX_CONNECTIONS;
+        private ModelChunkRequest request = ModelChunkRequest.getDefaultInstance();
+        private boolean unanswered;
+        private boolean sending;
+
+        Session(Connection<ModelChunk> connection) {
+            this.connection = connection;
+            closeTimer = new DeadlineTimer(eventLoop, connection::close);
+            closeTimer.setDelay(IDLE_TIMEOUT.toMillis());
+            connectionCount += admitted ? 1 : 0;
+        }
+
+        @Override
+        public void onMessage(ModelChunkRequest message) {
+            if (unanswered
+                    || !connection.isWritable()
+                    || message.getOffset() < 0
+                    || !ModelDigests.isValid(message.getDigest())) {
+                connection.close();
+                return;
+            }
+            finishSending();
+            closeTimer.setDelay(IDLE_TIMEOUT.toMillis());
+            request = message;
+            if (!admitted) {
+                connection.send(createResponse()
+                        .setRetryAfterMillis(OVERLOAD_RETRY_MILLIS)
+                        .build());
+            } else if (!policy.isAuthorized(connection.getPeerName(), request.getDigest())) {
+                connection.send(createResponse().setUnavailable(true).build());
+            } else {
+                unanswered = true;
+                waitingSessions.add(this);
+                serveWaitingSessions();
+            }
+        }
+
+        void serveRequest() {
+            String digest = request.getDigest();
+            BlockingCall.submit(worker, eventLoop, () -> store.findSize(digest), this::serveChunk, this::onReadFailure);
+        }
+
+        private void serveChunk(OptionalLong sizeBytes) {
+            String digest = request.getDigest();
+            long offset = request.getOffset();
+            if (sizeBytes.isEmpty()) {
+                policy.onMiss(digest);
+                sendResponse(
+                        policy.isFetching(digest)
+                                ? createResponse().setRetryAfterMillis(RETRY_MILLIS)
+                                : createResponse().setUnavailable(true));
+            } else if (policy.tryAcquireBandwidth(
+                    connection.getPeerName(), ModelStore.getChunkSize(sizeBytes.getAsLong(), offset))) {
+                BlockingCall.submit(
+                        worker,
+                        eventLoop,
+                        () -> store.readChunk(digest, offset),
+                        data -> sendResponse(createResponse()
+                                .setSizeBytes(sizeBytes.getAsLong())
+                                .setData(data)),
+                        this::onReadFailure);
+            } else {
+                sendResponse(createResponse().setRetryAfterMillis(RETRY_MILLIS));
+            }
+        }
+
+        private void onReadFailure(IOException cause) {
+            LOG.warn("Cannot read model {}: {}", request.getDigest(), cause.toString());
+            sendResponse(createResponse().setUnavailable(true));
+        }
+
+        private ModelChunk.Builder createResponse() {
+            return ModelChunk.newBuilder().setDigest(request.getDigest()).setOffset(request.getOffset());
+        }
+
+        private void sendResponse(ModelChunk.Builder response) {
+            unanswered = false;
+            sending = true;
+            connection.send(response.build());
+            if (connection.isOpen() && !connection.isWritable()) {
+                closeTimer.setDelay(SEND_TIMEOUT.toMillis());
+            } else {
+                finishSending();
+            }
+        }
+
+        private void finishSending() {
+            if (sending) {
+                sending = false;
+                activeRequestCount--;
+                serveWaitingSessions();
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            closeTimer.setDelay(IDLE_TIMEOUT.toMillis());
+            finishSending();
+        }
+
+        @Override
+        public void onClose(String reason) {
+            connectionCount -= admitted ? 1 : 0;
+            closeTimer.cancel();
+            waitingSessions.remove(this);
+            sessionsByPeer.computeIfPresent(connection.getPeerName(), (name, peerSessions) -> {
+                peerSessions.remove(this);
+                return peerSessions.isEmpty() ? null : peerSessions;
+            });
+            finishSending();
+        }
+    }
+}
