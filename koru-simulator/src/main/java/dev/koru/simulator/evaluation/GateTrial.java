@@ -9,6 +9,7 @@ import dev.koru.gate.monitor.MonitoredRollout;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.ReportFeed;
 import dev.koru.simulator.fleet.StageScript;
+import dev.koru.simulator.scenario.Evaluation;
 import dev.koru.simulator.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ public final class GateTrial {
     private static final DataFreshness FRESH_DATA = new DataFreshness(1, 0);
 
     private final TrialSetup setup;
-    private final Scenario.Evaluation settings;
+    private final Evaluation settings;
     private final EventMonitor monitor = new EventMonitor();
     private final MonitorSink sink = new MonitorSink(monitor);
     private final RolloutGate gate;

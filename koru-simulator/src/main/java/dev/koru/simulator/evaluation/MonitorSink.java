@@ -6,6 +6,7 @@ import dev.koru.gate.monitor.MonitoredCohort;
 import dev.koru.gate.monitor.MonitoredRollout;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.fleet.HealthSink;
+import dev.koru.simulator.scenario.MetricTable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,14 +46,14 @@ record MonitorSink(EventMonitor monitor) implements HealthSink {
     }
 
     @Override
-    public void addIncident(int robotIndex, dev.koru.api.Metric metric) {
+    public void addIncident(int robotIndex, int metric) {
         monitor.addEvent(
                 robotIndex,
                 switch (metric) {
-                    case TAKEOVER -> Metric.TAKEOVER;
-                    case STUCK -> Metric.STUCK;
-                    case SAFETY_STOP -> Metric.SAFETY_STOP;
-                    case PICK_FAILURE -> Metric.PICK_FAILURE;
+                    case MetricTable.TAKEOVER -> Metric.TAKEOVER;
+                    case MetricTable.STUCK -> Metric.STUCK;
+                    case MetricTable.SAFETY_STOP -> Metric.SAFETY_STOP;
+                    default -> Metric.PICK_FAILURE;
                 });
     }
 

@@ -76,7 +76,7 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
                             fleetIndex * trialsPerFleet, Math.min(trialCount, (fleetIndex + 1) * trialsPerFleet))
                     .parallel()
                     .mapToObj(trialIndex -> {
-                        T result = trial.apply(fleet.deriveRun("trial", trialIndex));
+                        T result = trial.apply(fleet.deriveTrial(trialIndex));
                         progress.run();
                         return result;
                     })

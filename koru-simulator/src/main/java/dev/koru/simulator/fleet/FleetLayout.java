@@ -1,7 +1,12 @@
 package dev.koru.simulator.fleet;
 
+import dev.koru.simulator.scenario.Checks;
+import dev.koru.simulator.scenario.Disturbance.Scope;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The sites, cohorts and robots of a simulated fleet. Immutable.
@@ -29,9 +34,58 @@ public final class FleetLayout {
         public String getName() {
             return siteName + "/" + hardwareRevision + "/" + task;
         }
+
+        /** Returns the index that follows the cohort's last robot. */
+        public int getEndRobot() {
+            return firstRobot + robotCount;
+        }
+
+        public String getScopeName(Scope scope) {
+            return switch (scope) {
+                case FLEET -> "fleet";
+                case SITE -> siteName;
+                case HARDWARE_REVISION -> hardwareRevision;
+                case TASK -> task;
+                case COHORT -> getName();
+            };
+        }
     }
 
-    FleetLayout(List<Site> sites) {
+    /** Collects cohorts. Consecutive cohorts with the same site name form a site. */
+    static final class Builder {
+        private final List<Site> sites = new ArrayList<>();
+        private final List<Cohort> siteCohorts = new ArrayList<>();
+        private int cohortCount;
+        private int robotCount;
+
+        void addCohort(String siteName, String hardwareRevision, String task, int size) {
+            if (!siteCohorts.isEmpty() && !siteCohorts.get(0).siteName().equals(siteName)) {
+                finishSite();
+            }
+            siteCohorts.add(
+                    new Cohort(cohortCount++, sites.size(), siteName, hardwareRevision, task, robotCount, size));
+            robotCount += size;
+        }
+
+        FleetLayout build() {
+            Checks.require(cohortCount > 0, "a fleet must have at least one cohort");
+            finishSite();
+            return new FleetLayout(sites);
+        }
+
+        private void finishSite() {
+            Cohort first = siteCohorts.get(0);
+            sites.add(new Site(
+                    sites.size(),
+                    first.siteName(),
+                    List.copyOf(siteCohorts),
+                    first.firstRobot(),
+                    robotCount - first.firstRobot()));
+            siteCohorts.clear();
+        }
+    }
+
+    private FleetLayout(List<Site> sites) {
         this.sites = List.copyOf(sites);
         cohorts = sites.stream().flatMap(site -> site.cohorts().stream()).toList();
         cohortIndexByRobot = new int[sites.stream().mapToInt(Site::robotCount).sum()];
@@ -55,6 +109,27 @@ public final class FleetLayout {
 
     public Cohort getCohortOfRobot(int robotIndex) {
         return cohorts.get(cohortIndexByRobot[robotIndex]);
+    }
+
+    public int getCohortIndex(int robotIndex) {
+        return cohortIndexByRobot[robotIndex];
+    }
+
+    /** Returns the cohorts of the scope that contains {@code member}. */
+    List<Cohort> listScope(Scope scope, Cohort member) {
+        return scope == Scope.COHORT
+                ? List.of(member)
+                : cohorts.stream()
+                        .filter(cohort -> cohort.getScopeName(scope).equals(member.getScopeName(scope)))
+                        .toList();
+    }
+
+    /** Returns one cohort of each scope of a kind. */
+    List<Cohort> listRepresentatives(Scope scope) {
+        Set<String> names = new HashSet<>();
+        return cohorts.stream()
+                .filter(cohort -> scope == Scope.COHORT || names.add(cohort.getScopeName(scope)))
+                .toList();
     }
 
     public String getRobotName(int robotIndex) {

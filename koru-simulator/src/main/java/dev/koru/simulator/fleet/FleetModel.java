@@ -1,61 +1,102 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.api.Metric;
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.fleet.FleetLayout.Site;
+import dev.koru.simulator.scenario.MetricTable;
 import dev.koru.simulator.scenario.Nuisance;
 import dev.koru.simulator.scenario.Scenario;
+import dev.koru.simulator.scenario.ScenarioException;
+import java.time.Duration;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a scenario's fleet. Immutable and thread-safe.
  *
- * <p>The fleet seed fixes the layout and the permanent rates. The run seed fixes drift, faulty robots and all events.
- * Each site has its own random streams, so any process can simulate any subset of the sites.
+ * <p>The fleet seed fixes the layout, the permanent rates and the calendar. The run seed fixes drift, faulty robots and
+ * all events. Each site has its own random streams, so any process can simulate any subset of the sites.
  */
 public final class FleetModel {
-    private static final Metric[] METRICS = Metric.values();
+    private static final long[] DRAWN_HISTORY_SECONDS = {0, 3_600, 6 * 3_600, 24 * 3_600, Long.MAX_VALUE};
+    /** The part of a trace that is reserved for the stages. */
+    private static final Duration TRACE_ROLLOUT_DURATION = Duration.ofDays(10);
 
-    private final Scenario scenario;
-    private final FleetLayout layout;
-    private final long fleetSeed;
+    private final Fleet fleet;
     private final long runSeed;
+    private final long startSeconds;
 
-    private FleetModel(Scenario scenario, FleetLayout layout, long fleetSeed, long runSeed) {
-        this.scenario = scenario;
-        this.layout = layout;
-        this.fleetSeed = fleetSeed;
-        this.runSeed = runSeed;
+    /** What all runs of a fleet share. */
+    private record Fleet(
+            Scenario scenario,
+            MetricTable metrics,
+            FleetLayout layout,
+            BaselineRates baselines,
+            @Nullable FleetTrace trace,
+            long seed,
+            long historyStartSeconds,
+            long historySeconds) {}
+
+    private FleetModel(Fleet fleet, String streamName, long index, long secondsSinceHistoryStart) {
+        this.fleet = fleet;
+        runSeed = Sampling.deriveSeed(fleet.seed(), streamName, index);
+        startSeconds = fleet.historyStartSeconds() + secondsSinceHistoryStart;
     }
 
     public static FleetModel create(Scenario scenario, long seed) {
-        FleetLayout layout = LayoutGenerator.generateLayout(scenario.fleet(), Sampling.createRandom(seed, "layout", 0));
-        return new FleetModel(scenario, layout, seed, Sampling.deriveSeed(seed, "run", 0));
+        String tracePath = scenario.evaluation().trace();
+        FleetTrace trace = tracePath == null ? null : FleetTrace.readTrace(tracePath);
+        FleetLayout layout = trace == null
+                ? LayoutGenerator.generateLayout(scenario.fleet(), Sampling.createRandom(seed, "layout", 0))
+                : trace.getLayout();
+        SplittableRandom random = Sampling.createRandom(seed, "calendar", 0);
+        long historySeconds = scenario.history().duration().toSeconds();
+        if (scenario.history().drawn()) {
+            historySeconds =
+                    Math.min(historySeconds, DRAWN_HISTORY_SECONDS[random.nextInt(DRAWN_HISTORY_SECONDS.length)]);
+        }
+        long startRange = trace == null ? 7 * Sampling.SECONDS_PER_DAY : computeStartRange(scenario, trace);
+        MetricTable metrics = scenario.createMetricTable();
+        BaselineRates baselines = new BaselineRates(scenario, metrics, layout, seed);
+        Fleet fleet = new Fleet(
+                scenario, metrics, layout, baselines, trace, seed, random.nextLong(startRange), historySeconds);
+        return new FleetModel(fleet, "run", 0, historySeconds);
     }
 
-    /** Returns an independent run of the same fleet, such as another trial or one day of history. */
-    public FleetModel deriveRun(String streamName, long index) {
-        return new FleetModel(scenario, layout, fleetSeed, Sampling.deriveSeed(fleetSeed, streamName, index));
+    /** Returns an independent run of the same fleet that starts at the end of the history. */
+    public FleetModel deriveTrial(long trialIndex) {
+        return new FleetModel(fleet, "trial", trialIndex, fleet.historySeconds());
+    }
+
+    FleetModel deriveHistoryDay(int day) {
+        return new FleetModel(fleet, "history", day, (long) day * Sampling.SECONDS_PER_DAY);
     }
 
     public Scenario getScenario() {
-        return scenario;
+        return fleet.scenario();
+    }
+
+    public MetricTable getMetrics() {
+        return fleet.metrics();
     }
 
     public FleetLayout getLayout() {
-        return layout;
+        return fleet.layout();
     }
 
     public long getRunSeed() {
         return runSeed;
     }
 
+    public long getHistorySeconds() {
+        return fleet.historySeconds();
+    }
+
     /** Starts a site at time 0, with every link up and every robot on the old model. Some robots start idle. */
     public SiteSimulation startSite(int siteIndex, SiteListener listener) {
-        Site site = layout.getSites().get(siteIndex);
-        return new SiteSimulation(
-                scenario, site, drawRates(site), Sampling.createRandom(runSeed, "events", siteIndex), listener);
+        return new SiteSimulation(this, getLayout().getSites().get(siteIndex), listener);
     }
 
     /**
@@ -65,46 +106,75 @@ public final class FleetModel {
      * @param canaryCohorts the layout indexes of all cohorts that run the candidate in this stage
      */
     public StageScript createStageScript(int stageNumber, BitSet canaryCohorts) {
-        return new StageScript(
-                scenario, layout, stageNumber, canaryCohorts, Sampling.createRandom(runSeed, "stage", stageNumber));
+        return StageScript.createForStage(
+                this, stageNumber, canaryCohorts, Sampling.createRandom(runSeed, "stage", stageNumber));
     }
 
-    private RateTable drawRates(Site site) {
-        Nuisance nuisance = scenario.nuisance();
-        SplittableRandom permanent = Sampling.createRandom(fleetSeed, "baselines", site.index());
-        SplittableRandom drift = Sampling.createRandom(runSeed, "drift", site.index());
-        RateTable rates = new RateTable(site.robotCount());
+    long getFleetSeed() {
+        return fleet.seed();
+    }
+
+    /** Returns the position of the run's time 0 in the week that starts on Monday, or in the trace. */
+    long getStartSeconds() {
+        return startSeconds;
+    }
+
+    boolean hasNuisance() {
+        return getScenario().nuisance().enabled() && fleet.trace() == null;
+    }
+
+    BaselineRates getBaselines() {
+        return fleet.baselines();
+    }
+
+    Optional<FleetTrace> getTrace() {
+        return Optional.ofNullable(fleet.trace());
+    }
+
+    /** Returns a cohort's long-run events per working robot-second. */
+    double computeMeanRate(Cohort cohort, int metric) {
+        FleetTrace trace = fleet.trace();
+        return trace != null
+                ? trace.computeMeanRate(cohort, metric)
+                : IntStream.range(cohort.firstRobot(), cohort.getEndRobot())
+                        .mapToDouble(robot -> getBaselines().getRobotRate(robot, metric))
+                        .average()
+                        .orElseThrow();
+    }
+
+    /** Returns a site's rates with the drift of one day of this run, as the cells of a {@link RateTable}. */
+    double[] drawDailyRates(Site site, int day) {
+        long daySeed = day == 0 ? runSeed : Sampling.deriveSeed(runSeed, "day", day);
+        Nuisance.Drift drift = hasNuisance() ? getScenario().nuisance().drift() : new Nuisance.Drift(0, 0, 0);
+        SplittableRandom random = Sampling.createRandom(daySeed, "drift", site.index());
+        int metricCount = getMetrics().getEventMetricCount();
+        double[] rates = new double[site.robotCount() * metricCount];
         for (Cohort cohort : site.cohorts()) {
-            for (Metric metric : METRICS) {
-                double cohortRate = scenario.rates().getRatePerHour(metric, LayoutGenerator.getBaseTask(cohort.task()))
-                        / 3_600
-                        * drawFactor(permanent, nuisance.baselines().cohortSigma())
-                        * drawFactor(drift, nuisance.drift().cohortSigma())
-                        * drawClassDrift(
-                                "hardware " + cohort.hardwareRevision(),
-                                metric,
-                                nuisance.drift().hardwareSigma())
-                        * drawClassDrift(
-                                "task " + cohort.task(),
-                                metric,
-                                nuisance.drift().taskSigma());
-                for (int offset = 0; offset < cohort.robotCount(); offset++) {
-                    rates.setBaseRate(
-                            cohort.firstRobot() - site.firstRobot() + offset,
-                            metric,
-                            cohortRate
-                                    * drawFactor(permanent, nuisance.baselines().robotSigma()));
+            String hardwareStream = "hardware " + cohort.hardwareRevision();
+            String taskStream = "task " + cohort.task();
+            for (int metric = 0; metric < metricCount; metric++) {
+                double factor = Sampling.drawLognormal(random, drift.cohortSigma())
+                        * Sampling.drawSharedLognormal(daySeed, hardwareStream, metric, drift.hardwareSigma())
+                        * Sampling.drawSharedLognormal(daySeed, taskStream, metric, drift.taskSigma());
+                for (int robot = cohort.firstRobot(); robot < cohort.getEndRobot(); robot++) {
+                    rates[(robot - site.firstRobot()) * metricCount + metric] =
+                            factor * getBaselines().getRobotRate(robot, metric);
                 }
             }
         }
         return rates;
     }
 
-    private double drawClassDrift(String className, Metric metric, double sigma) {
-        return drawFactor(Sampling.createRandom(runSeed, className, metric.ordinal()), sigma);
-    }
-
-    private double drawFactor(SplittableRandom random, double sigma) {
-        return scenario.nuisance().enabled() ? Sampling.drawLognormal(random, sigma) : 1;
+    private static long computeStartRange(Scenario scenario, FleetTrace trace) {
+        Duration required = scenario.history()
+                .duration()
+                .plus(TRACE_ROLLOUT_DURATION)
+                .plus(scenario.evaluation().watchDuration());
+        if (trace.getLastSecond() <= required.toSeconds()) {
+            throw new ScenarioException(
+                    "evaluation.trace covers %d h, but the history, the stages and the watch require more than %d h"
+                            .formatted(trace.getLastSecond() / 3_600, required.toHours()));
+        }
+        return trace.getLastSecond() - required.toSeconds();
     }
 }

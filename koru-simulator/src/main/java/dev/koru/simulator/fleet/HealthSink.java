@@ -1,7 +1,5 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.api.Metric;
-
 /** Receives what the servers would learn from timely reports, in time order. Robot indexes are fleet-wide. */
 public interface HealthSink {
     /** Called once per simulated second, before the signals that the reports of that second carry. */
@@ -13,7 +11,7 @@ public interface HealthSink {
     /** The robot has not reported for the silence timeout. */
     void markSilent(int robotIndex);
 
-    void addIncident(int robotIndex, Metric metric);
+    void addIncident(int robotIndex, int metric);
 
     void addCrash(int robotIndex);
 }

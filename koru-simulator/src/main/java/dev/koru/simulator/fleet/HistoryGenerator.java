@@ -49,7 +49,7 @@ public final class HistoryGenerator {
 
     private static void replayDay(FleetModel model, List<Site> sites, int day, HealthSink sink) {
         ReportFeed feed = new ReportFeed(
-                model.deriveRun("history", day), sites, Duration.ofDays(day).toMillis(), sink);
+                model.deriveHistoryDay(day), sites, Duration.ofDays(day).toMillis(), sink);
         long stageSeconds = model.getScenario().nuisance().stageDuration().toSeconds();
         long daySeconds = getDaySeconds(model, day);
         for (int second = 0; second < daySeconds; second++) {

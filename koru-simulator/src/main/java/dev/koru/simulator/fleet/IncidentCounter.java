@@ -1,9 +1,9 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.api.Metric;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.HistoryRow;
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
+import dev.koru.simulator.scenario.MetricTable;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -33,8 +33,8 @@ final class IncidentCounter implements HealthSink {
         workingSinceMillis = new long[layout.getRobotCount()];
         Arrays.fill(workingSinceMillis, NOT_WORKING);
         workingMillis = new long[layout.getRobotCount()];
-        incidentCounts = new long[Metric.values().length][layout.getRobotCount()];
-        repeatDeadlines = new long[Metric.values().length][layout.getRobotCount()];
+        incidentCounts = new long[MetricTable.BUILT_IN_EVENT_COUNT][layout.getRobotCount()];
+        repeatDeadlines = new long[MetricTable.BUILT_IN_EVENT_COUNT][layout.getRobotCount()];
     }
 
     @Override
@@ -56,11 +56,11 @@ final class IncidentCounter implements HealthSink {
     }
 
     @Override
-    public void addIncident(int robotIndex, Metric metric) {
-        if (nowMillis >= repeatDeadlines[metric.ordinal()][robotIndex]) {
-            incidentCounts[metric.ordinal()][robotIndex]++;
+    public void addIncident(int robotIndex, int metric) {
+        if (nowMillis >= repeatDeadlines[metric][robotIndex]) {
+            incidentCounts[metric][robotIndex]++;
         }
-        repeatDeadlines[metric.ordinal()][robotIndex] = nowMillis + REPEAT_WINDOW_MILLIS;
+        repeatDeadlines[metric][robotIndex] = nowMillis + REPEAT_WINDOW_MILLIS;
     }
 
     @Override
@@ -86,11 +86,11 @@ final class IncidentCounter implements HealthSink {
     }
 
     private EventCounts countEvents(Cohort cohort) {
-        long pickFailures = sumCohort(incidentCounts[Metric.PICK_FAILURE.ordinal()], cohort);
+        long pickFailures = sumCohort(incidentCounts[MetricTable.PICK_FAILURE], cohort);
         return new EventCounts(
-                sumCohort(incidentCounts[Metric.TAKEOVER.ordinal()], cohort),
-                sumCohort(incidentCounts[Metric.STUCK.ordinal()], cohort),
-                sumCohort(incidentCounts[Metric.SAFETY_STOP.ordinal()], cohort),
+                sumCohort(incidentCounts[MetricTable.TAKEOVER], cohort),
+                sumCohort(incidentCounts[MetricTable.STUCK], cohort),
+                sumCohort(incidentCounts[MetricTable.SAFETY_STOP], cohort),
                 pickFailures,
                 pickFailures + Math.round(picksPerHour * sumCohort(workingMillis, cohort) / 3_600_000));
     }

@@ -1,11 +1,7 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.simulator.fleet.FleetLayout.Cohort;
-import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.scenario.FleetShape;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 
@@ -13,23 +9,28 @@ import java.util.SplittableRandom;
 final class LayoutGenerator {
     private static final double SMALL_COHORT_FRACTION = 0.6;
     private static final double NOMINAL_MEAN_COHORT_SIZE = 16.8;
+    private static final double MAX_DRAWN_SITE_SIGMA = 1;
+    private static final double MAX_DRAWN_COHORT_SIGMA = 0.6;
 
     private LayoutGenerator() {}
 
     static FleetLayout generateLayout(FleetShape shape, SplittableRandom random) {
+        double siteSigma = shape.drawn() ? random.nextDouble(MAX_DRAWN_SITE_SIGMA) : shape.siteSizeSigma();
         double[] siteWeights = new double[shape.resolveSiteCount()];
-        Arrays.setAll(siteWeights, index -> Sampling.drawLognormal(random, shape.siteSizeSigma()));
-        int minimumCohorts = Math.min(2, shape.resolveCohortCount() / siteWeights.length);
+        Arrays.setAll(siteWeights, index -> Sampling.drawLognormal(random, siteSigma));
+        int minimumCohorts = Math.min(shape.drawn() ? 1 : 2, shape.resolveCohortCount() / siteWeights.length);
         int[] cohortCounts = apportionTotal(shape.resolveCohortCount(), minimumCohorts, siteWeights);
-        int[] cohortSizes = drawCohortSizes(shape, random);
+        return shape.drawn()
+                ? drawSkewedCohorts(shape, cohortCounts, random)
+                : drawEvenCohorts(shape, cohortCounts, random);
+    }
 
-        List<Site> sites = new ArrayList<>();
+    private static FleetLayout drawEvenCohorts(FleetShape shape, int[] cohortCounts, SplittableRandom random) {
+        int[] cohortSizes = drawCohortSizes(shape, random);
+        FleetLayout.Builder builder = new FleetLayout.Builder();
         int cohortIndex = 0;
-        int robotIndex = 0;
         for (int siteIndex = 0; siteIndex < cohortCounts.length; siteIndex++) {
-            String siteName = String.format(Locale.ROOT, "site-%03d", siteIndex);
-            int firstRobot = robotIndex;
-            List<Cohort> cohorts = new ArrayList<>();
+            String siteName = formatSiteName(siteIndex);
             int revisionCount = shape.hardwareRevisions().size();
             int[] pairs = Sampling.drawPermutation(
                     random, revisionCount * shape.tasks().size());
@@ -37,13 +38,56 @@ final class LayoutGenerator {
                 int pair = pairs[offset % pairs.length];
                 String task = getTaskVariant(shape.tasks().get(pair / revisionCount), offset / pairs.length);
                 String revision = shape.hardwareRevisions().get(pair % revisionCount);
-                cohorts.add(new Cohort(
-                        cohortIndex, siteIndex, siteName, revision, task, robotIndex, cohortSizes[cohortIndex]));
-                robotIndex += cohortSizes[cohortIndex++];
+                builder.addCohort(siteName, revision, task, cohortSizes[cohortIndex++]);
             }
-            sites.add(new Site(siteIndex, siteName, List.copyOf(cohorts), firstRobot, robotIndex - firstRobot));
         }
-        return new FleetLayout(sites);
+        return builder.build();
+    }
+
+    /** Draws 2 to 6 revisions and 3 to 12 tasks with Zipf shares. A site can have several cohorts of one pair. */
+    private static FleetLayout drawSkewedCohorts(FleetShape shape, int[] cohortCounts, SplittableRandom random) {
+        double[] revisionShares = drawCumulativeZipfShares(random.nextInt(2, 7), random);
+        double[] taskShares = drawCumulativeZipfShares(random.nextInt(3, 13), random);
+        double sizeSigma = random.nextDouble(MAX_DRAWN_COHORT_SIGMA);
+        double[] weights = new double[shape.resolveCohortCount()];
+        int minimumSize = Math.min(3, shape.robots() / weights.length);
+        Arrays.setAll(weights, index -> {
+            int size = random.nextDouble() < SMALL_COHORT_FRACTION ? random.nextInt(8, 16) : random.nextInt(16, 35);
+            return Math.max(0.01, size * Sampling.drawLognormal(random, sizeSigma) - minimumSize);
+        });
+        int[] cohortSizes = apportionTotal(shape.robots(), minimumSize, weights);
+        FleetLayout.Builder builder = new FleetLayout.Builder();
+        int cohortIndex = 0;
+        for (int siteIndex = 0; siteIndex < cohortCounts.length; siteIndex++) {
+            String siteName = formatSiteName(siteIndex);
+            for (int offset = 0; offset < cohortCounts[siteIndex]; offset++) {
+                builder.addCohort(
+                        siteName,
+                        "rev-" + drawRank(revisionShares, random),
+                        "task-" + drawRank(taskShares, random),
+                        cohortSizes[cohortIndex++]);
+            }
+        }
+        return builder.build();
+    }
+
+    private static double[] drawCumulativeZipfShares(int count, SplittableRandom random) {
+        double exponent = Sampling.drawUniform(random, 0.5, 2);
+        double[] shares = new double[count];
+        Arrays.setAll(shares, index -> (index == 0 ? 0 : shares[index - 1]) + Math.pow(index + 1, -exponent));
+        return shares;
+    }
+
+    private static int drawRank(double[] cumulativeShares, SplittableRandom random) {
+        double offset = random.nextDouble(cumulativeShares[cumulativeShares.length - 1]);
+        return 1
+                + (int) Arrays.stream(cumulativeShares)
+                        .filter(share -> share <= offset)
+                        .count();
+    }
+
+    private static String formatSiteName(int siteIndex) {
+        return String.format(Locale.ROOT, "site-%03d", siteIndex);
     }
 
     /** A site with more cohorts than (hardware revision, task) pairs gets the tasks {@code TASK.2}, {@code TASK.3}, ... */

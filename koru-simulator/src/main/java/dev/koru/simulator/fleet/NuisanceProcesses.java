@@ -3,6 +3,7 @@ package dev.koru.simulator.fleet;
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.fleet.RateTable.Modifier;
+import dev.koru.simulator.scenario.MetricTable;
 import dev.koru.simulator.scenario.Nuisance;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,8 +16,8 @@ import java.util.stream.IntStream;
 
 /** Schedules the shifts, shocks, hardware faults, blocked aisles, dropouts and outages of one site. */
 final class NuisanceProcesses {
-    private static final double SECONDS_PER_DAY = 86_400;
-
+    private final SiteState state;
+    private final MetricTable metrics;
     private final Nuisance nuisance;
     private final Site site;
     private final Timeline timeline;
@@ -26,29 +27,31 @@ final class NuisanceProcesses {
     private final BitSet allRobots;
     private final List<Modifier> stageFaults = new ArrayList<>();
     private int stageCount;
+    private double shiftFactor = 1;
 
-    NuisanceProcesses(
-            Nuisance nuisance,
-            Site site,
-            Timeline timeline,
-            RateTable rates,
-            RobotStates robots,
-            SplittableRandom random) {
-        this.nuisance = nuisance;
-        this.site = site;
-        this.timeline = timeline;
-        this.rates = rates;
-        this.robots = robots;
-        this.random = random;
+    NuisanceProcesses(SiteState state) {
+        this.state = state;
+        nuisance = state.model().getScenario().nuisance();
+        metrics = state.model().getMetrics();
+        site = state.site();
+        timeline = state.timeline();
+        rates = state.rates();
+        robots = state.robots();
+        random = state.random();
         allRobots = createRange(0, site.robotCount());
+    }
+
+    double getShiftFactor() {
+        return shiftFactor;
     }
 
     /** Starts the processes that do not depend on stages. */
     void startProcesses() {
-        startShift(random.nextInt(nuisance.shifts().factors().size()), random.nextDouble());
+        startShifts();
+        new SlowNuisance(state).startProcesses();
         startShocks(nuisance.siteShocks(), allRobots);
         for (Cohort cohort : site.cohorts()) {
-            BitSet cohortRobots = createRange(cohort.firstRobot() - site.firstRobot(), cohort.robotCount());
+            BitSet cohortRobots = state.selectRobots(cohort);
             startShocks(nuisance.cohortShocks(), cohortRobots);
             Nuisance.BlockedAisles aisles = nuisance.blockedAisles();
             startEpisodes(
@@ -57,12 +60,14 @@ final class NuisanceProcesses {
                     aisles.maxDuration(),
                     seconds -> blockAisle(cohort, seconds));
             Nuisance.CohortOutages outages = nuisance.cohortOutages();
-            repeatAction(
+            state.repeatAction(
+                    random,
                     outages.perDay(),
                     () -> cutLinks(
                             cohortRobots, Sampling.drawSeconds(random, outages.minDuration(), outages.maxDuration())));
         }
-        repeatAction(
+        state.repeatAction(
+                random,
                 nuisance.dropouts().perRobotHour() * 24 * site.robotCount(),
                 () -> startDropout(random.nextInt(site.robotCount())));
         drawFaultyRobots().forEach(robot -> rates.addModifier(drawFault(robot)));
@@ -94,12 +99,7 @@ final class NuisanceProcesses {
                         + random.nextExponential() * Sampling.toSeconds(dropouts.meanExtraDuration()));
     }
 
-    void applyModifier(Modifier modifier, double durationSeconds) {
-        rates.addModifier(modifier);
-        timeline.scheduleAction(durationSeconds, () -> rates.removeModifier(modifier));
-    }
-
-    void cutLinks(BitSet affectedRobots, double durationSeconds) {
+    private void cutLinks(BitSet affectedRobots, double durationSeconds) {
         affectedRobots.stream().forEach(robot -> robots.cutLink(robot, durationSeconds));
     }
 
@@ -111,7 +111,7 @@ final class NuisanceProcesses {
     private Modifier drawFault(int robot) {
         Nuisance.FaultyRobots faults = nuisance.faultyRobots();
         double factor = Sampling.drawUniform(random, faults.minFactor(), faults.maxFactor());
-        return new Modifier(createRange(robot, 1), RateTable.toChannelMask(faults.metrics()), factor, 0, false);
+        return Modifier.createNuisance(createRange(robot, 1), metrics.toMask(faults.metrics()), factor);
     }
 
     private void scheduleStageFault(int robot) {
@@ -132,19 +132,39 @@ final class NuisanceProcesses {
         });
     }
 
+    /** In a third of the drawn fleets, all sites change shifts within three eighths of a shift. */
+    private void startShifts() {
+        int shiftCount = nuisance.shifts().factors().size();
+        int shiftIndex = random.nextInt(shiftCount);
+        double fraction = random.nextDouble();
+        FleetModel model = state.model();
+        if (model.getScenario().fleet().drawn()
+                && Sampling.createRandom(model.getFleetSeed(), "shared shifts", 0)
+                                .nextInt(3)
+                        == 0) {
+            double phase =
+                    Sampling.createRandom(model.getRunSeed(), "shift phase", 0).nextDouble(shiftCount)
+                            + fraction * 3 / 8;
+            startShift((int) phase % shiftCount, 1 - phase % 1);
+        } else {
+            startShift(shiftIndex, fraction);
+        }
+    }
+
     private void startShift(int shiftIndex, double remainingFraction) {
         List<Double> factors = nuisance.shifts().factors();
         double seconds =
                 remainingFraction * Sampling.toSeconds(nuisance.shifts().duration());
-        applyModifier(Modifier.multiplyIncidents(allRobots, factors.get(shiftIndex)), seconds);
+        shiftFactor = factors.get(shiftIndex);
+        state.applyModifier(Modifier.createNuisance(allRobots, metrics.getEventMask(), shiftFactor), seconds);
         timeline.scheduleAction(seconds, () -> startShift((shiftIndex + 1) % factors.size(), 1));
     }
 
     private void startShocks(Nuisance.Shocks shocks, BitSet affectedRobots) {
         startEpisodes(shocks.perDay(), shocks.minDuration(), shocks.maxDuration(), seconds -> {
             double factor = Sampling.drawUniform(random, shocks.minFactor(), shocks.maxFactor());
-            applyModifier(
-                    new Modifier(affectedRobots, RateTable.toChannelMask(shocks.metrics()), factor, 0, false), seconds);
+            state.applyModifier(
+                    Modifier.createNuisance(affectedRobots, metrics.toMask(shocks.metrics()), factor), seconds);
         });
     }
 
@@ -154,38 +174,23 @@ final class NuisanceProcesses {
         Arrays.stream(Sampling.drawPermutation(random, cohort.robotCount()))
                 .limit(random.nextInt(aisles.minRobots(), aisles.maxRobots() + 1))
                 .forEach(offset -> blockedRobots.set(cohort.firstRobot() - site.firstRobot() + offset));
-        applyModifier(
-                new Modifier(
-                        blockedRobots,
-                        RateTable.toChannelMask(aisles.metrics()),
-                        1,
-                        aisles.eventsPerMinute() / 60,
-                        false),
+        state.applyModifier(
+                new Modifier(blockedRobots, metrics.toMask(aisles.metrics()), 1, aisles.eventsPerMinute() / 60, false),
                 durationSeconds);
     }
 
     /** Starts a stationary process of episodes, including those that began before time 0 and are still running. */
     private void startEpisodes(double perDay, Duration minDuration, Duration maxDuration, DoubleConsumer startEpisode) {
-        for (double age = drawInterval(perDay); age < Sampling.toSeconds(maxDuration); age += drawInterval(perDay)) {
+        for (double age = Sampling.drawInterval(random, perDay);
+                age < Sampling.toSeconds(maxDuration);
+                age += Sampling.drawInterval(random, perDay)) {
             double remainingSeconds = Sampling.drawSeconds(random, minDuration, maxDuration) - age;
             if (remainingSeconds > 0) {
                 startEpisode.accept(remainingSeconds);
             }
         }
-        repeatAction(perDay, () -> startEpisode.accept(Sampling.drawSeconds(random, minDuration, maxDuration)));
-    }
-
-    private void repeatAction(double perDay, Runnable action) {
-        if (perDay > 0) {
-            timeline.scheduleAction(drawInterval(perDay), () -> {
-                action.run();
-                repeatAction(perDay, action);
-            });
-        }
-    }
-
-    private double drawInterval(double perDay) {
-        return random.nextExponential() * SECONDS_PER_DAY / perDay;
+        state.repeatAction(
+                random, perDay, () -> startEpisode.accept(Sampling.drawSeconds(random, minDuration, maxDuration)));
     }
 
     private static BitSet createRange(int firstRobot, int robotCount) {

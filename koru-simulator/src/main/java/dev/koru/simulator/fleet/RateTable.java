@@ -1,61 +1,61 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.api.Metric;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /**
- * The current Poisson rates of one site, per second, by robot and channel. A channel is an incident metric, a freeze or
- * a crash. Robot indexes are relative to the site. Not thread-safe.
+ * The current Poisson rates of one site, per second, by robot and event metric. A cell is
+ * {@code robot * metricCount + metric}, with robot indexes relative to the site. Not thread-safe.
  */
 final class RateTable {
-    static final int FREEZE_CHANNEL = 4;
-    static final int CRASH_CHANNEL = 5;
-    static final int CHANNEL_COUNT = 6;
-    private static final int INCIDENT_CHANNEL_MASK = (1 << FREEZE_CHANNEL) - 1;
-
-    private final double[] baseRates;
+    private final int metricCount;
+    private double[] baseRates;
     private final double[] cumulativeRates;
     /** For each of equally wide ranges of the total rate, the first cell that overlaps it. */
     private final int[] firstCellByRange;
+    /** The rates without the candidate's effects. Empty if there are no such effects. */
+    private double[] ratesWithoutEffects = {};
 
-    private final BitSet candidateRobots = new BitSet();
     private final List<Modifier> modifiers = new ArrayList<>();
+    private double totalRate;
+    private double rangesPerRate;
     private boolean stale = true;
 
-    /** Changes the rate of the channels in {@code channelMask} to {@code rate * factor + addedRate}. */
-    record Modifier(BitSet robots, int channelMask, double factor, double addedRate, boolean candidateOnly) {
-        static Modifier multiplyIncidents(BitSet robots, double factor) {
-            return new Modifier(robots, INCIDENT_CHANNEL_MASK, factor, 0, false);
+    /** Changes rates to {@code rate * factor + addedRate}. A change of its fields or robots requires {@link #markStale}. */
+    static final class Modifier {
+        final BitSet robots;
+        final long metricMask;
+        final boolean isEffect;
+        double factor;
+        double addedRate;
+
+        Modifier(BitSet robots, long metricMask, double factor, double addedRate, boolean isEffect) {
+            this.robots = robots;
+            this.metricMask = metricMask;
+            this.factor = factor;
+            this.addedRate = addedRate;
+            this.isEffect = isEffect;
+        }
+
+        static Modifier createNuisance(BitSet robots, long metricMask, double factor) {
+            return new Modifier(robots, metricMask, factor, 0, false);
         }
     }
 
-    RateTable(int robotCount) {
-        baseRates = new double[robotCount * CHANNEL_COUNT];
+    RateTable(int metricCount, double[] baseRates) {
+        this.metricCount = metricCount;
+        this.baseRates = baseRates;
         cumulativeRates = new double[baseRates.length];
         firstCellByRange = new int[baseRates.length];
     }
 
-    static int toChannelMask(List<Metric> metrics) {
-        return metrics.stream()
-                .distinct()
-                .mapToInt(metric -> 1 << metric.ordinal())
-                .sum();
+    int getMetricCount() {
+        return metricCount;
     }
 
-    void setBaseRate(int robot, Metric metric, double rate) {
-        baseRates[robot * CHANNEL_COUNT + metric.ordinal()] = rate;
-        stale = true;
-    }
-
-    boolean isCandidateRunning(int robot) {
-        return candidateRobots.get(robot);
-    }
-
-    void setCandidateRunning(int robot, boolean running) {
-        candidateRobots.set(robot, running);
+    void setBaseRates(double[] rates) {
+        baseRates = rates;
         stale = true;
     }
 
@@ -65,46 +65,54 @@ final class RateTable {
     }
 
     void removeModifier(Modifier modifier) {
-        modifiers.remove(modifier);
-        stale = true;
+        stale |= modifiers.remove(modifier);
     }
 
-    void removeCandidateModifiers() {
-        stale |= modifiers.removeIf(Modifier::candidateOnly);
+    void markStale() {
+        stale = true;
     }
 
     double getTotalRate() {
         if (stale) {
             rebuildTable();
         }
-        return cumulativeRates[cumulativeRates.length - 1];
+        return totalRate;
     }
 
-    /** Maps an {@code offset} below the total rate to its cell, {@code robot * CHANNEL_COUNT + channel}. */
+    /** Maps an {@code offset} below the total rate to its cell. */
     int findCell(double offset) {
-        int range = (int) (offset / getTotalRate() * firstCellByRange.length);
-        int cell = firstCellByRange[Math.min(range, firstCellByRange.length - 1)];
+        int cell = firstCellByRange[Math.min((int) (offset * rangesPerRate), firstCellByRange.length - 1)];
         while (cumulativeRates[cell] <= offset) {
             cell++;
         }
         return cell;
     }
 
+    /** Returns the share of a cell's positive rate that the candidate causes. It is negative for an improvement. */
+    double computeExcessShare(int cell) {
+        if (ratesWithoutEffects.length == 0) {
+            return 0;
+        }
+        return 1 - ratesWithoutEffects[cell] / (cumulativeRates[cell] - (cell == 0 ? 0 : cumulativeRates[cell - 1]));
+    }
+
     private void rebuildTable() {
         int cellCount = baseRates.length;
-        System.arraycopy(baseRates, 0, cumulativeRates, 0, cellCount);
+        boolean hasEffects = false;
         for (Modifier modifier : modifiers) {
-            forEachCell(modifier, cell -> cumulativeRates[cell] *= modifier.factor());
+            hasEffects |= modifier.isEffect && !modifier.robots.isEmpty();
         }
-        for (Modifier modifier : modifiers) {
-            if (modifier.addedRate() > 0) {
-                forEachCell(modifier, cell -> cumulativeRates[cell] += modifier.addedRate());
-            }
+        ratesWithoutEffects = new double[hasEffects ? cellCount : 0];
+        if (hasEffects) {
+            computeRates(ratesWithoutEffects, false);
         }
+        computeRates(cumulativeRates, true);
         for (int cell = 1; cell < cellCount; cell++) {
             cumulativeRates[cell] += cumulativeRates[cell - 1];
         }
-        double rangeWidth = cumulativeRates[cellCount - 1] / cellCount;
+        totalRate = cumulativeRates[cellCount - 1];
+        rangesPerRate = cellCount / totalRate;
+        double rangeWidth = totalRate / cellCount;
         int cell = 0;
         for (int range = 0; range < cellCount; range++) {
             while (cumulativeRates[cell] < range * rangeWidth) {
@@ -115,13 +123,27 @@ final class RateTable {
         stale = false;
     }
 
-    private void forEachCell(Modifier modifier, IntConsumer action) {
-        BitSet robots = modifier.robots();
+    private void computeRates(double[] rates, boolean withEffects) {
+        System.arraycopy(baseRates, 0, rates, 0, rates.length);
+        for (Modifier modifier : modifiers) {
+            if (modifier.factor != 1 && (withEffects || !modifier.isEffect)) {
+                changeCells(rates, modifier, modifier.factor, 0);
+            }
+        }
+        for (Modifier modifier : modifiers) {
+            if (modifier.addedRate > 0 && (withEffects || !modifier.isEffect)) {
+                changeCells(rates, modifier, 1, modifier.addedRate);
+            }
+        }
+    }
+
+    private void changeCells(double[] rates, Modifier modifier, double factor, double addedRate) {
+        BitSet robots = modifier.robots;
+        long eventMask = modifier.metricMask & ((1L << metricCount) - 1);
         for (int robot = robots.nextSetBit(0); robot >= 0; robot = robots.nextSetBit(robot + 1)) {
-            if (!modifier.candidateOnly() || candidateRobots.get(robot)) {
-                for (int mask = modifier.channelMask(); mask != 0; mask &= mask - 1) {
-                    action.accept(robot * CHANNEL_COUNT + Integer.numberOfTrailingZeros(mask));
-                }
+            for (long mask = eventMask; mask != 0; mask &= mask - 1) {
+                int cell = robot * metricCount + Long.numberOfTrailingZeros(mask);
+                rates[cell] = rates[cell] * factor + addedRate;
             }
         }
     }

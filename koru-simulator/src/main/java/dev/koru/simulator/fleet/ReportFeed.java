@@ -1,6 +1,5 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.api.Metric;
 import dev.koru.gate.monitor.PartitionMonitor;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import java.util.ArrayDeque;
@@ -44,7 +43,7 @@ public final class ReportFeed {
 
     /** The start of a gap if {@code metric} is null, and otherwise an incident during a gap. */
     private record GapSignal(
-            int second, int robotIndex, @Nullable Metric metric) {}
+            int second, int robotIndex, @Nullable Integer metric) {}
 
     /** Starts {@code sites} at {@code startMillis} on the sink's clock and reports the state of each robot. */
     public ReportFeed(FleetModel model, List<Site> sites, long startMillis, HealthSink sink) {
@@ -157,7 +156,7 @@ public final class ReportFeed {
 
     private final class Delivery implements SiteListener {
         @Override
-        public void onIncident(long timeMillis, int robotIndex, Metric metric) {
+        public void onIncident(long timeMillis, int robotIndex, int metric) {
             if (gapCauseCounts[robotIndex] == 0) {
                 sink.addIncident(robotIndex, metric);
             } else {

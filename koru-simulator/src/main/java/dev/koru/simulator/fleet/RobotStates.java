@@ -2,17 +2,26 @@ package dev.koru.simulator.fleet;
 
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.scenario.Nuisance;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** Whether each robot of a site is working, connected and frozen. Robot indexes are relative to the site. */
+/** Whether each robot of a site is working, connected and frozen, and which model it runs. Robot indexes are relative to the site. */
 final class RobotStates {
+    /** The switch time of a robot that has run its model since long before the simulation. */
+    private static final double INITIAL_SWITCH_SECONDS = -1e12;
+
     private final int firstRobot;
     private final Timeline timeline;
     private final SiteListener listener;
     private final boolean[] idle;
     private final boolean[] frozen;
+    private final boolean[] onCandidate;
+    private final double[] switchSeconds;
     private final int[] linkFaultCounts;
+    private final byte[] shutdownCounts;
+    /** The number of reasons for which a robot does not work. Idling and each shutdown count as one. */
+    private final short[] pauseCounts;
     /** A permutation of the robots in which the first {@code idleCount} are idle. */
     private final int[] idleFirstOrder;
 
@@ -20,26 +29,51 @@ final class RobotStates {
     private final double resumeRate;
     private int idleCount;
 
-    RobotStates(Site site, Nuisance nuisance, Timeline timeline, SplittableRandom random, SiteListener listener) {
+    RobotStates(FleetModel model, Site site, Timeline timeline, SplittableRandom random, SiteListener listener) {
         this.firstRobot = site.firstRobot();
         this.timeline = timeline;
         this.listener = listener;
         idle = new boolean[site.robotCount()];
         frozen = new boolean[site.robotCount()];
+        onCandidate = new boolean[site.robotCount()];
+        switchSeconds = new double[site.robotCount()];
+        Arrays.fill(switchSeconds, INITIAL_SWITCH_SECONDS);
+        shutdownCounts = new byte[site.robotCount()];
+        pauseCounts = new short[site.robotCount()];
         linkFaultCounts = new int[site.robotCount()];
         idleFirstOrder = IntStream.range(0, site.robotCount()).toArray();
-        boolean hasIdling = nuisance.enabled() && !nuisance.idling().meanIdle().isZero();
+        Nuisance nuisance = model.getScenario().nuisance();
+        boolean hasIdling = model.hasNuisance() && !nuisance.idling().meanIdle().isZero();
         idleRate = hasIdling ? 1 / Sampling.toSeconds(nuisance.idling().meanWorking()) : 0;
         resumeRate = hasIdling ? 1 / Sampling.toSeconds(nuisance.idling().meanIdle()) : 0;
         for (int position = 0; position < idle.length; position++) {
             if (random.nextDouble() * (idleRate + resumeRate) < idleRate) {
-                toggleIdle(position);
+                pauseCounts[toggleIdle(position)]++;
             }
         }
     }
 
     boolean isWorking(int robot) {
-        return !idle[robot];
+        return pauseCounts[robot] == 0;
+    }
+
+    /** Returns whether the robot can have incidents and failures. */
+    boolean isActive(int robot) {
+        return isWorking(robot) && !frozen[robot];
+    }
+
+    boolean isCandidateRunning(int robot) {
+        return onCandidate[robot];
+    }
+
+    double getSwitchSeconds(int robot) {
+        return switchSeconds[robot];
+    }
+
+    void switchModel(int robot, boolean toCandidate) {
+        onCandidate[robot] = toCandidate;
+        switchSeconds[robot] = timeline.getNowSeconds();
+        setFrozen(robot, false);
     }
 
     boolean isFrozen(int robot) {
@@ -61,7 +95,27 @@ final class RobotStates {
         int position = (int)
                 (offset < totalResumeRate ? offset / resumeRate : idleCount + (offset - totalResumeRate) / idleRate);
         int robot = toggleIdle(Math.min(position, idle.length - 1));
-        listener.onWorkingChanged(timeline.getNowMillis(), firstRobot + robot, !idle[robot]);
+        changePause(robot, idle[robot]);
+    }
+
+    /** Starts or ends one of the possibly overlapping reasons for which a robot does not work. */
+    void changePause(int robot, boolean started) {
+        if (started ? pauseCounts[robot]++ == 0 : --pauseCounts[robot] == 0) {
+            listener.onWorkingChanged(timeline.getNowMillis(), firstRobot + robot, !started);
+        }
+    }
+
+    void changeShutdown(int robot, boolean started) {
+        changePause(robot, started);
+        if (started ? shutdownCounts[robot]++ == 0 : --shutdownCounts[robot] == 0) {
+            listener.onShutdownChanged(timeline.getNowMillis(), firstRobot + robot, started);
+        }
+    }
+
+    void changeLinkFault(int robot, boolean started) {
+        if (started ? linkFaultCounts[robot]++ == 0 : --linkFaultCounts[robot] == 0) {
+            listener.onLinkChanged(timeline.getNowMillis(), firstRobot + robot, !started);
+        }
     }
 
     void setFrozen(int robot, boolean isFrozen) {
@@ -73,14 +127,8 @@ final class RobotStates {
 
     /** Takes the link down for {@code durationSeconds}. Overlapping link faults extend each other. */
     void cutLink(int robot, double durationSeconds) {
-        if (linkFaultCounts[robot]++ == 0) {
-            listener.onLinkChanged(timeline.getNowMillis(), firstRobot + robot, false);
-        }
-        timeline.scheduleAction(durationSeconds, () -> {
-            if (--linkFaultCounts[robot] == 0) {
-                listener.onLinkChanged(timeline.getNowMillis(), firstRobot + robot, true);
-            }
-        });
+        changeLinkFault(robot, true);
+        timeline.scheduleAction(durationSeconds, () -> changeLinkFault(robot, false));
     }
 
     private int toggleIdle(int position) {

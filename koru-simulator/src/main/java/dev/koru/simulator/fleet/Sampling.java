@@ -5,6 +5,11 @@ import java.util.SplittableRandom;
 
 /** Seed derivation and the distributions of the fleet model. */
 public final class Sampling {
+    static final int SECONDS_PER_DAY = 86_400;
+
+    /** From this mean, a skew-corrected normal variate replaces the exact Poisson draw. */
+    private static final double MIN_APPROXIMATED_MEAN = 8;
+
     private Sampling() {}
 
     /** Derives the seed of an independent random stream from a parent seed, a stream name and an index. */
@@ -20,6 +25,35 @@ public final class Sampling {
     /** Draws from the lognormal distribution with mean 1. */
     static double drawLognormal(SplittableRandom random, double sigma) {
         return Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
+    }
+
+    /** Returns the same lognormal value for all callers with equal arguments. */
+    static double drawSharedLognormal(long seed, String streamName, int index, double sigma) {
+        return drawLognormal(createRandom(seed, streamName, index), sigma);
+    }
+
+    static double drawLogUniform(SplittableRandom random, double minimum, double maximum) {
+        return minimum * Math.pow(maximum / minimum, random.nextDouble());
+    }
+
+    static int drawPoisson(SplittableRandom random, double mean) {
+        if (mean >= MIN_APPROXIMATED_MEAN) {
+            double normal = random.nextGaussian();
+            // The skew term and the rounding add 1/18 and 1/12 to the variance.
+            double value = mean + Math.sqrt(mean - 5 / 36.0) * normal + (normal * normal - 1) * (1 / 6.0);
+            return Math.max(0, (int) (value + 0.5));
+        }
+        int count = 0;
+        double term = Math.exp(-mean);
+        for (double remainder = random.nextDouble() - term; remainder > 0 && term > 0; remainder -= term) {
+            term *= mean / ++count;
+        }
+        return count;
+    }
+
+    /** Draws the seconds until the next event of a Poisson process. */
+    static double drawInterval(SplittableRandom random, double perDay) {
+        return random.nextExponential() * SECONDS_PER_DAY / perDay;
     }
 
     static double drawUniform(SplittableRandom random, double minimum, double maximum) {

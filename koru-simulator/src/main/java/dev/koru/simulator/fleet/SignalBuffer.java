@@ -1,11 +1,9 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.api.Metric;
 import java.util.Arrays;
 
 /** Sorts one time window of events from many sites by second, without allocating per event. Not thread-safe. */
 final class SignalBuffer implements SiteListener {
-    private static final Metric[] METRICS = Metric.values();
     // A signal is (robotIndex << CODE_BITS | code). Codes below WORKING are metrics; a state's code is odd if true.
     private static final int CODE_BITS = 4;
     private static final int WORKING = 8;
@@ -38,15 +36,15 @@ final class SignalBuffer implements SiteListener {
                 case LINK_UP -> target.onLinkChanged(timeMillis, robotIndex, state);
                 case FROZEN -> target.onFrozenChanged(timeMillis, robotIndex, state);
                 case CRASH -> target.onCrash(timeMillis, robotIndex);
-                default -> target.onIncident(timeMillis, robotIndex, METRICS[code]);
+                default -> target.onIncident(timeMillis, robotIndex, code);
             }
         }
         signalCounts[slot] = 0;
     }
 
     @Override
-    public void onIncident(long timeMillis, int robotIndex, Metric metric) {
-        addSignal(timeMillis, robotIndex, metric.ordinal());
+    public void onIncident(long timeMillis, int robotIndex, int metric) {
+        addSignal(timeMillis, robotIndex, metric);
     }
 
     @Override

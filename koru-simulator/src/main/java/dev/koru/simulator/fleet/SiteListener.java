@@ -1,14 +1,12 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.api.Metric;
-
 /**
  * Receives the events of one site in time order, on the thread that drives its {@link SiteSimulation}. Robot indexes
  * are fleet-wide. The simulation's getters already return the new state.
  */
 public interface SiteListener {
-    /** A working robot had an incident. If the incident also cut the link, {@link #onLinkChanged} came first. */
-    void onIncident(long timeMillis, int robotIndex, Metric metric);
+    /** A robot had an incident. If the incident also cut the link, {@link #onLinkChanged} came first. */
+    void onIncident(long timeMillis, int robotIndex, int metricIndex);
 
     void onWorkingChanged(long timeMillis, int robotIndex, boolean working);
 
@@ -20,4 +18,16 @@ public interface SiteListener {
 
     /** The control process crashed. The driver calls {@link SiteSimulation#setCandidateRunning} if the robot reverts. */
     void onCrash(long timeMillis, int robotIndex);
+
+    /** The agent and the control process died together, and run again now. The robot was frozen meanwhile. */
+    default void onRestarted(long timeMillis, int robotIndex) {}
+
+    /** A robot that is shut down does not work either. */
+    default void onShutdownChanged(long timeMillis, int robotIndex, boolean shutDown) {}
+
+    /** A harmful effect starts to apply to the robot. */
+    default void onHarmStarted(long timeMillis, int robotIndex) {}
+
+    /** A disturbance changed the robot's completions or measured values. */
+    default void onDenseFactorsChanged(long timeMillis, int robotIndex) {}
 }

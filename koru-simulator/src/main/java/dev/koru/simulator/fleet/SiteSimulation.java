@@ -1,11 +1,9 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.api.Metric;
 import dev.koru.simulator.fleet.FleetLayout.Site;
-import dev.koru.simulator.fleet.RateTable.Modifier;
-import dev.koru.simulator.scenario.Disturbance;
+import dev.koru.simulator.scenario.Disturbance.Kind;
+import dev.koru.simulator.scenario.MetricTable;
 import dev.koru.simulator.scenario.Nuisance;
-import dev.koru.simulator.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,47 +14,63 @@ import java.util.SplittableRandom;
  * The event-driven behavior of the robots of one site. One thread drives it; it has no clock of its own.
  *
  * <p>The cost is proportional to the number of events, and the events do not depend on the step size of
- * {@link #advanceTo}. Public methods take fleet-wide robot indexes and act at the time of the last advance.
+ * {@link #advanceTo}. Public methods take fleet-wide robot indexes and act at the time of the last advance. Metric
+ * indexes are those of the scenario's {@link MetricTable}.
  */
 public final class SiteSimulation {
-    private static final Metric[] METRICS = Metric.values();
+    private static final double MIN_HALT_SECONDS = 2;
+    private static final double MAX_HALT_SECONDS = 30;
+    private static final double HALT_RECOVERY_SECONDS = 120;
 
-    private final Site site;
-    private final Nuisance nuisance;
-    private final double picksPerMilli;
-    private final RateTable rates;
-    private final SplittableRandom random;
-    private final SplittableRandom pickRandom;
+    private final int firstRobot;
     private final SiteListener listener;
+    private final SplittableRandom random;
     private final Timeline timeline = new Timeline();
+    private final RateTable rates;
     private final RobotStates robots;
+    private final SiteState state;
     private final NuisanceProcesses processes;
-    private final List<StageScript.Entry> linkCuts = new ArrayList<>();
+    private final DenseMetrics denseMetrics;
+    private final Nuisance.Bursts bursts;
+    private final double burstProbability;
+    private final double dropoutProbability;
+    private final List<ActiveDisturbance> disturbances = new ArrayList<>();
+
     /** The integral of the total rate from {@code hazardUpdateSeconds} to the next Poisson event. */
     private double remainingHazard;
 
     private double hazardUpdateSeconds;
     private int candidateNumber;
+    private double excessIncidentCount;
 
-    SiteSimulation(Scenario scenario, Site site, RateTable rates, SplittableRandom random, SiteListener listener) {
-        this.site = site;
-        this.nuisance = scenario.nuisance();
-        this.picksPerMilli = scenario.rates().picksPerHour() / 3_600_000;
-        this.rates = rates;
-        this.random = random;
-        this.pickRandom = random.split();
+    SiteSimulation(FleetModel model, Site site, SiteListener listener) {
+        this.firstRobot = site.firstRobot();
         this.listener = listener;
-        robots = new RobotStates(site, nuisance, timeline, random, listener);
-        processes = new NuisanceProcesses(nuisance, site, timeline, rates, robots, random);
+        Nuisance nuisance = model.getScenario().nuisance();
+        bursts = nuisance.bursts();
+        burstProbability = model.hasNuisance() ? bursts.probability() : 0;
+        dropoutProbability = model.hasNuisance() ? nuisance.dropouts().incidentProbability() : 0;
+        random = Sampling.createRandom(model.getRunSeed(), "events", site.index());
+        SplittableRandom denseRandom = random.split();
+        rates = new RateTable(model.getMetrics().getEventMetricCount(), model.drawDailyRates(site, 0));
+        robots = new RobotStates(model, site, timeline, random, listener);
+        state = new SiteState(model, site, timeline, rates, robots, random);
+        processes = new NuisanceProcesses(state);
+        denseMetrics = new DenseMetrics(model, site, denseRandom, processes::getShiftFactor);
         remainingHazard = random.nextExponential();
-        if (nuisance.enabled()) {
+        if (model.hasNuisance()) {
             processes.startProcesses();
         }
+        model.getTrace().ifPresent(trace -> trace.startReplay(state, this::startIncident));
     }
 
     /** Delivers all events up to {@code timeMillis} after the start of the site. An earlier time has no effect. */
     public void advanceTo(long timeMillis) {
-        double endSeconds = timeMillis / 1_000.0;
+        runEvents(timeMillis / 1_000.0);
+    }
+
+    /** Delivers all events up to {@code endSeconds}, and returns the time of the next one if nothing else changes. */
+    double runEvents(double endSeconds) {
         while (true) {
             double totalRate = getTotalRate();
             double eventSeconds =
@@ -64,7 +78,7 @@ public final class SiteSimulation {
             double actionSeconds = timeline.getNextActionSeconds();
             if (eventSeconds > endSeconds && actionSeconds > endSeconds) {
                 timeline.setNowSeconds(Math.max(endSeconds, timeline.getNowSeconds()));
-                return;
+                return Math.min(eventSeconds, actionSeconds);
             }
             if (actionSeconds <= eventSeconds) {
                 consumeHazard(actionSeconds);
@@ -81,63 +95,128 @@ public final class SiteSimulation {
     /** Schedules the disturbances and the once-per-stage nuisance of a stage that starts now. */
     public void startStage(StageScript script) {
         startStageNuisance(script.getFaultyCanaryRobot());
-        for (StageScript.Entry entry : script.getEntries()) {
-            BitSet affectedRobots = entry.robots().get(site.firstRobot(), site.firstRobot() + site.robotCount());
-            if (!affectedRobots.isEmpty()) {
-                int scheduledCandidateNumber = candidateNumber;
-                timeline.scheduleAction(Sampling.toSeconds(entry.disturbance().onset()), () -> {
-                    if (!entry.candidateOnly() || scheduledCandidateNumber == candidateNumber) {
-                        startDisturbance(entry, affectedRobots);
-                    }
-                });
-            }
-        }
+        scheduleDisturbances(script, 0);
     }
 
     /** Ends the current and the scheduled effects of the candidate, so that the next candidate does not inherit them. */
     public void endCandidateEffects() {
         candidateNumber++;
         consumeHazard(timeline.getNowSeconds());
-        rates.removeCandidateModifiers();
-        linkCuts.removeIf(StageScript.Entry::candidateOnly);
+        disturbances.stream().filter(ActiveDisturbance::isEffect).toList().forEach(this::endDisturbance);
     }
 
     /** Records which model a robot really runs. A change of model ends a freeze. */
     public void setCandidateRunning(int robotIndex, boolean running) {
-        int robot = robotIndex - site.firstRobot();
-        if (rates.isCandidateRunning(robot) != running) {
+        int robot = robotIndex - firstRobot;
+        if (robots.isCandidateRunning(robot) != running) {
             consumeHazard(timeline.getNowSeconds());
-            rates.setCandidateRunning(robot, running);
-            robots.setFrozen(robot, false);
+            robots.switchModel(robot, running);
+            for (ActiveDisturbance disturbance : disturbances) {
+                disturbance.onModelSwitched(robot);
+            }
         }
     }
 
     public boolean isCandidateRunning(int robotIndex) {
-        return rates.isCandidateRunning(robotIndex - site.firstRobot());
+        return robots.isCandidateRunning(robotIndex - firstRobot);
+    }
+
+    /** Returns false if an effect makes the candidate fail to load on the robot. */
+    public boolean canLoadCandidate(int robotIndex) {
+        for (ActiveDisturbance disturbance : disturbances) {
+            if (disturbance.preventsLoading(robotIndex - firstRobot)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public boolean isWorking(int robotIndex) {
-        return robots.isWorking(robotIndex - site.firstRobot());
+        return robots.isWorking(robotIndex - firstRobot);
     }
 
     public boolean isLinkUp(int robotIndex) {
-        return robots.isLinkUp(robotIndex - site.firstRobot());
+        return robots.isLinkUp(robotIndex - firstRobot);
     }
 
     public boolean isFrozen(int robotIndex) {
-        return robots.isFrozen(robotIndex - site.firstRobot());
+        return robots.isFrozen(robotIndex - firstRobot);
     }
 
     /** Draws the successful picks of one robot in {@code workingMillis}. Its attempts are these plus its pick failures. */
-    public int drawSuccessfulPicks(long workingMillis) {
-        return (int) (workingMillis * picksPerMilli + pickRandom.nextDouble());
+    public int drawSuccessfulPicks(int robotIndex, long workingMillis) {
+        return drawCount(robotIndex, state.model().getMetrics().getThroughputIndex(), workingMillis);
+    }
+
+    /** Draws the number of a metric's successful attempts, completions or measured values in {@code workingMillis}. */
+    public int drawCount(int robotIndex, int metric, long workingMillis) {
+        return getDenseMetrics()
+                .drawCount(getCohortIndex(robotIndex), metric, workingMillis / 1_000.0, getFactor(robotIndex, metric));
+    }
+
+    /** Draws one measured value. */
+    public double drawValue(int robotIndex, int metric) {
+        return getDenseMetrics().drawValue(getCohortIndex(robotIndex), metric, getFactor(robotIndex, metric));
+    }
+
+    DenseMetrics getDenseMetrics() {
+        denseMetrics.advanceDemand(timeline.getNowSeconds());
+        return denseMetrics;
+    }
+
+    /** Returns the product of the factors that scripted disturbances apply to a robot's metric. */
+    double getFactor(int robotIndex, int metric) {
+        double factor = 1;
+        for (ActiveDisturbance disturbance : disturbances) {
+            factor *= disturbance.getFactor(robotIndex - firstRobot, metric);
+        }
+        return factor;
+    }
+
+    /** Returns the expected number of incidents so far, without repeats, that the old model would not have had. */
+    double getExcessIncidentCount() {
+        return excessIncidentCount;
     }
 
     void startStageNuisance(int faultyCanaryRobot) {
-        if (nuisance.enabled()) {
+        if (state.model().hasNuisance()) {
             consumeHazard(timeline.getNowSeconds());
             processes.startStage(faultyCanaryRobot);
         }
+    }
+
+    /** Schedules the disturbances of a script that started {@code elapsedSeconds} ago. */
+    void scheduleDisturbances(StageScript script, double elapsedSeconds) {
+        int scheduledCandidateNumber = candidateNumber;
+        for (StageScript.Entry entry : script.getEntries()) {
+            BitSet selectedRobots =
+                    entry.robots().get(firstRobot, firstRobot + state.site().robotCount());
+            Duration duration = entry.disturbance().duration();
+            double delaySeconds = Sampling.toSeconds(entry.disturbance().onset()) - elapsedSeconds;
+            double ageSeconds = Math.max(0, -delaySeconds);
+            double remainingSeconds =
+                    duration == null ? Double.POSITIVE_INFINITY : Sampling.toSeconds(duration) - ageSeconds;
+            if (selectedRobots.isEmpty() || remainingSeconds <= 0) {
+                continue;
+            }
+            timeline.scheduleAction(Math.max(0, delaySeconds), () -> {
+                if (!entry.isEffect() || scheduledCandidateNumber == candidateNumber) {
+                    ActiveDisturbance disturbance = new ActiveDisturbance(state, listener, entry, selectedRobots);
+                    disturbances.add(disturbance);
+                    disturbance.startDisturbance(ageSeconds);
+                    timeline.scheduleAction(remainingSeconds, () -> endDisturbance(disturbance));
+                }
+            });
+        }
+    }
+
+    private void endDisturbance(ActiveDisturbance disturbance) {
+        disturbances.remove(disturbance);
+        disturbance.endDisturbance();
+    }
+
+    private int getCohortIndex(int robotIndex) {
+        return state.model().getLayout().getCohortIndex(robotIndex);
     }
 
     private double getTotalRate() {
@@ -158,83 +237,49 @@ public final class SiteSimulation {
             return;
         }
         int cell = rates.findCell(offset);
-        int robot = cell / RateTable.CHANNEL_COUNT;
-        int channel = cell % RateTable.CHANNEL_COUNT;
-        if (!isActive(robot)) {
-            return;
-        }
-        switch (channel) {
-            case RateTable.FREEZE_CHANNEL -> robots.setFrozen(robot, true);
-            case RateTable.CRASH_CHANNEL -> listener.onCrash(timeline.getNowMillis(), site.firstRobot() + robot);
-            default -> startIncident(robot, METRICS[channel]);
+        int robot = cell / rates.getMetricCount();
+        if (robots.isActive(robot)) {
+            excessIncidentCount += rates.computeExcessShare(cell);
+            startIncident(robot, cell % rates.getMetricCount());
         }
     }
 
-    private boolean isActive(int robot) {
-        return robots.isWorking(robot) && !robots.isFrozen(robot);
-    }
-
-    private void startIncident(int robot, Metric metric) {
-        if (random.nextDouble() < getLinkCutProbability(robot, metric)) {
+    private void startIncident(int robot, int metric) {
+        if (random.nextDouble() < Math.max(dropoutProbability, getProbability(Kind.LINK_CUT, robot, metric))) {
             processes.startDropout(robot);
         }
-        emitIncident(robot, metric, nuisance.enabled() ? nuisance.bursts().probability() : 0);
+        double haltProbability = getProbability(Kind.HALT, robot, metric);
+        if (haltProbability > 0 && random.nextDouble() < haltProbability) {
+            haltBeforeIncident(robot, metric);
+        } else {
+            emitIncident(robot, metric, burstProbability);
+        }
     }
 
-    private void emitIncident(int robot, Metric metric, double repeatProbability) {
-        listener.onIncident(timeline.getNowMillis(), site.firstRobot() + robot, metric);
+    private void haltBeforeIncident(int robot, int metric) {
+        double delaySeconds = Sampling.drawUniform(random, MIN_HALT_SECONDS, MAX_HALT_SECONDS);
+        robots.changePause(robot, true);
+        timeline.scheduleAction(
+                delaySeconds, () -> listener.onIncident(timeline.getNowMillis(), firstRobot + robot, metric));
+        timeline.scheduleAction(delaySeconds + HALT_RECOVERY_SECONDS, () -> robots.changePause(robot, false));
+    }
+
+    private void emitIncident(int robot, int metric, double repeatProbability) {
+        listener.onIncident(timeline.getNowMillis(), firstRobot + robot, metric);
         if (random.nextDouble() < repeatProbability) {
-            Nuisance.Bursts bursts = nuisance.bursts();
             timeline.scheduleAction(Sampling.drawSeconds(random, bursts.minGap(), bursts.maxGap()), () -> {
-                if (isActive(robot)) {
+                if (robots.isActive(robot)) {
                     emitIncident(robot, metric, 1 - 1 / bursts.meanRepeats());
                 }
             });
         }
     }
 
-    private double getLinkCutProbability(int robot, Metric metric) {
-        double probability = nuisance.enabled() ? nuisance.dropouts().incidentProbability() : 0;
-        for (StageScript.Entry entry : linkCuts) {
-            if (entry.robots().get(site.firstRobot() + robot)
-                    && entry.disturbance().metrics().contains(metric)
-                    && (!entry.candidateOnly() || rates.isCandidateRunning(robot))) {
-                probability = Math.max(probability, entry.disturbance().probability());
-            }
+    private double getProbability(Kind kind, int robot, int metric) {
+        double probability = 0;
+        for (ActiveDisturbance disturbance : disturbances) {
+            probability = Math.max(probability, disturbance.getProbability(kind, robot, metric));
         }
         return probability;
-    }
-
-    private void startDisturbance(StageScript.Entry entry, BitSet affectedRobots) {
-        Disturbance disturbance = entry.disturbance();
-        Duration duration = disturbance.duration();
-        double seconds = duration == null ? Double.POSITIVE_INFINITY : Sampling.toSeconds(duration);
-        double failureRate = 1 / Sampling.toSeconds(disturbance.meanInterval());
-        switch (disturbance.kind()) {
-            case RATE -> {
-                int channelMask = RateTable.toChannelMask(disturbance.metrics());
-                processes.applyModifier(
-                        new Modifier(affectedRobots, channelMask, disturbance.factor(), 0, entry.candidateOnly()),
-                        seconds);
-            }
-            case FREEZE -> {
-                processes.applyModifier(
-                        new Modifier(
-                                affectedRobots, 1 << RateTable.FREEZE_CHANNEL, 1, failureRate, entry.candidateOnly()),
-                        seconds);
-                timeline.scheduleAction(
-                        seconds, () -> affectedRobots.stream().forEach(robot -> robots.setFrozen(robot, false)));
-            }
-            case CRASH ->
-                processes.applyModifier(
-                        new Modifier(
-                                affectedRobots, 1 << RateTable.CRASH_CHANNEL, 1, failureRate, entry.candidateOnly()),
-                        seconds);
-            case LINK_CUT -> {
-                linkCuts.add(entry);
-                timeline.scheduleAction(seconds, () -> linkCuts.remove(entry));
-            }
-            case OUTAGE -> processes.cutLinks(affectedRobots, seconds);
-        }
     }
 }

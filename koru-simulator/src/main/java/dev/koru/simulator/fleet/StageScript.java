@@ -10,47 +10,63 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** The disturbances that start in one stage, with their robots selected. Immutable, and shared by all sites. */
 public final class StageScript {
-    private final List<Entry> entries = new ArrayList<>();
+    private final List<Entry> entries;
     private final int faultyCanaryRobot;
 
     /** A disturbance and the fleet-wide indexes of its robots. */
-    record Entry(Disturbance disturbance, boolean candidateOnly, BitSet robots) {
-        boolean isHarmful() {
-            return candidateOnly && (disturbance.kind() != Disturbance.Kind.RATE || disturbance.factor() > 1);
-        }
+    record Entry(Disturbance disturbance, boolean isEffect, boolean isHarmful, BitSet robots) {}
+
+    private StageScript(List<Entry> entries, int faultyCanaryRobot) {
+        this.entries = entries;
+        this.faultyCanaryRobot = faultyCanaryRobot;
     }
 
-    StageScript(Scenario scenario, FleetLayout layout, int stageNumber, BitSet canaryCohorts, SplittableRandom random) {
-        List<Cohort> canaries =
-                canaryCohorts.stream().mapToObj(layout.getCohorts()::get).toList();
-        if (canaries.isEmpty()) {
+    static StageScript createForStage(
+            FleetModel model, int stageNumber, BitSet canaryCohorts, SplittableRandom random) {
+        if (canaryCohorts.isEmpty()) {
             throw new IllegalArgumentException("stage " + stageNumber + " has no canary cohorts");
         }
-        List<Cohort> smallCanaries = canaries.stream()
-                .filter(cohort -> cohort.robotCount() >= 8 && cohort.robotCount() <= 15)
-                .toList();
-        Cohort anyCanary = canaries.get(random.nextInt(canaries.size()));
-        Cohort smallCanary =
-                smallCanaries.isEmpty() ? anyCanary : smallCanaries.get(random.nextInt(smallCanaries.size()));
-        for (boolean candidateOnly : new boolean[] {true, false}) {
-            for (Disturbance disturbance : candidateOnly ? scenario.effects() : scenario.scriptedNuisance()) {
+        Scenario scenario = model.getScenario();
+        Selector selector = new Selector(model, canaryCohorts, random);
+        List<Entry> entries = new ArrayList<>();
+        for (boolean isEffect : new boolean[] {true, false}) {
+            for (Disturbance disturbance : isEffect ? scenario.effects() : scenario.scriptedNuisance()) {
                 if (disturbance.stage() == stageNumber) {
-                    Cohort defaultCohort = disturbance.scope() == Disturbance.Scope.COHORT ? smallCanary : anyCanary;
-                    entries.add(new Entry(
-                            disturbance, candidateOnly, selectRobots(layout, disturbance, defaultCohort, random)));
+                    entries.add(selector.createEntry(disturbance, isEffect, selector.selectMember(disturbance)));
                 }
             }
         }
-        boolean hasFaultyCanary = scenario.effects().isEmpty()
-                && scenario.nuisance().faultyRobots().inCanaryCohort();
-        faultyCanaryRobot = hasFaultyCanary ? smallCanary.firstRobot() + random.nextInt(smallCanary.robotCount()) : -1;
+        Optional<DrawnEffect> drawnEffect = DrawnEffect.drawEffect(model);
+        drawnEffect
+                .filter(effect -> effect.disturbance().stage() == stageNumber)
+                .ifPresent(effect -> entries.add(selector.createEntry(effect.disturbance(), true, effect.member())));
+        if (!scenario.effects().isEmpty()
+                || drawnEffect.isPresent()
+                || !scenario.nuisance().faultyRobots().inCanaryCohort()) {
+            return new StageScript(entries, -1);
+        }
+        Cohort cohort = selector.drawCohort(Disturbance.Population.CANARIES, true);
+        return new StageScript(entries, cohort.firstRobot() + random.nextInt(cohort.robotCount()));
+    }
+
+    /** Returns the script of {@code history.disturbances}, which is the same for every run of a fleet. */
+    static StageScript createForHistory(FleetModel model) {
+        BitSet allCohorts = new BitSet();
+        allCohorts.set(0, model.getLayout().getCohorts().size());
+        Selector selector =
+                new Selector(model, allCohorts, Sampling.createRandom(model.getFleetSeed(), "history script", 0));
+        return new StageScript(
+                model.getScenario().history().disturbances().stream()
+                        .map(disturbance ->
+                                selector.createEntry(disturbance, false, selector.selectMember(disturbance)))
+                        .toList(),
+                -1);
     }
 
     /** Returns the time from the start of the stage to its first harmful effect, if it has one. */
@@ -59,6 +75,13 @@ public final class StageScript {
                 .filter(Entry::isHarmful)
                 .map(entry -> entry.disturbance().onset())
                 .min(Comparator.naturalOrder());
+    }
+
+    /** Returns the robots of the harmful effects. */
+    public BitSet getHarmedRobots() {
+        BitSet robots = new BitSet();
+        entries.stream().filter(Entry::isHarmful).forEach(entry -> robots.or(entry.robots()));
+        return robots;
     }
 
     List<Entry> getEntries() {
@@ -70,41 +93,69 @@ public final class StageScript {
         return faultyCanaryRobot;
     }
 
-    private static BitSet selectRobots(
-            FleetLayout layout, Disturbance disturbance, Cohort defaultCohort, SplittableRandom random) {
-        String name = Objects.requireNonNullElse(disturbance.name(), getScopeName(disturbance.scope(), defaultCohort));
-        List<Cohort> cohorts = layout.getCohorts().stream()
-                .filter(cohort -> getScopeName(disturbance.scope(), cohort).equals(name))
-                .toList();
-        if (cohorts.isEmpty()) {
-            throw new ScenarioException("the fleet has no %s named '%s'; an example of a valid name is '%s'"
-                    .formatted(
-                            disturbance.scope().name().toLowerCase(Locale.ROOT),
-                            name,
-                            getScopeName(disturbance.scope(), defaultCohort)));
+    private record Selector(FleetModel model, BitSet canaryCohorts, SplittableRandom random) {
+        /** Returns one cohort of the disturbance's scope. */
+        Cohort selectMember(Disturbance disturbance) {
+            Disturbance.Scope scope = disturbance.scope();
+            Cohort drawnCohort = drawCohort(disturbance.drawnFrom(), scope == Disturbance.Scope.COHORT);
+            if (disturbance.name() == null) {
+                return drawnCohort;
+            }
+            return model.getLayout().getCohorts().stream()
+                    .filter(cohort -> cohort.getScopeName(scope).equals(disturbance.name()))
+                    .findFirst()
+                    .orElseThrow(() ->
+                            new ScenarioException("the fleet has no %s named '%s'; an example of a valid name is '%s'"
+                                    .formatted(
+                                            scope.name().toLowerCase(Locale.ROOT),
+                                            disturbance.name(),
+                                            drawnCohort.getScopeName(scope))));
         }
-        BitSet sites = new BitSet();
-        layout.getSites()
-                .forEach(site -> sites.set(
-                        site.index(),
-                        disturbance.siteFraction() == 1 || random.nextDouble() < disturbance.siteFraction()));
-        BitSet robots = new BitSet();
-        cohorts.stream()
-                .filter(cohort -> sites.get(cohort.siteIndex()))
-                .flatMapToInt(cohort -> IntStream.range(cohort.firstRobot(), cohort.firstRobot() + cohort.robotCount()))
-                .filter(robot -> random.nextDouble() < disturbance.robotFraction())
-                .limit(Objects.requireNonNullElse(disturbance.maxRobots(), Integer.MAX_VALUE))
-                .forEach(robots::set);
-        return robots;
-    }
 
-    private static String getScopeName(Disturbance.Scope scope, Cohort cohort) {
-        return switch (scope) {
-            case FLEET -> "fleet";
-            case SITE -> cohort.siteName();
-            case HARDWARE_REVISION -> cohort.hardwareRevision();
-            case TASK -> cohort.task();
-            case COHORT -> cohort.getName();
-        };
+        Cohort drawCohort(Disturbance.Population population, boolean preferSmall) {
+            List<Cohort> cohorts = model.getLayout().getCohorts().stream()
+                    .filter(cohort ->
+                            canaryCohorts.get(cohort.index()) == (population == Disturbance.Population.CANARIES))
+                    .toList();
+            if (cohorts.isEmpty()) {
+                throw new ScenarioException("drawn_from is controls, but the disturbance's stage has no controls");
+            }
+            List<Cohort> smallCohorts = cohorts.stream()
+                    .filter(cohort -> preferSmall && cohort.robotCount() >= 8 && cohort.robotCount() <= 15)
+                    .toList();
+            List<Cohort> candidates = smallCohorts.isEmpty() ? cohorts : smallCohorts;
+            return candidates.get(random.nextInt(candidates.size()));
+        }
+
+        Entry createEntry(Disturbance disturbance, boolean isEffect, Cohort member) {
+            BitSet sites = new BitSet();
+            model.getLayout()
+                    .getSites()
+                    .forEach(site -> sites.set(site.index(), random.nextDouble() < disturbance.siteFraction()));
+            BitSet robots = new BitSet();
+            model.getLayout().listScope(disturbance.scope(), member).stream()
+                    .filter(cohort -> sites.get(cohort.siteIndex()) && canOccur(disturbance, cohort))
+                    .flatMapToInt(cohort -> IntStream.range(cohort.firstRobot(), cohort.getEndRobot()))
+                    .filter(robot -> random.nextDouble() < disturbance.robotFraction())
+                    .limit(Optional.ofNullable(disturbance.maxRobots()).orElse(Integer.MAX_VALUE))
+                    .forEach(robots::set);
+            return new Entry(
+                    disturbance, isEffect, isEffect && model.getScenario().isHarmful(disturbance), robots);
+        }
+
+        /** Returns false for a change of metrics that the cohort does not report. */
+        private boolean canOccur(Disturbance disturbance, Cohort cohort) {
+            if (disturbance.kind() != Disturbance.Kind.RATE) {
+                return true;
+            }
+            if (model.getTrace().isPresent()) {
+                return disturbance.addedPerHour() > 0;
+            }
+            return BitSet.valueOf(new long[] {model.getMetrics().toMask(disturbance.metrics())}).stream()
+                    .anyMatch(metric -> model.getBaselines().getLevel(cohort.index(), metric) > 0
+                            && (metric >= model.getMetrics().getEventMetricCount()
+                                    || disturbance.addedPerHour() > 0
+                                    || model.getBaselines().getRobotRate(cohort.firstRobot(), metric) > 0));
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.util.PriorityQueue;
 final class Timeline {
     private final PriorityQueue<ScheduledAction> actions = new PriorityQueue<>();
     private double nowSeconds;
+    private double nextActionSeconds = Double.POSITIVE_INFINITY;
     private long nextSequence;
 
     private record ScheduledAction(double timeSeconds, long sequence, Runnable action)
@@ -30,16 +31,24 @@ final class Timeline {
     }
 
     void scheduleAction(double delaySeconds, Runnable action) {
-        actions.add(new ScheduledAction(nowSeconds + delaySeconds, nextSequence++, action));
+        scheduleActionAt(nowSeconds + delaySeconds, action);
+    }
+
+    void scheduleActionAt(double timeSeconds, Runnable action) {
+        if (timeSeconds < Double.POSITIVE_INFINITY) {
+            actions.add(new ScheduledAction(timeSeconds, nextSequence++, action));
+            nextActionSeconds = Math.min(nextActionSeconds, timeSeconds);
+        }
     }
 
     double getNextActionSeconds() {
-        ScheduledAction next = actions.peek();
-        return next == null ? Double.POSITIVE_INFINITY : next.timeSeconds();
+        return nextActionSeconds;
     }
 
     void runNextAction() {
         ScheduledAction next = actions.remove();
+        nextActionSeconds =
+                actions.isEmpty() ? Double.POSITIVE_INFINITY : actions.element().timeSeconds();
         nowSeconds = next.timeSeconds();
         next.action().run();
     }

@@ -24,6 +24,18 @@ public final class Checks {
         require(value.toMillis() > 0, key + " must be at least 1ms");
     }
 
+    public static void requireFraction(String key, double value) {
+        require(value > 0 && value <= 1, key + " must be above 0 and at most 1, but is " + formatNumber(value));
+    }
+
+    /** {@code maximum} must be a whole number of days, or of minutes if it is below one day. */
+    public static void requireAtMost(String key, Duration value, Duration maximum) {
+        require(
+                value.compareTo(maximum) <= 0,
+                key + " must be at most "
+                        + (maximum.toDays() > 0 ? maximum.toDays() + "d" : maximum.toMinutes() + "m"));
+    }
+
     /** Checks the keys {@code min_SUFFIX} and {@code max_SUFFIX}. */
     public static <T extends Comparable<T>> void requireOrdered(String suffix, T minimum, T maximum) {
         require(minimum.compareTo(maximum) <= 0, "min_%s must not exceed max_%s".formatted(suffix, suffix));

@@ -1,59 +1,136 @@
 package dev.koru.simulator.scenario;
 
-import dev.koru.api.Metric;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A scripted change in the behavior of a set of robots.
  *
- * @param name the site, hardware revision, task or cohort of the scope, or null to draw one that has canaries
+ * @param addedPerHour incidents per working robot-hour that are added after {@code factor} is applied
+ * @param ramp the time over which the change grows to its full size
+ * @param timeFraction the share of time for which an affected robot does not work
+ * @param name the site, hardware revision, task or cohort of the scope, or null to draw one from {@code drawnFrom}
  * @param siteFraction the probability that a site of the scope is affected
  * @param robotFraction the probability that a robot of the scope at such a site is affected
  * @param maxRobots the maximum number of affected robots, or null for no limit
  * @param stage the 1-based number of the stage in which the disturbance starts
  * @param onset the time from the start of that stage to the start of the disturbance
  * @param duration the length of the disturbance, or null if it never ends
+ * @param minModelAge the time since a robot's last model switch from which it is affected
+ * @param maxModelAge the time since that switch until which it is affected, or null for no limit
+ * @param carryOver the time for which an effect outlasts a robot's revert
+ * @param oldModelOnly whether scripted nuisance spares the robots that run the candidate
  */
 public record Disturbance(
         Kind kind,
-        List<Metric> metrics,
+        List<String> metrics,
         double factor,
+        double addedPerHour,
+        Duration ramp,
         Duration meanInterval,
         double probability,
+        double timeFraction,
         Scope scope,
         @Nullable String name,
+        Population drawnFrom,
         double siteFraction,
         double robotFraction,
         @Nullable Integer maxRobots,
         int stage,
         Duration onset,
-        @Nullable Duration duration) {
+        @Nullable Duration duration,
+        Duration minModelAge,
+        @Nullable Duration maxModelAge,
+        Duration carryOver,
+        boolean oldModelOnly) {
 
     public Disturbance {
+        metrics = MetricTable.normalizeNames(metrics);
+        Checks.require(!metrics.isEmpty(), "metrics must not be empty");
         Checks.requireRange("factor", factor, 0, 10_000);
+        Checks.requireRange("added_per_hour", addedPerHour, 0, 3_600);
         Checks.requirePositive("mean_interval", meanInterval);
-        Checks.requireRange("probability", probability, 0, 1);
-        Checks.requireRange("site_fraction", siteFraction, 0, 1);
-        Checks.requireRange("robot_fraction", robotFraction, 0, 1);
+        Checks.requireFraction("probability", probability);
+        Checks.requireFraction("time_fraction", timeFraction);
+        Checks.requireFraction("site_fraction", siteFraction);
+        Checks.requireFraction("robot_fraction", robotFraction);
         Checks.requireRange("stage", stage, 1, 100);
         Checks.require(maxRobots == null || maxRobots > 0, "max_robots must be positive");
         Checks.require(name == null || scope != Scope.FLEET, "name requires a scope other than fleet");
+        Checks.require(
+                drawnFrom == Population.CANARIES || (name == null && scope != Scope.FLEET),
+                "drawn_from requires a scope other than fleet, and no name");
+        if (duration != null) {
+            Checks.requirePositive("duration", duration);
+        }
+        Checks.require(
+                maxModelAge == null || maxModelAge.compareTo(minModelAge) > 0,
+                "max_model_age must exceed min_model_age");
+    }
+
+    /** Creates a lasting change of one metric's rate on all robots of an unnamed scope. */
+    public static Disturbance createRateChange(
+            String metric, double factor, double addedPerHour, Scope scope, int stage, Duration onset) {
+        return new Disturbance(
+                Kind.RATE,
+                List.of(metric),
+                factor,
+                addedPerHour,
+                Duration.ZERO,
+                Duration.ofSeconds(1),
+                1,
+                1,
+                scope,
+                null,
+                Population.CANARIES,
+                1,
+                1,
+                null,
+                stage,
+                onset,
+                null,
+                Duration.ZERO,
+                null,
+                Duration.ZERO,
+                false);
     }
 
     /** What happens to an affected robot. */
     public enum Kind {
-        /** The rates of {@code metrics} are multiplied by {@code factor}. */
-        RATE,
+        /** The rates or values of {@code metrics} are multiplied by {@code factor}. */
+        RATE("metrics", "factor", "added_per_hour", "ramp"),
         /** The robot stops reporting after an exponential time with mean {@code meanInterval}. */
-        FREEZE,
+        FREEZE("mean_interval"),
         /** The control process crashes at exponential intervals with mean {@code meanInterval}. */
-        CRASH,
+        CRASH("mean_interval"),
+        /** The agent and the control process die together at such intervals, and restart on the same model. */
+        RESTART("mean_interval"),
+        /** The candidate fails to load. */
+        LOAD_FAILURE,
         /** With {@code probability}, an incident of {@code metrics} cuts the link before it is reported. */
-        LINK_CUT,
+        LINK_CUT("metrics", "probability"),
+        /** With {@code probability}, the robot stops working before an incident of {@code metrics} is reported. */
+        HALT("metrics", "probability"),
         /** The link is down. */
-        OUTAGE
+        OUTAGE,
+        /** The robot does not work for {@code timeFraction} of the time. */
+        IDLE("time_fraction"),
+        /** The robot is switched off in an orderly way. */
+        SHUTDOWN;
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final Set<String> keys;
+
+        Kind(String... keys) {
+            this.keys = Set.of(keys);
+        }
+
+        /** Returns the keys that this kind reads, beyond those that every kind reads. */
+        Set<String> getKeys() {
+            return keys;
+        }
     }
 
     /** The set from which the affected robots are drawn. */
@@ -62,7 +139,13 @@ public record Disturbance(
         SITE,
         HARDWARE_REVISION,
         TASK,
-        /** One cohort. Without a name, a canary cohort of 8 to 15 robots if there is one. */
+        /** One cohort. Without a name, a cohort of 8 to 15 robots if there is one. */
         COHORT
+    }
+
+    /** The cohorts, at the start of the stage, of which one determines an unnamed scope. */
+    public enum Population {
+        CANARIES,
+        CONTROLS
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param cohorts the cohort count, or null to scale it from 2,500 cohorts per 42,000 robots
  * @param siteSizeSigma lognormal sigma of the number of cohorts per site
  * @param cohortSizeSigma lognormal sigma applied to the cohorts outside the 8 to 15 robot range
+ * @param drawn whether each fleet draws its classes, their skewed shares, the two sigmas and its rate differences
  */
 public record FleetShape(
         int robots,
@@ -19,7 +20,8 @@ public record FleetShape(
         List<String> hardwareRevisions,
         List<String> tasks,
         double siteSizeSigma,
-        double cohortSizeSigma) {
+        double cohortSizeSigma,
+        boolean drawn) {
 
     public FleetShape {
         Checks.requireRange("robots", robots, 1, 2_000_000);

@@ -1,6 +1,5 @@
 package dev.koru.simulator.scenario;
 
-import dev.koru.api.Metric;
 import java.time.Duration;
 import java.util.List;
 
@@ -24,7 +23,10 @@ public record Nuisance(
         Idling idling,
         Dropouts dropouts,
         CohortOutages cohortOutages,
-        SiteOutages siteOutages) {
+        SiteOutages siteOutages,
+        LastingChanges lastingChanges,
+        Schedules schedules,
+        Demand demand) {
 
     public Nuisance {
         Checks.require(stageDuration.toSeconds() >= 1, "stage_duration must be at least 1s");
@@ -38,7 +40,7 @@ public record Nuisance(
         }
     }
 
-    /** Lognormal rate differences, per metric, drawn for each day of history and once for the rollout. */
+    /** Lognormal rate differences, per metric, drawn for each day. */
     public record Drift(double cohortSigma, double hardwareSigma, double taskSigma) {
         public Drift {
             Checks.requireRange("cohort_sigma", cohortSigma, 0, 3);
@@ -58,13 +60,14 @@ public record Nuisance(
 
     /** Temporary increases of {@code metrics} at a site or cohort; {@code perDay} is per site or per cohort. */
     public record Shocks(
-            List<Metric> metrics,
+            List<String> metrics,
             double perDay,
             double minFactor,
             double maxFactor,
             Duration minDuration,
             Duration maxDuration) {
         public Shocks {
+            metrics = MetricTable.normalizeNames(metrics);
             Checks.requireRange("per_day", perDay, 0, 100);
             requireFactors(minFactor, maxFactor);
             Checks.requireOrdered("duration", minDuration, maxDuration);
@@ -77,8 +80,9 @@ public record Nuisance(
      * @param inCanaryCohort whether a scenario without effects gets one more in a small canary cohort in each stage
      */
     public record FaultyRobots(
-            List<Metric> metrics, double fraction, double minFactor, double maxFactor, boolean inCanaryCohort) {
+            List<String> metrics, double fraction, double minFactor, double maxFactor, boolean inCanaryCohort) {
         public FaultyRobots {
+            metrics = MetricTable.normalizeNames(metrics);
             Checks.requireRange("fraction", fraction, 0, 1);
             requireFactors(minFactor, maxFactor);
         }
@@ -95,7 +99,7 @@ public record Nuisance(
 
     /** Obstructions that add incidents of {@code metrics} to a few robots of a cohort; {@code perDay} is per cohort. */
     public record BlockedAisles(
-            List<Metric> metrics,
+            List<String> metrics,
             double perDay,
             int minRobots,
             int maxRobots,
@@ -103,6 +107,7 @@ public record Nuisance(
             Duration minDuration,
             Duration maxDuration) {
         public BlockedAisles {
+            metrics = MetricTable.normalizeNames(metrics);
             Checks.requireRange("per_day", perDay, 0, 1_000);
             Checks.requireRange("min_robots", minRobots, 1, 1_000);
             Checks.requireRange("max_robots", maxRobots, minRobots, 1_000);
@@ -139,6 +144,33 @@ public record Nuisance(
     public record SiteOutages(double fraction, Duration maxDuration) {
         public SiteOutages {
             Checks.requireRange("fraction", fraction, 0, 1);
+        }
+    }
+
+    /** Rate increases of cohorts, sites, tasks and the fleet that last for hours or more. {@code perWeek} scales all. */
+    public record LastingChanges(double perWeek) {
+        public LastingChanges {
+            Checks.requireRange("per_week", perWeek, 0, 100);
+        }
+    }
+
+    /**
+     * Cohorts that work only from 06:00 to 22:00 on five days of seven.
+     *
+     * @param fraction the probability that a task at a site has this schedule
+     * @param shutdown whether the robots are switched off outside these hours, instead of idle
+     */
+    public record Schedules(double fraction, boolean shutdown) {
+        public Schedules {
+            Checks.requireRange("fraction", fraction, 0, 1);
+            Checks.require(!shutdown || fraction > 0, "shutdown has no effect with fraction 0");
+        }
+    }
+
+    /** Variation of the dense metrics. {@code scale} multiplies each sigma and the frequency of dips. */
+    public record Demand(double scale) {
+        public Demand {
+            Checks.requireRange("scale", scale, 0, 5);
         }
     }
 

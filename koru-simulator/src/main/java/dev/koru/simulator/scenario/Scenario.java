@@ -4,11 +4,11 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A fleet, its nuisance and the effect of a candidate model, for live and virtual-time runs.
  *
+ * @param metrics the metrics that robots report besides the built-in ones
  * @param effects disturbances that apply to a robot only while it runs the candidate model
  * @param scriptedNuisance disturbances that apply whichever model a robot runs
  */
@@ -16,6 +16,7 @@ public record Scenario(
         String description,
         FleetShape fleet,
         EventRates rates,
+        List<CustomMetric> metrics,
         Nuisance nuisance,
         History history,
         List<Disturbance> effects,
@@ -24,62 +25,40 @@ public record Scenario(
         Evaluation evaluation,
         LiveRun live) {
 
-    public Scenario {
-        for (String task : rates.taskFactors().keySet()) {
-            Checks.require(
-                    fleet.tasks().contains(task), "rates.task_factors: '%s' is not in fleet.tasks".formatted(task));
-        }
+    public MetricTable createMetricTable() {
+        return new MetricTable(rates, metrics);
     }
 
-    /** The length of the report history that precedes the rollout. */
-    public record History(Duration duration) {
-        public History {
-            Checks.require(duration.compareTo(Duration.ofDays(90)) <= 0, "duration must be at most 90d");
-        }
+    /** Returns the number of stages that a trial runs. */
+    public int countEvaluatedStages() {
+        Integer lastStage = evaluation.lastStage();
+        return Math.min(rollout.stages().size(), lastStage == null ? Integer.MAX_VALUE : lastStage);
     }
 
-    /** The stages of the rollout, which are the default stages if the list is empty. */
-    public record Rollout(List<StageSpec> stages, boolean allowUnwatched) {
-        public Rollout {
-            stages = RolloutSpec.of("scenario", "candidate", stages, null).stages();
-        }
-    }
-
-    /** How the gate learned the history in a virtual-time trial. Live runs always import it. */
-    public enum HistorySource {
-        /** The production monitor observed the fleet. */
-        MONITORED,
-        /** An operator imported daily totals per cohort. */
-        IMPORTED
+    /** Returns whether {@code effect} makes robots worse for longer than the warm-up that the rollout declares. */
+    public boolean isHarmful(Disturbance effect) {
+        Duration maxAge = effect.maxModelAge();
+        return (maxAge == null || maxAge.compareTo(Duration.ofSeconds(rollout.warmUpSeconds())) > 0)
+                && createMetricTable().isHarmful(effect);
     }
 
     /**
-     * Settings of virtual-time trials.
+     * The period that precedes the rollout.
      *
-     * @param warmUp the time for which the monitor observes the sites of the first stage before it starts
-     * @param stageHolds fixed lengths of the first stages; later stages follow the advance verdicts
-     * @param stageTimeout the time after which a stage without a verdict ends the trial as held
-     * @param lastStage the stage whose advance ends the trial, or null to run every stage
-     * @param canarySitesOnly whether a site is simulated only from the stage in which it gets a canary, for speed
-     * @param allSitesMargin the time before and after the start of the first stage in which the other sites run too
+     * @param drawn whether each fleet has one of 0 h, 1 h, 6 h, 24 h and {@code duration} instead
+     * @param disturbances scripted nuisance, with onsets that count from the start of the period
      */
-    public record Evaluation(
-            Duration warmUp,
-            List<Duration> stageHolds,
-            Duration stageTimeout,
-            @Nullable Integer lastStage,
-            boolean canarySitesOnly,
-            Duration allSitesMargin,
-            HistorySource historySource) {
-        public Evaluation {
-            Checks.requirePositive("stage_timeout", stageTimeout);
-            Checks.require(allSitesMargin.compareTo(warmUp) <= 0, "all_sites_margin must be at most warm_up");
-            Checks.require(
-                    warmUp.toMillis() % 60_000 == 0 && warmUp.toHours() < 24,
-                    "warm_up must be whole minutes, below 24h");
-            if (lastStage != null) {
-                Checks.requireRange("last_stage", lastStage, 1, 100);
-            }
+    public record History(Duration duration, boolean drawn, List<Disturbance> disturbances) {
+        public History {
+            Checks.requireAtMost("duration", duration, Duration.ofDays(90));
+        }
+    }
+
+    /** The fields of the rollout spec. An empty list of stages selects the default stages. */
+    public record Rollout(List<StageSpec> stages, boolean allowUnwatched, int warmUpSeconds) {
+        public Rollout {
+            stages = RolloutSpec.of("scenario", "candidate", stages, null).stages();
+            Checks.requireRange("warm_up_seconds", warmUpSeconds, 0, 86_400);
         }
     }
 }

@@ -8,7 +8,7 @@ public final class ScenarioException extends IllegalArgumentException {
         super(message);
     }
 
-    ScenarioException(String message, Throwable cause) {
+    public ScenarioException(String message, Throwable cause) {
         super(message, cause);
     }
 }

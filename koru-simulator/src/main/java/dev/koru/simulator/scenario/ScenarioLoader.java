@@ -39,7 +39,7 @@ public final class ScenarioLoader {
     public static String resolve(Path file, List<String> overrides) {
         try {
             JsonNode tree = completeTree(readFile(file, 0), overrides);
-            MAPPER.treeToValue(tree, Scenario.class);
+            convertTree(tree);
             return MAPPER.writeValueAsString(tree);
         } catch (IOException e) {
             throw new ScenarioException(file + ": " + describeFailure(e), e);
@@ -49,9 +49,26 @@ public final class ScenarioLoader {
     /** Parses the text of a scenario that has no {@code extends} key. */
     public static Scenario parse(String yaml) {
         try {
-            return MAPPER.treeToValue(completeTree(requireMapping(MAPPER.readTree(yaml)), List.of()), Scenario.class);
+            return convertTree(completeTree(requireMapping(MAPPER.readTree(yaml)), List.of()));
         } catch (IOException e) {
             throw new ScenarioException(describeFailure(e), e);
+        }
+    }
+
+    private static Scenario convertTree(JsonNode tree) throws IOException {
+        Scenario scenario = MAPPER.treeToValue(tree, Scenario.class);
+        try {
+            ScenarioValidator.validateScenario(scenario, tree, readDefaults());
+        } catch (IllegalArgumentException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        return scenario;
+    }
+
+    private static JsonNode readDefaults() throws IOException {
+        try (InputStream common = ScenarioLoader.class.getResourceAsStream("defaults.yaml");
+                InputStream live = ScenarioLoader.class.getResourceAsStream("live-defaults.yaml")) {
+            return ScenarioTrees.mergeTrees(MAPPER.readTree(common), MAPPER.readTree(live));
         }
     }
 
@@ -76,10 +93,7 @@ public final class ScenarioLoader {
     }
 
     private static JsonNode completeTree(JsonNode tree, List<String> overrides) throws IOException {
-        JsonNode defaults;
-        try (InputStream input = ScenarioLoader.class.getResourceAsStream("defaults.yaml")) {
-            defaults = MAPPER.readTree(input);
-        }
+        JsonNode defaults = readDefaults();
         JsonNode completed = ScenarioTrees.applyDefaults(defaults, tree);
         for (String override : overrides) {
             String[] pathAndValue = override.split("=", 2);

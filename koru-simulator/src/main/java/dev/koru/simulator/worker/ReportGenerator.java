@@ -1,7 +1,7 @@
 package dev.koru.simulator.worker;
 
-import dev.koru.api.Metric;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.simulator.scenario.MetricTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** Turns one robot's incidents into reports at a set rate. The rate does not depend on acknowledgements. */
 final class ReportGenerator {
-    private final int[] incidentCounts = new int[Metric.values().length];
+    private final int[] incidentCounts = new int[MetricTable.BUILT_IN_EVENT_COUNT];
     private double reportsPerSecond = 1;
     private double owedReportFraction;
     private long coveredUntilMillis;
@@ -20,8 +20,8 @@ final class ReportGenerator {
         reportsPerSecond = rate;
     }
 
-    void addIncident(Metric metric) {
-        incidentCounts[metric.ordinal()]++;
+    void addIncident(int metric) {
+        incidentCounts[metric]++;
     }
 
     /** Leaves the time up to {@code timeMillis} unreported. */
@@ -46,13 +46,13 @@ final class ReportGenerator {
             reports.add(new HealthReport((int) (endMillis - startMillis), working, 0, 0, 0, 0, 0));
             startMillis = endMillis;
         }
-        int pickFailureCount = getCount(Metric.PICK_FAILURE);
+        int pickFailureCount = getCount(MetricTable.PICK_FAILURE);
         reports.add(new HealthReport(
                 (int) (elapsedMillis - startMillis),
                 working,
-                getCount(Metric.STUCK),
-                getCount(Metric.SAFETY_STOP),
-                getCount(Metric.TAKEOVER),
+                getCount(MetricTable.STUCK),
+                getCount(MetricTable.SAFETY_STOP),
+                getCount(MetricTable.TAKEOVER),
                 pickFailureCount,
                 pickFailureCount + (working ? successfulPicks.applyAsInt(elapsedMillis) : 0)));
         skipUntil(timeMillis);
@@ -68,7 +68,7 @@ final class ReportGenerator {
                 .toList();
     }
 
-    private int getCount(Metric metric) {
-        return incidentCounts[metric.ordinal()];
+    private int getCount(int metric) {
+        return incidentCounts[metric];
     }
 }

@@ -1,6 +1,5 @@
 package dev.koru.simulator.worker;
 
-import dev.koru.api.Metric;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.simulator.fleet.SiteSimulation;
 import dev.koru.simulator.robot.RobotHost;
@@ -85,8 +84,8 @@ final class RobotDriver implements RobotHost {
             generator.skipUntil(timeMillis);
             return;
         }
-        List<HealthReport> reports =
-                generator.createReports(timeMillis, site.isWorking(robotIndex), site::drawSuccessfulPicks);
+        List<HealthReport> reports = generator.createReports(
+                timeMillis, site.isWorking(robotIndex), millis -> site.drawSuccessfulPicks(robotIndex, millis));
         if (!reports.isEmpty()) {
             tracer.addReport(timeMillis, reports.get(reports.size() - 1), runningModelId);
             shard.scheduleEffect(timeMillis, () -> {
@@ -100,7 +99,7 @@ final class RobotDriver implements RobotHost {
         return robot.isLinkUp() && !robot.isConnected();
     }
 
-    void addIncident(Metric metric) {
+    void addIncident(int metric) {
         generator.addIncident(metric);
     }
 
@@ -206,7 +205,9 @@ final class RobotDriver implements RobotHost {
         metrics.pendingBacklogs.increment();
         shard.getPacer().addBackgroundTask(false, () -> {
             robot.submitBacklog(ReportGenerator.createBacklog(
-                    backlog.getReportCount(), machine.random(), site::drawSuccessfulPicks));
+                    backlog.getReportCount(),
+                    machine.random(),
+                    millis -> site.drawSuccessfulPicks(robotIndex, millis)));
             robot.setAcknowledgementLoss(backlog.getAcknowledgementLoss());
             metrics.producedReports.add(backlog.getReportCount());
             metrics.pendingBacklogs.decrement();

@@ -1,7 +1,6 @@
 package dev.koru.simulator.worker;
 
 import com.google.protobuf.ByteString;
-import dev.koru.api.Metric;
 import dev.koru.runtime.EventLoop;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.SiteListener;
@@ -135,7 +134,7 @@ final class RobotShard implements SiteListener {
     }
 
     @Override
-    public void onIncident(long timeMillis, int robotIndex, Metric metric) {
+    public void onIncident(long timeMillis, int robotIndex, int metric) {
         applyToRobot(robotIndex, robot -> robot.addIncident(metric));
     }
 

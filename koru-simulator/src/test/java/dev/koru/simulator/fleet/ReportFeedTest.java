@@ -2,7 +2,6 @@ package dev.koru.simulator.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.api.Metric;
 import dev.koru.simulator.scenario.ScenarioLoader;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,7 +30,7 @@ class ReportFeedTest {
         }
 
         @Override
-        public void addIncident(int robotIndex, Metric metric) {
+        public void addIncident(int robotIndex, int metric) {
             incidentSeconds.add(nowSeconds);
         }
 

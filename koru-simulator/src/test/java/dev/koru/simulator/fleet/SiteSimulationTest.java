@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.koru.api.Metric;
 import dev.koru.simulator.scenario.ScenarioLoader;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,8 +36,11 @@ class SiteSimulationTest {
         }
 
         @Override
-        public void onIncident(long timeMillis, int robotIndex, Metric metric) {
-            events.add(new Event(timeMillis, robotIndex, metric.name()));
+        public void onIncident(long timeMillis, int robotIndex, int metric) {
+            events.add(new Event(
+                    timeMillis,
+                    robotIndex,
+                    List.of("TAKEOVER", "STUCK", "SAFETY_STOP", "PICK_FAILURE").get(metric)));
         }
 
         @Override
@@ -69,7 +71,7 @@ class SiteSimulationTest {
 
         for (long time = 0; time <= 5 * HOUR_MILLIS; time += 100) {
             stepped.simulation.advanceTo(time);
-            stepped.simulation.drawSuccessfulPicks(100);
+            stepped.simulation.drawSuccessfulPicks(0, 100);
         }
         jumped.simulation.advanceTo(5 * HOUR_MILLIS);
 

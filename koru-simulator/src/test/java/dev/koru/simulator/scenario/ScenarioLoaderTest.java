@@ -3,7 +3,6 @@ package dev.koru.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.koru.api.Metric;
 import dev.koru.api.rollout.StageSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,10 +41,12 @@ class ScenarioLoaderTest {
                 """);
 
         assertThat(scenario.nuisance().drift()).isEqualTo(new Nuisance.Drift(0.2, 0.05, 0.05));
-        assertThat(scenario.rates().getRatePerHour(Metric.PICK_FAILURE, "bin-pick"))
+        assertThat(scenario.createMetricTable()
+                        .getMetric(MetricTable.PICK_FAILURE)
+                        .perRobotHour())
                 .isEqualTo(20);
         assertThat(scenario.history().duration()).hasDays(7);
-        assertThat(scenario.effects().get(0).metrics()).containsExactly(Metric.TAKEOVER);
+        assertThat(scenario.effects().get(0).metrics()).containsExactly("takeover");
         assertThat(scenario.effects().get(0).onset()).hasSeconds(90);
         assertThat(scenario.scriptedNuisance()).isEmpty();
         assertThat(scenario.rollout().stages()).isEqualTo(StageSpec.DEFAULT_STAGES);
@@ -81,6 +82,14 @@ class ScenarioLoaderTest {
             effects: [{scope: aisle}]          | effects[0].scope: expected one of fleet, site
             rates: {task_factors: {weld: 2}}   | is not in fleet.tasks
             rollout: {stages: [{percent: 10}]} | the last stage must have percent 100
+            effects: [{factor: 3, stage: 9}]   | effects[0].stage is 9, but the rollout has 4 stages
+            effects: [{robot_fraction: 0}]     | robot_fraction must be above 0
+            effects: [{kind: crash, factor: 9}] | effects[0].factor has no effect with kind crash
+            effects: [{mean_interval: 1m}]     | effects[0].mean_interval has no effect with kind rate
+            effects: [{metrics: [collision]}]  | effects[0].metrics: expected one of takeover
+            metrics: [{name: stuck}]           | is already in use
+            {rates: {per_robot_hour: 0}, effects: [{factor: 3}]} | effects[0] cannot occur
+            evaluation: {last_stage: 1, watch_duration: 1h} | watch_duration has no effect
             - fleet                            | expected a YAML mapping
             """)
     void namesTheCauseOfAnInvalidScenario(String yaml, String expectedMessage) {

@@ -2,8 +2,8 @@ package dev.koru.simulator.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.api.Metric;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.simulator.scenario.MetricTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +16,7 @@ class ReportGeneratorTest {
     @ValueSource(ints = {1, 10, 25, 900})
     void coversTheElapsedTimeAtTheSetRate(int reportsPerSecond) {
         generator.setReportsPerSecond(reportsPerSecond);
-        generator.addIncident(Metric.TAKEOVER);
+        generator.addIncident(MetricTable.TAKEOVER);
         List<HealthReport> reports = new ArrayList<>();
         for (long timeMillis = 100; timeMillis <= 10_000; timeMillis += 100) {
             reports.addAll(generator.createReports(timeMillis, true, millis -> 0));

@@ -1,9 +1,9 @@
 package dev.koru.benchmark.peers;
 
-import dev.koru.api.Metric;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.fleet.HealthSink;
+import dev.koru.simulator.scenario.MetricTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -123,8 +123,8 @@ final class SeriesRecorder implements HealthSink {
     }
 
     @Override
-    public void addIncident(int robotIndex, Metric metric) {
-        if (metric != Metric.TAKEOVER || nowSeconds < -REPEAT_SECONDS) {
+    public void addIncident(int robotIndex, int metric) {
+        if (metric != MetricTable.TAKEOVER || nowSeconds < -REPEAT_SECONDS) {
             return;
         }
         for (int debounceIndex = 0; debounceIndex < nextCountableSeconds.length; debounceIndex++) {

@@ -1,0 +1,88 @@
+package dev.koru.simulator.scenario;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings that only virtual-time trials read.
+ *
+ * @param warmUp the time for which the gate observes the fleet between the history and the rollout
+ * @param stageHolds fixed lengths of the first stages; later stages follow the gate
+ * @param stageTimeout the time after which a stage without a verdict ends the trial as held
+ * @param lastStage the stage whose advance ends the trial, or null to run every stage
+ * @param watchDuration the time for which the trial continues after the promotion
+ * @param escapeTimeout ends the trial this long after the later of the first harm and the start of the last stage
+ * @param canarySitesOnly permits an approximation that trials do not need: every site is simulated
+ * @param allSitesMargin a parameter of that approximation
+ * @param trace the path, without extension, of a recorded fleet that replaces the simulated one
+ * @param drawnHarm adds an effect with a random scope, metric, onset and size to each trial
+ */
+public record Evaluation(
+        Duration warmUp,
+        List<Duration> stageHolds,
+        Duration stageTimeout,
+        @Nullable Integer lastStage,
+        Duration watchDuration,
+        @Nullable Duration escapeTimeout,
+        boolean canarySitesOnly,
+        Duration allSitesMargin,
+        HistorySource historySource,
+        @Nullable String trace,
+        @Nullable DrawnHarm drawnHarm,
+        Field field) {
+    private static final Duration MAX_PHASE_DURATION = Duration.ofDays(90);
+
+    public Evaluation {
+        Checks.requirePositive("stage_timeout", stageTimeout);
+        Checks.requireAtMost("stage_timeout", stageTimeout, MAX_PHASE_DURATION);
+        Checks.requireAtMost("watch_duration", watchDuration, MAX_PHASE_DURATION);
+        stageHolds.forEach(hold -> Checks.requireAtMost("stage_holds", hold, MAX_PHASE_DURATION));
+        Checks.require(
+                warmUp.toMillis() % 60_000 == 0 && warmUp.toHours() < 24, "warm_up must be whole minutes, below 24h");
+        if (lastStage != null) {
+            Checks.requireRange("last_stage", lastStage, 1, 100);
+        }
+    }
+
+    /** How the gate learned the history. Live runs always import it. */
+    public enum HistorySource {
+        /** The gate observed the fleet. */
+        MONITORED,
+        /** An operator imported daily totals per cohort. */
+        IMPORTED
+    }
+
+    /** The range of the log-uniform rate ratio of a drawn effect. */
+    public record DrawnHarm(double minFactor, double maxFactor) {
+        public DrawnHarm {
+            Checks.requireRange("min_factor", minFactor, 1.01, 1_000);
+            Checks.requireRange("max_factor", maxFactor, minFactor, 1_000);
+        }
+    }
+
+    /**
+     * Delays between the gate and the robots. They are rounded down to whole seconds.
+     *
+     * @param neverSwitchingFraction the share of robots that ignore every switch
+     * @param maxReportDelay each robot's reports are late by a constant time up to this value
+     * @param switchCongestion the mean time for which a site's reports stall when all its robots switch
+     * @param fleetStall the time for which all reports stall, every 10 minutes
+     */
+    public record Field(
+            Duration minSwitchTime,
+            Duration maxSwitchTime,
+            double neverSwitchingFraction,
+            Duration maxReportDelay,
+            Duration switchCongestion,
+            Duration fleetStall) {
+        public Field {
+            Checks.requireOrdered("switch_time", minSwitchTime, maxSwitchTime);
+            Checks.requireAtMost("max_switch_time", maxSwitchTime, Duration.ofMinutes(10));
+            Checks.requireRange("never_switching_fraction", neverSwitchingFraction, 0, 1);
+            Checks.requireAtMost("max_report_delay", maxReportDelay, Duration.ofMinutes(2));
+            Checks.requireAtMost("switch_congestion", switchCongestion, Duration.ofMinutes(2));
+            Checks.requireAtMost("fleet_stall", fleetStall, Duration.ofMinutes(5));
+        }
+    }
+}
