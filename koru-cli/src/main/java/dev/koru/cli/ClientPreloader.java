@@ -1,7 +1,7 @@
 package dev.koru.cli;
 
 import dev.koru.api.client.ClientProfile;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.json.Json;
 import dev.koru.api.json.Yaml;
 import java.io.IOException;
@@ -46,6 +46,6 @@ final class ClientPreloader {
 
     private static Object createReaders() throws IOException {
         Yaml.MAPPER.readValue("{ca_certificate_file: a, token_file: b}", ClientProfile.class);
-        return Json.MAPPER.readerFor(Endpoints.GET_ROLLOUT.getResponseType());
+        return Json.MAPPER.readerFor(RolloutEndpoints.GET_ROLLOUT.getResponseType());
     }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.json.Json;
 import dev.koru.security.Credentials;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -70,7 +70,7 @@ class ApiServerTest {
     void downloadsABackupUnchanged() {
         byte[] backup = {0, -1, 10, 13};
         node.setAnswer("ClusterApi.createBackup", arguments -> backup);
-        assertThat(StubNode.connect("admin", node.getUrl()).call(Endpoints.CREATE_BACKUP))
+        assertThat(StubNode.connect("admin", node.getUrl()).call(ClusterEndpoints.CREATE_BACKUP))
                 .isEqualTo(backup);
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.koru.api.access.Role;
 import dev.koru.api.json.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,54 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Calls every endpoint with every role, against a permission table that is independent of {@code Endpoints}. */
+/** Calls every endpoint with every role, against the independent tables in the resource directory {@code permissions}. */
 class AuthorizationTest {
-    private static final String PERMISSIONS = """
-            GET  /v1/fleet                       viewer operator admin
-            POST /v1/fleet                       operator admin
-            GET  /v1/cohorts                     viewer operator admin
-            GET  /v1/robots                      viewer operator admin
-            GET  /v1/models                      viewer operator admin
-            POST /v1/models                      operator admin
-            POST /v1/models/{name}/recall        operator admin
-            POST /v1/models/{name}/baseline      operator admin
-            POST /v1/plans                       viewer operator admin
-            GET  /v1/rollouts                    viewer operator admin
-            POST /v1/rollouts                    operator admin
-            GET  /v1/rollouts/{name}             viewer operator admin
-            GET  /v1/rollouts/{name}/plan        viewer operator admin
-            GET  /v1/rollouts/{name}/progress    viewer operator admin
-            GET  /v1/rollouts/{name}/explanation viewer operator admin
-            POST /v1/rollouts/{name}/pause       operator admin
-            POST /v1/rollouts/{name}/resume      operator admin
-            POST /v1/rollouts/{name}/advance     operator admin
-            POST /v1/rollouts/{name}/approve     operator admin
-            POST /v1/rollouts/{name}/rollback    operator admin
-            POST /v1/rollouts/{name}/retry       operator admin
-            GET  /v1/decisions                   viewer operator admin
-            GET  /v1/reports                     viewer operator admin
-            GET  /v1/reports/totals              viewer operator admin
-            POST /v1/history                     operator admin
-            GET  /v1/cluster                     viewer operator admin
-            POST /v1/nodes                       admin
-            POST /v1/nodes/{name}/remove         admin
-            POST /v1/nodes/{name}/replace        admin
-            POST /v1/nodes/{name}/override-restart-rule admin
-            GET  /v1/settings                    viewer operator admin
-            POST /v1/settings                    admin
-            GET  /v1/backup                      admin
-            GET  /v1/identity                    viewer operator admin
-            GET  /v1/tokens                      admin
-            POST /v1/tokens                      admin
-            POST /v1/tokens/{name}/revoke        admin
-            POST /v1/robots/enroll               enroller admin
-            POST /v1/robots/renew                anonymous
-            POST /v1/robots/revoke               admin
-            GET  /v1/audit                       admin
-            GET  /v1/webhooks                    admin
-            POST /v1/webhooks                    admin
-            POST /v1/webhooks/{name}/delete      admin
-            """;
 
     private static StubNode node;
 
@@ -81,9 +37,15 @@ class AuthorizationTest {
         node.close();
     }
 
-    static Stream<Permission> listPermissions() {
-        return PERMISSIONS
-                .lines()
+    static Stream<Permission> listPermissions() throws Exception {
+        List<String> lines = new ArrayList<>();
+        try (Stream<Path> files = Files.list(
+                Path.of(AuthorizationTest.class.getResource("/permissions").toURI()))) {
+            for (Path file : files.sorted().toList()) {
+                lines.addAll(Files.readAllLines(file));
+            }
+        }
+        return lines.stream()
                 .map(line -> List.of(line.split(" +")))
                 .map(words -> new Permission(words.get(0), words.get(1), words.subList(2, words.size())));
     }

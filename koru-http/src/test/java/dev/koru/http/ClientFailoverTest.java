@@ -7,7 +7,7 @@ import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.AccessEndpoints;
 import dev.koru.api.fleet.Robot;
 import dev.koru.api.json.Json;
 import dev.koru.security.ClusterAuthority;
@@ -113,7 +113,7 @@ class ClientFailoverTest {
     }
 
     private static Robot revokeRobot(KoruClient client) {
-        return client.call(Endpoints.REVOKE_ROBOT, new RobotRevocation("r1", null));
+        return client.call(AccessEndpoints.REVOKE_ROBOT, new RobotRevocation("r1", null));
     }
 
     private static ApiException catchFailure(KoruClient client) {

@@ -8,7 +8,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.RequestBody;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
@@ -95,16 +95,17 @@ class UploadTest {
         node.setAnswer(
                 "FleetApi.importInventory", arguments -> FleetSummary.of(((InventoryImport) arguments[1]).robots()));
         InventoryRow robot = new InventoryRow("r1", "Bonn", "rev-a", "pick");
-        assertThatThrownBy(
-                        () -> client.importInventory(new InventoryImport(Collections.nCopies(300_000, robot), false)))
+        assertThatThrownBy(() ->
+                        client.fleet().importInventory(new InventoryImport(Collections.nCopies(300_000, robot), false)))
                 .hasMessage("line 3: robot_id 'r1' is a duplicate of line 2");
         assertThat(node.getMutations()).isEmpty();
-        assertThat(client.importInventory(new InventoryImport(List.of(robot), false)))
+        assertThat(client.fleet().importInventory(new InventoryImport(List.of(robot), false)))
                 .isEqualTo(new FleetSummary(1, 1, 1));
     }
 
     private ModelInfo uploadModel(int sizeBytes) {
-        return client.upload(Endpoints.REGISTER_MODEL, createRegistration(sizeBytes), RequestBody.ofBytes(content));
+        return client.upload(
+                ModelEndpoints.REGISTER_MODEL, createRegistration(sizeBytes), RequestBody.ofBytes(content));
     }
 
     private static ModelRegistration createRegistration(int sizeBytes) {

@@ -120,7 +120,10 @@ class ClusterRecoveryIT {
     private void awaitHealthyCluster() throws Exception {
         KoruClient client = cluster.directory().connect();
         List<String> warnings = Polling.pollUntil(
-                () -> client.getClusterStatus().warnings(), List::isEmpty, Duration.ofMillis(250), CONVERGENCE_TIMEOUT);
+                () -> client.cluster().getClusterStatus().warnings(),
+                List::isEmpty,
+                Duration.ofMillis(250),
+                CONVERGENCE_TIMEOUT);
         assertThat(warnings).isEmpty();
     }
 

@@ -148,10 +148,13 @@ class OperatorCommandsIT {
                 false);
         Identity operator = Credentials.loadOperator(cluster.directory().root()).identity();
         Path file = directory.resolve("tampered.bin");
-        assertThatThrownBy(() -> client.registerModel(signModel.apply(operator), Files.writeString(file, "edited")))
+        assertThatThrownBy(() ->
+                        client.models().registerModel(signModel.apply(operator), Files.writeString(file, "edited")))
                 .hasMessageContaining("digest");
-        assertThatThrownBy(() -> client.registerModel(
-                        signModel.apply(ClusterAuthority.create().operator()), Files.writeString(file, "signed")))
+        assertThatThrownBy(() -> client.models()
+                        .registerModel(
+                                signModel.apply(ClusterAuthority.create().operator()),
+                                Files.writeString(file, "signed")))
                 .hasMessageContaining("signature");
         assertThat(runCommand("model list", 0).output()).contains("base").doesNotContain("tampered");
     }

@@ -93,6 +93,7 @@ final class EnrollCommand implements Callable<Integer> {
         checkSameCluster(directory, profile);
         KeyPair keys = Identity.generateKeyPair();
         Enrollment enrollment = KoruClient.connect(profile)
+                .access()
                 .enrollRobot(new EnrollmentRequest(robotId, Pem.formatPublicKey(keys.getPublic())));
         TrustRoots trustRoots = new TrustRoots(
                 Pem.parseCertificate(enrollment.nodeCaPem()),

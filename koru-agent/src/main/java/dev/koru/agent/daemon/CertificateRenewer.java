@@ -79,6 +79,7 @@ final class CertificateRenewer {
                 new RenewalRequest(Pem.formatCertificate(credentials.identity().certificate()));
         return Pem.parseCertificate(
                 KoruClient.connect(endpoints, credentials.trustRoots().node(), null)
+                        .access()
                         .renewCertificate(request)
                         .certificatePem());
     }

@@ -1,36 +1,9 @@
 package dev.koru.api.client;
 
 import dev.koru.api.Validation;
-import dev.koru.api.access.Enrollment;
-import dev.koru.api.access.EnrollmentRequest;
-import dev.koru.api.access.RenewalRequest;
 import dev.koru.api.cluster.ClusterStatus;
-import dev.koru.api.csv.HistoryCsv;
-import dev.koru.api.csv.InventoryCsv;
 import dev.koru.api.endpoint.Endpoint;
-import dev.koru.api.endpoint.Endpoints;
 import dev.koru.api.endpoint.NoParameters;
-import dev.koru.api.fleet.Cohort;
-import dev.koru.api.fleet.FleetSummary;
-import dev.koru.api.fleet.ImportOptions;
-import dev.koru.api.fleet.InventoryImport;
-import dev.koru.api.fleet.Robot;
-import dev.koru.api.fleet.RobotQuery;
-import dev.koru.api.model.ModelInfo;
-import dev.koru.api.model.ModelRegistration;
-import dev.koru.api.report.HistoryRow;
-import dev.koru.api.report.HistorySummary;
-import dev.koru.api.report.ReportTotals;
-import dev.koru.api.report.TotalsQuery;
-import dev.koru.api.rollout.AdvanceRequest;
-import dev.koru.api.rollout.Decision;
-import dev.koru.api.rollout.DecisionQuery;
-import dev.koru.api.rollout.Explanation;
-import dev.koru.api.rollout.RollbackRequest;
-import dev.koru.api.rollout.RolloutPlan;
-import dev.koru.api.rollout.RolloutProgress;
-import dev.koru.api.rollout.RolloutSpec;
-import dev.koru.api.rollout.RolloutStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -43,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A blocking, thread-safe client of the HTTP API. Every call throws {@link ApiException} on failure.
  *
- * <p>{@link #call} reaches every endpoint of {@link Endpoints}; the named methods are shorthands. A call is retried on
+ * <p>{@link #call} reaches every {@link Endpoint}; each resource also has a client with shorthands. A call is retried on
  * other controllers under one idempotency key, so it takes effect at most once.
  */
 public final class KoruClient {
@@ -112,87 +85,36 @@ public final class KoruClient {
         ApiRequest<R> request = ApiRequest.encode(endpoint, parameters, content, token, key);
         if (endpoint.kind().isSlow()) {
             // A slow request has a long timeout, and may have a large body: find a responsive leader first.
-            ClusterStatus cluster = getClusterStatus();
+            ClusterStatus cluster = cluster().getClusterStatus();
             if (!cluster.comesFromLeader()) {
                 cluster.findLeaderUrl().ifPresent(transport::setPreferredServer);
-                getClusterStatus();
+                cluster().getClusterStatus();
             }
         }
         return transport.send(request, retryTimeout);
     }
 
-    public ClusterStatus getClusterStatus() {
-        return call(Endpoints.GET_CLUSTER);
+    public ClusterClient cluster() {
+        return new ClusterClient(this);
     }
 
-    public FleetSummary importInventory(InventoryImport request) {
-        return upload(
-                Endpoints.IMPORT_INVENTORY,
-                new ImportOptions(request.replace()),
-                RequestBody.ofBytes(InventoryCsv.format(request.robots())));
+    public FleetClient fleet() {
+        return new FleetClient(this);
     }
 
-    public HistorySummary importHistory(List<HistoryRow> rows) {
-        return upload(Endpoints.IMPORT_HISTORY, new NoParameters(), RequestBody.ofBytes(HistoryCsv.format(rows)));
+    public ReportClient reports() {
+        return new ReportClient(this);
     }
 
-    public ModelInfo registerModel(ModelRegistration registration, Path file) throws IOException {
-        return upload(Endpoints.REGISTER_MODEL, registration, RequestBody.ofFile(file));
+    public ModelClient models() {
+        return new ModelClient(this);
     }
 
-    public List<Cohort> listCohorts() {
-        return call(Endpoints.LIST_COHORTS).items();
+    public RolloutClient rollouts() {
+        return new RolloutClient(this);
     }
 
-    public List<Robot> listRobots(RobotQuery query) {
-        return call(Endpoints.LIST_ROBOTS, query).items();
-    }
-
-    public RolloutPlan planRollout(RolloutSpec spec) {
-        return call(Endpoints.PLAN_ROLLOUT, spec);
-    }
-
-    public RolloutStatus startRollout(RolloutSpec spec) {
-        return call(Endpoints.START_ROLLOUT, spec);
-    }
-
-    public RolloutStatus getRolloutStatus(String rollout) {
-        return call(Endpoints.GET_ROLLOUT.forName(rollout));
-    }
-
-    public RolloutPlan getPlan(String rollout) {
-        return call(Endpoints.GET_PLAN.forName(rollout));
-    }
-
-    public RolloutProgress getProgress(String rollout) {
-        return call(Endpoints.GET_PROGRESS.forName(rollout));
-    }
-
-    public Explanation explainRollout(String rollout) {
-        return call(Endpoints.EXPLAIN_ROLLOUT.forName(rollout));
-    }
-
-    public RolloutStatus advanceRollout(String rollout, AdvanceRequest request) {
-        return call(Endpoints.ADVANCE_ROLLOUT.forName(rollout), request);
-    }
-
-    public RolloutStatus rollBack(String rollout, RollbackRequest request) {
-        return call(Endpoints.ROLL_BACK.forName(rollout), request);
-    }
-
-    public List<Decision> listDecisions(DecisionQuery query) {
-        return call(Endpoints.LIST_DECISIONS, query).items();
-    }
-
-    public ReportTotals getTotals(TotalsQuery query) {
-        return call(Endpoints.GET_TOTALS, query);
-    }
-
-    public Enrollment enrollRobot(EnrollmentRequest request) {
-        return call(Endpoints.ENROLL_ROBOT, request);
-    }
-
-    public Enrollment renewCertificate(RenewalRequest request) {
-        return call(Endpoints.RENEW_CERTIFICATE, request);
+    public AccessClient access() {
+        return new AccessClient(this);
     }
 }

@@ -35,6 +35,8 @@ public record Endpoint<Q, R>(
         SLOW_READ,
         /** POST with the request as a JSON body. */
         ACTION,
+        /** An action that takes a model off robots. It has reserved server threads, and any controller serves it. */
+        REVERT,
         SLOW_ACTION,
         /** POST with the request in the query string and a CSV file as the body. */
         CSV_UPLOAD,
@@ -46,7 +48,7 @@ public record Endpoint<Q, R>(
         }
 
         public boolean hasJsonBody() {
-            return this == ACTION || this == SLOW_ACTION;
+            return this == ACTION || this == REVERT || this == SLOW_ACTION;
         }
 
         public boolean isUpload() {
@@ -54,7 +56,7 @@ public record Endpoint<Q, R>(
         }
 
         public boolean isSlow() {
-            return this != READ && this != ACTION;
+            return this != READ && this != ACTION && this != REVERT;
         }
 
         public String getMethod() {

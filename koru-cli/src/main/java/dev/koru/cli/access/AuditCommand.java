@@ -3,7 +3,7 @@ package dev.koru.cli.access;
 import dev.koru.api.access.AuditEntry;
 import dev.koru.api.access.AuditQuery;
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.AccessEndpoints;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.TextTable;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +30,7 @@ public final class AuditCommand extends ApiCommand {
                 .addColumn("TARGET", AuditEntry::target)
                 .addColumn("DETAIL", AuditEntry::detail);
         output.printResult(
-                client.call(Endpoints.LIST_AUDIT_ENTRIES, new AuditQuery(afterSequence, limit)), table::formatItems);
+                client.call(AccessEndpoints.LIST_AUDIT_ENTRIES, new AuditQuery(afterSequence, limit)),
+                table::formatItems);
     }
 }

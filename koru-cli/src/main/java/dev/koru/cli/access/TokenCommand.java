@@ -6,7 +6,7 @@ import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.AccessEndpoints;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.SecretFileOption;
 import dev.koru.cli.common.TextTable;
@@ -51,7 +51,7 @@ public final class TokenCommand {
                     ? null
                     : Instant.now().truncatedTo(ChronoUnit.SECONDS).plus(validDays, ChronoUnit.DAYS);
             TokenInfo created = secretFile.registerSecret(secret -> client.call(
-                    Endpoints.CREATE_TOKEN,
+                    AccessEndpoints.CREATE_TOKEN,
                     new TokenRequest(name, role, TokenSecrets.computeDigest(secret), expiresAt)));
             output.printResult(
                     created, token -> "Created token " + token.name() + "; its secret is in " + secretFile.getFile());
@@ -69,7 +69,7 @@ public final class TokenCommand {
                     .addColumn("BY", TokenInfo::createdBy)
                     .addColumn("EXPIRES", TokenInfo::expiresAt)
                     .addColumn("REVOKED", TokenInfo::revoked);
-            output.printResult(client.call(Endpoints.LIST_TOKENS), table::formatItems);
+            output.printResult(client.call(AccessEndpoints.LIST_TOKENS), table::formatItems);
         }
     }
 
@@ -81,7 +81,7 @@ public final class TokenCommand {
         @Override
         protected void execute(KoruClient client) {
             output.printResult(
-                    client.call(Endpoints.REVOKE_TOKEN.forName(name)), token -> "Revoked token " + token.name());
+                    client.call(AccessEndpoints.REVOKE_TOKEN.forName(name)), token -> "Revoked token " + token.name());
         }
     }
 }

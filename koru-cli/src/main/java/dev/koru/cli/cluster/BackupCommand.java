@@ -1,7 +1,7 @@
 package dev.koru.cli.cluster;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.OutputFiles;
 import java.io.IOException;
@@ -19,7 +19,7 @@ final class BackupCommand extends ApiCommand {
 
     @Override
     protected void execute(KoruClient client) throws IOException {
-        OutputFiles.createFile(file, stream -> stream.write(client.call(Endpoints.CREATE_BACKUP)));
+        OutputFiles.createFile(file, stream -> stream.write(client.call(ClusterEndpoints.CREATE_BACKUP)));
         output.printResult(
                 new BackupResult(file.toString(), Files.size(file)),
                 result -> "Saved " + result.sizeBytes() + " bytes to " + result.file());

@@ -2,7 +2,7 @@ package dev.koru.cli.cluster;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.Settings;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.json.Json;
 import dev.koru.cli.common.ApiCommand;
 import java.util.stream.Collectors;
@@ -37,7 +37,9 @@ final class SettingsCommand extends ApiCommand {
                 new Settings(grantTtlMillis, siteActivationsPerSecond, siteDownloadBytesPerSecond, reportRetentionDays);
         boolean hasChanges = !changes.equals(new Settings(null, null, null, null));
         output.printResult(
-                hasChanges ? client.call(Endpoints.CHANGE_SETTINGS, changes) : client.call(Endpoints.GET_SETTINGS),
+                hasChanges
+                        ? client.call(ClusterEndpoints.CHANGE_SETTINGS, changes)
+                        : client.call(ClusterEndpoints.GET_SETTINGS),
                 settings -> Json.MAPPER
                         .valueToTree(settings)
                         .propertyStream()

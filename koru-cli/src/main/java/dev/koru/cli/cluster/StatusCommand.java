@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 final class StatusCommand extends ApiCommand {
     @Override
     protected void execute(KoruClient client) {
-        ClusterStatus status = client.getClusterStatus();
+        ClusterStatus status = client.cluster().getClusterStatus();
         output.printResult(status, StatusCommand::formatStatus);
         setExitCode(status.majorityAvailable() ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE);
     }

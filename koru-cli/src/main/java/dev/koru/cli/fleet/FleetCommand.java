@@ -4,8 +4,10 @@ import dev.koru.api.Validation;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.csv.InventoryCsv;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.AccessEndpoints;
+import dev.koru.api.endpoint.FleetEndpoints;
 import dev.koru.api.endpoint.NoParameters;
+import dev.koru.api.endpoint.ReportEndpoints;
 import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.ImportOptions;
@@ -80,7 +82,7 @@ public final class FleetCommand {
         protected void execute(KoruClient client) throws IOException {
             output.printResult(
                     client.upload(
-                            Endpoints.IMPORT_INVENTORY,
+                            FleetEndpoints.IMPORT_INVENTORY,
                             new ImportOptions(replace),
                             ProgressBar.trackFile(file, "Uploading", output)),
                     fleet -> "Imported. The fleet has " + formatSummary(fleet));
@@ -96,7 +98,7 @@ public final class FleetCommand {
         protected void execute(KoruClient client) throws IOException {
             output.printResult(
                     client.upload(
-                            Endpoints.IMPORT_HISTORY,
+                            ReportEndpoints.IMPORT_HISTORY,
                             new NoParameters(),
                             ProgressBar.trackFile(file, "Uploading", output)),
                     history -> "Imported " + history.rowCount() + " rows for " + history.cohortCount() + " cohorts");
@@ -116,7 +118,7 @@ public final class FleetCommand {
                     .addColumn("DESIRED", cohort -> TextFormats.formatDigest(cohort.desiredModel()))
                     .addColumn("KNOWN-GOOD", cohort -> TextFormats.formatDigest(cohort.knownGoodModel()))
                     .addColumn("ROLLOUT", Cohort::rollout);
-            output.printResult(client.call(Endpoints.LIST_COHORTS), table::formatItems);
+            output.printResult(client.call(FleetEndpoints.LIST_COHORTS), table::formatItems);
         }
     }
 
@@ -141,7 +143,8 @@ public final class FleetCommand {
                     .addColumn("COHORT", Robot::cohortId)
                     .addColumn("REVOKED", Robot::revoked);
             output.printResult(
-                    client.call(Endpoints.LIST_ROBOTS, new RobotQuery(site, cohortId, robotId)), table::formatItems);
+                    client.call(FleetEndpoints.LIST_ROBOTS, new RobotQuery(site, cohortId, robotId)),
+                    table::formatItems);
         }
     }
 
@@ -156,7 +159,7 @@ public final class FleetCommand {
         @Override
         protected void execute(KoruClient client) {
             output.printResult(
-                    client.call(Endpoints.REVOKE_ROBOT, new RobotRevocation(robotId, reason.getText())),
+                    client.call(AccessEndpoints.REVOKE_ROBOT, new RobotRevocation(robotId, reason.getText())),
                     robot -> "Revoked robot " + robot.robotId());
         }
     }

@@ -4,7 +4,7 @@ import dev.koru.api.ActionRequest;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.RequestBody;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
@@ -70,7 +70,7 @@ public final class ModelCommand {
                     .encodeToString(Signatures.signModel(digest, operator).toByteArray());
             output.printResult(
                     client.upload(
-                            Endpoints.REGISTER_MODEL,
+                            ModelEndpoints.REGISTER_MODEL,
                             new ModelRegistration(name, digest, content.sizeBytes(), signature, knownGood),
                             content),
                     model -> "Registered model " + model.name() + " with digest " + model.digest());
@@ -88,7 +88,7 @@ public final class ModelCommand {
                     .addColumn("REGISTERED", ModelInfo::registeredAt)
                     .addColumn("BY", ModelInfo::registeredBy)
                     .addColumn("RECALLED", ModelInfo::recalled);
-            output.printResult(client.call(Endpoints.LIST_MODELS), table::formatItems);
+            output.printResult(client.call(ModelEndpoints.LIST_MODELS), table::formatItems);
         }
     }
 
@@ -109,7 +109,8 @@ public final class ModelCommand {
         @Override
         protected void execute(KoruClient client) {
             output.printResult(
-                    client.call(Endpoints.SET_BASELINE.forName(model), new Selector(sites, hardwareRevisions, tasks)),
+                    client.call(
+                            ModelEndpoints.SET_BASELINE.forName(model), new Selector(sites, hardwareRevisions, tasks)),
                     baseline -> "The selected cohorts without a known-good model now have " + baseline.name());
         }
     }
@@ -125,7 +126,7 @@ public final class ModelCommand {
         @Override
         protected void execute(KoruClient client) {
             output.printResult(
-                    client.call(Endpoints.RECALL_MODEL.forName(model), new ActionRequest(reason.getText())),
+                    client.call(ModelEndpoints.RECALL_MODEL.forName(model), new ActionRequest(reason.getText())),
                     recalled -> "Recalled model " + recalled.name());
         }
     }

@@ -3,7 +3,7 @@ package dev.koru.cli.node;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.ClusterStatus;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.server.ClusterDirectory;
 import java.io.IOException;
@@ -38,7 +38,7 @@ public final class NodeCommand {
         protected void execute(KoruClient client) throws IOException {
             ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
             output.printResult(
-                    newNode.createNode(name, null, directory, node -> client.call(Endpoints.ADD_NODE, node)),
+                    newNode.createNode(name, null, directory, node -> client.call(ClusterEndpoints.ADD_NODE, node)),
                     NewNodeOptions.AddedNode::formatInstructions);
         }
     }
@@ -59,7 +59,10 @@ public final class NodeCommand {
             Validation.require(!oldName.equals(newName), "NEW must differ from OLD");
             ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
             NewNodeOptions.AddedNode added = newNode.createNode(
-                    newName, oldName, directory, node -> client.call(Endpoints.REPLACE_NODE.forName(oldName), node));
+                    newName,
+                    oldName,
+                    directory,
+                    node -> client.call(ClusterEndpoints.REPLACE_NODE.forName(oldName), node));
             directory.removeNode(oldName);
             output.printResult(added, NewNodeOptions.AddedNode::formatInstructions);
         }
@@ -72,7 +75,7 @@ public final class NodeCommand {
 
         @Override
         protected void execute(KoruClient client) throws IOException {
-            ClusterStatus status = client.call(Endpoints.REMOVE_NODE.forName(name));
+            ClusterStatus status = client.call(ClusterEndpoints.REMOVE_NODE.forName(name));
             ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
             if (directory.exists() && directory.readDescription().clusterId().equals(status.clusterId())) {
                 directory.removeNode(name);
@@ -101,7 +104,7 @@ public final class NodeCommand {
                     "saved decisions can be lost if the disk of " + name
                             + " is an old copy; pass --yes if it is current");
             output.printResult(
-                    client.call(Endpoints.OVERRIDE_RESTART_RULE.forName(name)),
+                    client.call(ClusterEndpoints.OVERRIDE_RESTART_RULE.forName(name)),
                     status -> "Node " + name + " now counts toward majorities.");
         }
     }

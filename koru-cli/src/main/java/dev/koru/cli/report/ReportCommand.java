@@ -43,7 +43,7 @@ public final class ReportCommand {
 
         @Override
         protected void execute(KoruClient client) {
-            output.printResult(client.getTotals(new TotalsQuery(site, perRobot)), Totals::formatTotals);
+            output.printResult(client.reports().getTotals(new TotalsQuery(site, perRobot)), Totals::formatTotals);
         }
 
         private static String formatTotals(ReportTotals totals) {

@@ -1,7 +1,7 @@
 package dev.koru.cli.report;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.ReportEndpoints;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.StoredReport;
@@ -44,10 +44,10 @@ final class ReportFilter {
     Stream<List<StoredReport>> streamPages(KoruClient client, int pageSize) {
         ReportQuery query = createQuery(pageSize);
         return Stream.iterate(
-                        Optional.of(client.call(Endpoints.QUERY_REPORTS, query)),
+                        Optional.of(client.call(ReportEndpoints.QUERY_REPORTS, query)),
                         Optional::isPresent,
                         page -> page.map(ReportPage::nextCursor)
-                                .map(cursor -> client.call(Endpoints.QUERY_REPORTS, query.withCursor(cursor))))
+                                .map(cursor -> client.call(ReportEndpoints.QUERY_REPORTS, query.withCursor(cursor))))
                 .map(page -> page.orElseThrow().reports());
     }
 }

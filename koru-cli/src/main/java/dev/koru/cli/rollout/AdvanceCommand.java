@@ -18,6 +18,6 @@ final class AdvanceCommand extends DecisionCommand {
     protected void execute(KoruClient client) {
         AdvanceRequest request =
                 new AdvanceRequest(revision.resolveRevision(client, rollout), override, reason.getText());
-        output.printResult(client.advanceRollout(rollout, request), RolloutText::formatStatus);
+        output.printResult(client.rollouts().advanceRollout(rollout, request), RolloutText::formatStatus);
     }
 }

@@ -1,7 +1,7 @@
 package dev.koru.cli.rollout;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.rollout.ApprovalRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,6 +14,7 @@ final class ApproveCommand extends DecisionCommand {
     @Override
     protected void execute(KoruClient client) {
         ApprovalRequest request = new ApprovalRequest(revision.resolveRevision(client, rollout), reason.getText());
-        output.printResult(client.call(Endpoints.APPROVE_STAGE.forName(rollout), request), RolloutText::formatStatus);
+        output.printResult(
+                client.call(RolloutEndpoints.APPROVE_STAGE.forName(rollout), request), RolloutText::formatStatus);
     }
 }

@@ -31,7 +31,7 @@ final class ExplainCommand extends RolloutTargetCommand {
 
     @Override
     protected void execute(KoruClient client) {
-        output.printResult(client.explainRollout(rollout), this::formatExplanation);
+        output.printResult(client.rollouts().explainRollout(rollout), this::formatExplanation);
     }
 
     private String formatExplanation(Explanation explanation) {

@@ -1,7 +1,7 @@
 package dev.koru.cli.rollout;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.cli.common.ApiCommand;
@@ -34,7 +34,7 @@ final class HistoryCommand extends ApiCommand {
                 .addColumn("ACTOR", Decision::actor)
                 .addColumn("REASON", Decision::reason);
         output.printResult(
-                client.call(Endpoints.LIST_DECISIONS, new DecisionQuery(rollout, cohortId, 0, null)),
+                client.call(RolloutEndpoints.LIST_DECISIONS, new DecisionQuery(rollout, cohortId, 0, null)),
                 table::formatItems);
     }
 }

@@ -1,7 +1,7 @@
 package dev.koru.cli.rollout;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.TextTable;
@@ -18,6 +18,6 @@ final class ListCommand extends ApiCommand {
                 .addColumn("STARTED", RolloutStatus::startedAt)
                 .addColumn("STAGE", RolloutText::formatStage)
                 .addColumn("STATE", RolloutText::formatState);
-        output.printResult(client.call(Endpoints.LIST_ROLLOUTS), table::formatItems);
+        output.printResult(client.call(RolloutEndpoints.LIST_ROLLOUTS), table::formatItems);
     }
 }

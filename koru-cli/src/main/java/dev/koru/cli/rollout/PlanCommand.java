@@ -24,7 +24,7 @@ final class PlanCommand extends ApiCommand {
 
     @Override
     protected void execute(KoruClient client) throws IOException {
-        output.printResult(client.planRollout(Yaml.read(file, RolloutSpec.class)), PlanCommand::formatPlan);
+        output.printResult(client.rollouts().planRollout(Yaml.read(file, RolloutSpec.class)), PlanCommand::formatPlan);
     }
 
     private static String formatDetections(RolloutPlan plan) {

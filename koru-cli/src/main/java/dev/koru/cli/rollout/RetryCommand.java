@@ -1,7 +1,7 @@
 package dev.koru.cli.rollout;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RolloutStatus;
 import picocli.CommandLine.Command;
@@ -19,7 +19,7 @@ final class RetryCommand extends DecisionCommand {
     @Override
     protected void execute(KoruClient client) throws InterruptedException {
         RolloutStatus status =
-                client.call(Endpoints.RETRY_ROLLOUT.forName(rollout), new RetryRequest(name, reason.getText()));
+                client.call(RolloutEndpoints.RETRY_ROLLOUT.forName(rollout), new RetryRequest(name, reason.getText()));
         setExitCode(wait.reportRollout(client, status, RolloutWatcher.Goal.ENDED, output));
     }
 }

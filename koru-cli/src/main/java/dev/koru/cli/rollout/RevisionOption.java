@@ -16,6 +16,6 @@ final class RevisionOption {
     long resolveRevision(KoruClient client, String rollout) {
         return expectedRevision != null
                 ? expectedRevision
-                : client.getRolloutStatus(rollout).revision();
+                : client.rollouts().getRolloutStatus(rollout).revision();
     }
 }

@@ -19,7 +19,7 @@ final class RollbackCommand extends DecisionCommand {
 
     @Override
     protected void execute(KoruClient client) throws InterruptedException {
-        RolloutStatus status = client.rollBack(rollout, new RollbackRequest(cohortIds, reason.getText()));
+        RolloutStatus status = client.rollouts().rollBack(rollout, new RollbackRequest(cohortIds, reason.getText()));
         setExitCode(wait.reportRollout(client, status, RolloutWatcher.Goal.REVERTED, output));
     }
 }

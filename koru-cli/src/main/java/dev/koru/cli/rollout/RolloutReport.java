@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 record RolloutReport(
         @JsonUnwrapped RolloutStatus status, @Nullable RolloutProgress progress) {
     static RolloutReport fetch(KoruClient client, String rollout) {
-        RolloutStatus status = client.getRolloutStatus(rollout);
+        RolloutStatus status = client.rollouts().getRolloutStatus(rollout);
         try {
             return new RolloutReport(
-                    status, client.withRetryTimeout(Duration.ZERO).getProgress(rollout));
+                    status, client.withRetryTimeout(Duration.ZERO).rollouts().getProgress(rollout));
         } catch (ApiException e) {
             if (!e.code().isRetryable()) {
                 throw e;

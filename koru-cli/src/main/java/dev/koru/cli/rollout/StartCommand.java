@@ -21,6 +21,9 @@ final class StartCommand extends ApiCommand {
     @Override
     protected void execute(KoruClient client) throws IOException, InterruptedException {
         setExitCode(wait.reportRollout(
-                client, client.startRollout(Yaml.read(file, RolloutSpec.class)), RolloutWatcher.Goal.ENDED, output));
+                client,
+                client.rollouts().startRollout(Yaml.read(file, RolloutSpec.class)),
+                RolloutWatcher.Goal.ENDED,
+                output));
     }
 }

@@ -1,7 +1,7 @@
 package dev.koru.cli.webhook;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.WebhookEndpoints;
 import dev.koru.api.webhook.WebhookInfo;
 import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.cli.common.ApiCommand;
@@ -34,7 +34,7 @@ public final class WebhookCommand {
         @Override
         protected void execute(KoruClient client) throws IOException {
             WebhookInfo created = secretFile.registerSecret(
-                    secret -> client.call(Endpoints.CREATE_WEBHOOK, new WebhookSpec(name, url, secret)));
+                    secret -> client.call(WebhookEndpoints.CREATE_WEBHOOK, new WebhookSpec(name, url, secret)));
             output.printResult(
                     created,
                     webhook ->
@@ -50,7 +50,7 @@ public final class WebhookCommand {
                     .addColumn("NAME", WebhookInfo::name)
                     .addColumn("DELIVERED", WebhookInfo::deliveredSequence)
                     .addColumn("URL", WebhookInfo::url);
-            output.printResult(client.call(Endpoints.LIST_WEBHOOKS), table::formatItems);
+            output.printResult(client.call(WebhookEndpoints.LIST_WEBHOOKS), table::formatItems);
         }
     }
 
@@ -62,7 +62,7 @@ public final class WebhookCommand {
         @Override
         protected void execute(KoruClient client) {
             output.printResult(
-                    client.call(Endpoints.DELETE_WEBHOOK.forName(name)),
+                    client.call(WebhookEndpoints.DELETE_WEBHOOK.forName(name)),
                     webhook -> "Deleted webhook " + webhook.name());
         }
     }

@@ -51,7 +51,7 @@ public record LocalCluster(ClusterDirectory directory) {
             }
             return serving;
         });
-        return client.getClusterStatus();
+        return client.cluster().getClusterStatus();
     }
 
     /** Stops every node, also one that was removed from the cluster, and returns how many were running. */
@@ -67,7 +67,7 @@ public record LocalCluster(ClusterDirectory directory) {
 
     private static boolean isServing(KoruClient client) {
         try {
-            ClusterStatus status = client.getClusterStatus();
+            ClusterStatus status = client.cluster().getClusterStatus();
             return status.majorityAvailable()
                     && status.nodes().stream()
                             .allMatch(node -> !Boolean.FALSE.equals(node.reachable())

@@ -58,7 +58,7 @@ public final class ClusterProbe {
     public void pollCluster() {
         long startMillis = clock.getMillis();
         try {
-            ClusterStatus status = client.getClusterStatus();
+            ClusterStatus status = client.cluster().getClusterStatus();
             leaderName = requireNonNullElse(status.leader(), leaderName);
             partitions = partitionClients.stream().map(this::queryPartition).toList().stream()
                     .map(CompletableFuture::join)

@@ -3,7 +3,7 @@ package dev.koru.simulator.fault;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
-import dev.koru.api.endpoint.Endpoints;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.json.Json;
 import dev.koru.netty.FreePorts;
 import dev.koru.server.local.LocalCluster;
@@ -216,9 +216,9 @@ public final class NodeFaults {
         killedNames.addAll(List.of(old.name(), replacement.name()));
         node.kill();
         KoruClient client = cluster.directory().connect();
-        client.call(Endpoints.ADD_NODE, replacement);
+        client.call(ClusterEndpoints.ADD_NODE, replacement);
         startNode(new LocalNode(replacement, cluster.directory().addNode(replacement)));
-        client.call(Endpoints.REMOVE_NODE.forName(old.name()));
+        client.call(ClusterEndpoints.REMOVE_NODE.forName(old.name()));
         cluster.directory().removeNode(old.name());
     }
 

@@ -103,6 +103,7 @@ public final class LiveRunner implements Closeable {
             }
             if (context.operator()
                     .getClient()
+                    .rollouts()
                     .getRolloutStatus(rollout.name())
                     .state()
                     .isActive()) {

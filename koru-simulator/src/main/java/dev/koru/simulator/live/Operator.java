@@ -60,11 +60,12 @@ final class Operator {
         String digest = computeDigest(modelName);
         String signature = Base64.getEncoder()
                 .encodeToString(Signatures.signModel(digest, identity).toByteArray());
-        client.registerModel(new ModelRegistration(modelName, digest, Files.size(file), signature, baseline), file);
+        client.models()
+                .registerModel(new ModelRegistration(modelName, digest, Files.size(file), signature, baseline), file);
     }
 
     void startRollout(RolloutSpec spec) {
-        recordCall(DecisionKind.START, spec.name(), keyed -> keyed.startRollout(spec));
+        recordCall(DecisionKind.START, spec.name(), keyed -> keyed.rollouts().startRollout(spec));
     }
 
     /** Overrides the gate. The revision comes from the last read of the log, so the call is also made without a majority. */
@@ -76,20 +77,21 @@ final class Operator {
         recordCall(
                 DecisionKind.ADVANCE,
                 rollout,
-                keyed -> keyed.advanceRollout(rollout, new AdvanceRequest(revision, true, REASON)));
+                keyed -> keyed.rollouts().advanceRollout(rollout, new AdvanceRequest(revision, true, REASON)));
     }
 
     void rollBack(String rollout) {
         recordCall(
                 DecisionKind.ROLLBACK,
                 rollout,
-                keyed -> keyed.rollBack(rollout, new RollbackRequest(List.of(), REASON)));
+                keyed -> keyed.rollouts().rollBack(rollout, new RollbackRequest(List.of(), REASON)));
     }
 
     /** Reads the log, and prints the new decisions. */
     History.LogRead readLog() {
         long startMillis = clock.getMillis();
-        List<Decision> current = client.listDecisions(new DecisionQuery(null, null, 0, Validation.MAX_PAGE_SIZE));
+        List<Decision> current =
+                client.rollouts().listDecisions(new DecisionQuery(null, null, 0, Validation.MAX_PAGE_SIZE));
         History.LogRead read = new History.LogRead(new Interval(startMillis, clock.getMillis()), current);
         recordRead(read);
         return read;

@@ -89,7 +89,7 @@ final class RolloutRun {
         Scenario.Rollout rollout = context.model().getScenario().rollout();
         Operator operator = context.operator();
         operator.registerModel(modelName, false, context.workDirectory());
-        List<Cohort> cohorts = operator.getClient().listCohorts();
+        List<Cohort> cohorts = operator.getClient().fleet().listCohorts();
         RolloutSpec spec = new RolloutSpec(
                 name,
                 modelName,
@@ -102,7 +102,9 @@ final class RolloutRun {
                 List.of());
         operator.startRollout(spec);
         return new StagePlan(
-                context.model().getLayout(), cohorts, operator.getClient().getPlan(name));
+                context.model().getLayout(),
+                cohorts,
+                operator.getClient().rollouts().getPlan(name));
     }
 
     private void runStage(StagePlan plan, int stage) throws InterruptedException {

@@ -89,7 +89,7 @@ record RunEvaluator(
         context.clock()
                 .waitUntil(() -> context.workers().sumCounters().getDrainingRobotCount() > 0, Duration.ofSeconds(10));
         context.waitUntilDrained();
-        return context.operator().getClient().getTotals(new TotalsQuery(null, true));
+        return context.operator().getClient().reports().getTotals(new TotalsQuery(null, true));
     }
 
     private RunResult createResult(Violations violations, List<RolloutResult> results, Optional<ReportTotals> totals)

@@ -162,7 +162,7 @@ record RunSetup(
 
     private void loadFleet(Operator operator, List<HistoryRow> historyRows) throws IOException {
         Checks.require(
-                operator.getClient().listCohorts().isEmpty(),
+                operator.getClient().fleet().listCohorts().isEmpty(),
                 "the cluster already has a fleet; the simulator needs a new cluster");
         FleetLayout layout = model.getLayout();
         clock.printProgress("Importing %d robots in %d cohorts at %d sites, with their history"
@@ -173,10 +173,10 @@ record RunSetup(
         List<InventoryRow> rows = IntStream.range(0, layout.getRobotCount())
                 .mapToObj(index -> createInventoryRow(layout, index, layout.getCohortOfRobot(index)))
                 .toList();
-        operator.getClient().importInventory(new InventoryImport(rows, false));
+        operator.getClient().fleet().importInventory(new InventoryImport(rows, false));
         operator.registerModel(BASELINE_MODEL_NAME, true, workDirectory);
         if (!historyRows.isEmpty()) {
-            operator.getClient().importHistory(historyRows);
+            operator.getClient().reports().importHistory(historyRows);
         }
     }
 

@@ -1,0 +1,39 @@
+package dev.koru.api.endpoint;
+
+import static dev.koru.api.access.Role.ADMIN;
+import static dev.koru.api.access.Role.ENROLLER;
+import static dev.koru.api.access.Role.VIEWER;
+import static dev.koru.api.endpoint.Endpoint.Kind.ACTION;
+import static dev.koru.api.endpoint.Endpoint.Kind.READ;
+
+import dev.koru.api.access.AuditEntry;
+import dev.koru.api.access.AuditQuery;
+import dev.koru.api.access.Enrollment;
+import dev.koru.api.access.EnrollmentRequest;
+import dev.koru.api.access.RenewalRequest;
+import dev.koru.api.access.RobotRevocation;
+import dev.koru.api.access.TokenInfo;
+import dev.koru.api.access.TokenRequest;
+import dev.koru.api.fleet.Robot;
+
+/** The endpoints of tokens, robot certificates and the audit log. */
+public final class AccessEndpoints {
+    public static final Endpoint<NoParameters, TokenInfo> GET_IDENTITY =
+            Endpoint.of(READ, "/identity", VIEWER, NoParameters.class, TokenInfo.class, "Describe the caller's token");
+    public static final Endpoint<NoParameters, ItemList<TokenInfo>> LIST_TOKENS =
+            Endpoint.ofList(READ, "/tokens", ADMIN, NoParameters.class, TokenInfo.class, "List tokens");
+    public static final Endpoint<TokenRequest, TokenInfo> CREATE_TOKEN =
+            Endpoint.of(ACTION, "/tokens", ADMIN, TokenRequest.class, TokenInfo.class, "Create a token");
+    public static final Endpoint<NoParameters, TokenInfo> REVOKE_TOKEN =
+            Endpoint.of(ACTION, "/tokens/{name}/revoke", ADMIN, NoParameters.class, TokenInfo.class, "Revoke a token");
+    public static final Endpoint<EnrollmentRequest, Enrollment> ENROLL_ROBOT = Endpoint.of(
+            ACTION, "/robots/enroll", ENROLLER, EnrollmentRequest.class, Enrollment.class, "Enroll a robot");
+    public static final Endpoint<RenewalRequest, Enrollment> RENEW_CERTIFICATE = Endpoint.of(
+            ACTION, "/robots/renew", null, RenewalRequest.class, Enrollment.class, "Renew a robot certificate");
+    public static final Endpoint<RobotRevocation, Robot> REVOKE_ROBOT =
+            Endpoint.of(ACTION, "/robots/revoke", ADMIN, RobotRevocation.class, Robot.class, "Revoke a robot");
+    public static final Endpoint<AuditQuery, ItemList<AuditEntry>> LIST_AUDIT_ENTRIES =
+            Endpoint.ofList(READ, "/audit", ADMIN, AuditQuery.class, AuditEntry.class, "Read the audit log");
+
+    private AccessEndpoints() {}
+}

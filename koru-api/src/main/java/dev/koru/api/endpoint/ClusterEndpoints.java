@@ -1,0 +1,44 @@
+package dev.koru.api.endpoint;
+
+import static dev.koru.api.access.Role.ADMIN;
+import static dev.koru.api.access.Role.VIEWER;
+import static dev.koru.api.endpoint.Endpoint.Kind.ACTION;
+import static dev.koru.api.endpoint.Endpoint.Kind.READ;
+import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_ACTION;
+import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
+
+import dev.koru.api.cluster.ClusterStatus;
+import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.cluster.Settings;
+
+/** The endpoints of nodes, settings and backups. */
+public final class ClusterEndpoints {
+    public static final Endpoint<NoParameters, ClusterStatus> GET_CLUSTER =
+            Endpoint.of(READ, "/cluster", VIEWER, NoParameters.class, ClusterStatus.class, "Get the cluster status");
+    public static final Endpoint<NodeSpec, ClusterStatus> ADD_NODE =
+            Endpoint.of(SLOW_ACTION, "/nodes", ADMIN, NodeSpec.class, ClusterStatus.class, "Add a node");
+    public static final Endpoint<NoParameters, ClusterStatus> REMOVE_NODE = Endpoint.of(
+            SLOW_ACTION, "/nodes/{name}/remove", ADMIN, NoParameters.class, ClusterStatus.class, "Remove a node");
+    public static final Endpoint<NodeSpec, ClusterStatus> REPLACE_NODE = Endpoint.of(
+            SLOW_ACTION,
+            "/nodes/{name}/replace",
+            ADMIN,
+            NodeSpec.class,
+            ClusterStatus.class,
+            "Replace a node with a new one");
+    public static final Endpoint<NoParameters, ClusterStatus> OVERRIDE_RESTART_RULE = Endpoint.of(
+            SLOW_ACTION,
+            "/nodes/{name}/override-restart-rule",
+            ADMIN,
+            NoParameters.class,
+            ClusterStatus.class,
+            "Let a restarted node vote without hearing from its peers");
+    public static final Endpoint<NoParameters, Settings> GET_SETTINGS =
+            Endpoint.of(READ, "/settings", VIEWER, NoParameters.class, Settings.class, "Show the cluster settings");
+    public static final Endpoint<Settings, Settings> CHANGE_SETTINGS =
+            Endpoint.of(ACTION, "/settings", ADMIN, Settings.class, Settings.class, "Change cluster settings");
+    public static final Endpoint<NoParameters, byte[]> CREATE_BACKUP =
+            Endpoint.of(SLOW_READ, "/backup", ADMIN, NoParameters.class, byte[].class, "Download a backup");
+
+    private ClusterEndpoints() {}
+}

@@ -1,0 +1,24 @@
+package dev.koru.api.endpoint;
+
+import static dev.koru.api.access.Role.OPERATOR;
+import static dev.koru.api.access.Role.VIEWER;
+import static dev.koru.api.endpoint.Endpoint.Kind.CSV_UPLOAD;
+import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
+
+import dev.koru.api.report.HistorySummary;
+import dev.koru.api.report.ReportPage;
+import dev.koru.api.report.ReportQuery;
+import dev.koru.api.report.ReportTotals;
+import dev.koru.api.report.TotalsQuery;
+
+/** The endpoints of reports and history. */
+public final class ReportEndpoints {
+    public static final Endpoint<ReportQuery, ReportPage> QUERY_REPORTS =
+            Endpoint.of(SLOW_READ, "/reports", VIEWER, ReportQuery.class, ReportPage.class, "Get a page of reports");
+    public static final Endpoint<TotalsQuery, ReportTotals> GET_TOTALS = Endpoint.of(
+            SLOW_READ, "/reports/totals", VIEWER, TotalsQuery.class, ReportTotals.class, "Get report totals");
+    public static final Endpoint<NoParameters, HistorySummary> IMPORT_HISTORY = Endpoint.of(
+            CSV_UPLOAD, "/history", OPERATOR, NoParameters.class, HistorySummary.class, "Import baseline history");
+
+    private ReportEndpoints() {}
+}

@@ -1,0 +1,24 @@
+package dev.koru.http.route;
+
+import dev.koru.api.cluster.ClusterApi;
+import dev.koru.api.endpoint.ClusterEndpoints;
+
+/** Connects the {@link ClusterEndpoints} to the {@link ClusterApi}. */
+final class ClusterRoutes {
+    private ClusterRoutes() {}
+
+    static void bindEndpoints(EndpointRouter router, ClusterApi cluster) {
+        router.bind(ClusterEndpoints.GET_CLUSTER, call -> cluster.getStatus());
+        router.bind(ClusterEndpoints.ADD_NODE, call -> cluster.addNode(call.context(), call.request()));
+        router.bind(ClusterEndpoints.REMOVE_NODE, call -> cluster.removeNode(call.context(), call.name()));
+        router.bind(
+                ClusterEndpoints.REPLACE_NODE,
+                call -> cluster.replaceNode(call.context(), call.name(), call.request()));
+        router.bind(
+                ClusterEndpoints.OVERRIDE_RESTART_RULE,
+                call -> cluster.overrideRestartRule(call.context(), call.name()));
+        router.bind(ClusterEndpoints.GET_SETTINGS, call -> cluster.getSettings());
+        router.bind(ClusterEndpoints.CHANGE_SETTINGS, call -> cluster.changeSettings(call.context(), call.request()));
+        router.bind(ClusterEndpoints.CREATE_BACKUP, call -> cluster.createBackup());
+    }
+}

@@ -1,0 +1,18 @@
+package dev.koru.http.route;
+
+import dev.koru.api.endpoint.ModelEndpoints;
+import dev.koru.api.model.ModelApi;
+
+/** Connects the {@link ModelEndpoints} to the {@link ModelApi}. */
+final class ModelRoutes {
+    private ModelRoutes() {}
+
+    static void bindEndpoints(EndpointRouter router, ModelApi models, UploadHandlers uploads) {
+        router.bindList(ModelEndpoints.LIST_MODELS, call -> models.listModels());
+        router.bind(ModelEndpoints.REGISTER_MODEL, uploads::registerModel);
+        router.bind(
+                ModelEndpoints.SET_BASELINE, call -> models.setBaseline(call.context(), call.name(), call.request()));
+        router.bind(
+                ModelEndpoints.RECALL_MODEL, call -> models.recallModel(call.context(), call.name(), call.request()));
+    }
+}
