@@ -12,6 +12,10 @@ public final class RobotLimits {
     public static final int MAX_UNACKNOWLEDGED_SUMMARIES = 512;
 
     public static final int MAX_REPORTS_PER_BLOCK = 4096;
+
+    /** The largest number of revert orders in one message. */
+    public static final int MAX_CARRIED_ORDERS = 8;
+
     /** The credit of the bulk lane: the largest sum of {@link #getBlockCost} over a connection's unacknowledged blocks. */
     public static final int BULK_WINDOW_BYTES = 16 * 1024;
     /** The longest interval of a report or a summary. */

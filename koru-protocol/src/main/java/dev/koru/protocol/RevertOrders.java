@@ -1,0 +1,21 @@
+package dev.koru.protocol;
+
+import dev.koru.protocol.wire.RevertOrder;
+import java.util.Collections;
+
+/** The scope of a revert order. Agents, gateways and the history checker share it; {@code specs/revert-scope.pml} checks it. */
+public final class RevertOrders {
+    /** The largest order without its command. A robot's message has room for the orders that it may carry. */
+    public static final int MAX_ORDER_BYTES = 6 * 1024;
+
+    private RevertOrders() {}
+
+    public static boolean coversCohort(RevertOrder order, int cohortId) {
+        return order.getCohortIdsCount() == 0 || Collections.binarySearch(order.getCohortIdsList(), cohortId) >= 0;
+    }
+
+    /** Returns whether {@code order} forbids the model {@code digest} that {@code rolloutId} assigned or promoted. */
+    public static boolean matchesModel(RevertOrder order, String digest, long rolloutId) {
+        return order.getDigest().equals(digest) && (order.getRolloutId() == 0 || order.getRolloutId() == rolloutId);
+    }
+}
