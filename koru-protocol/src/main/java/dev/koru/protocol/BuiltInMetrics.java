@@ -38,7 +38,14 @@ public final class BuiltInMetrics {
 
     private BuiltInMetrics() {}
 
-    private static MetricDefinition createDefinition(int id, String name, String unit, Kind kind, boolean lowerIsWorse) {
-        return MetricDefinition.newBuilder().setId(id).setName(name).setUnit(unit).setKind(kind).setLowerIsWorse(lowerIsWorse).build();
+    private static MetricDefinition createDefinition(
+            int id, String name, String unit, Kind kind, boolean lowerIsWorse) {
+        return MetricDefinition.newBuilder()
+                .setId(id)
+                .setName(name)
+                .setUnit(unit)
+                .setKind(kind)
+                .setLowerIsWorse(lowerIsWorse)
+                .build();
     }
 }

@@ -1,10 +1,10 @@
 package dev.koru.gate.history;
 
-import dev.koru.gate.Metric;
 import dev.koru.gate.StoredFormat;
 import dev.koru.gate.proto.CohortDay;
 import dev.koru.gate.proto.CohortHistory;
 import dev.koru.gate.proto.History;
+import dev.koru.protocol.BuiltInMetrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,9 +104,13 @@ public final class FleetHistory {
                 .setWorkingSeconds(workingSeconds)
                 .setPickAttemptCount(
                         rows.stream().mapToLong(HistoryRow::pickAttemptCount).sum());
-        for (Metric metric : Metric.ALL) {
+        int maxMetricId = rows.stream()
+                .flatMap(row -> row.customCounts().keySet().stream())
+                .reduce(BuiltInMetrics.CRASH, Math::max);
+        for (int id = 0; id <= maxMetricId; id++) {
+            int metricId = id;
             day.addEventCounts(
-                    rows.stream().mapToLong(row -> row.getEventCount(metric)).sum());
+                    rows.stream().mapToLong(row -> row.getEventCount(metricId)).sum());
             day.addExposureSeconds(workingSeconds);
         }
         return day.build();
@@ -114,10 +118,11 @@ public final class FleetHistory {
 
     private static boolean isValid(CohortDay day) {
         return day.getAgeDays() <= MAX_AGE_DAYS
-                && day.getEventCountsCount() == Metric.COUNT
-                && day.getExposureSecondsCount() == Metric.COUNT
+                && day.getEventCountsCount() > BuiltInMetrics.CRASH
+                && day.getExposureSecondsCount() == day.getEventCountsCount()
+                && day.getDistinctCountsList().stream().allMatch(count -> count >= 0)
                 && day.getPickAttemptCount() >= 0
-                && day.getExcessPairCountsCount() == (day.getTested() ? Metric.COUNT : 0)
+                && day.getExcessPairCountsCount() == (day.getTested() ? day.getEventCountsCount() : 0)
                 && day.getExcessPairCountsList().stream().allMatch(Float::isFinite)
                 && day.getExcursionsList().stream()
                         .allMatch(excursion -> isFiniteAndNonnegative(excursion.getLogRatio()))

@@ -1,6 +1,7 @@
 package dev.koru.gate.history;
 
-import dev.koru.gate.Metric;
+import dev.koru.protocol.BuiltInMetrics;
+import java.util.Map;
 
 /**
  * One cohort's incidents in one time bucket, as an operator imports them. Repeats of an event on one robot within a
@@ -10,6 +11,7 @@ import dev.koru.gate.Metric;
  * @param workingSeconds working time, summed over the cohort's robots
  * @param pickAttemptCount 0 if unknown; pick failures are then compared per working time
  * @param silenceCount reporting gaps of 10 s or more; 0 if unknown
+ * @param customCounts the incidents of other metrics, by metric id
  */
 public record HistoryRow(
         int cohortId,
@@ -20,7 +22,8 @@ public record HistoryRow(
         long safetyStopCount,
         long pickFailureCount,
         long pickAttemptCount,
-        long silenceCount) {
+        long silenceCount,
+        Map<Integer, Long> customCounts) {
     private static final long MAX_VALUE = 1_000_000_000_000L;
 
     public HistoryRow {
@@ -32,16 +35,42 @@ public record HistoryRow(
         checkRange("pickFailureCount", (double) pickFailureCount);
         checkRange("pickAttemptCount", (double) pickAttemptCount);
         checkRange("silenceCount", (double) silenceCount);
+        customCounts.forEach((id, count) -> checkRange("The count of metric " + id, (double) count));
+        customCounts = Map.copyOf(customCounts);
     }
 
-    long getEventCount(Metric metric) {
-        return switch (metric) {
-            case TAKEOVER -> takeoverCount;
-            case STUCK -> stuckCount;
-            case SAFETY_STOP -> safetyStopCount;
-            case PICK_FAILURE -> pickFailureCount;
-            case SILENCE -> silenceCount;
-            case CRASH -> 0;
+    /** Creates a row that has only built-in metrics. */
+    public HistoryRow(
+            int cohortId,
+            long startMillis,
+            double workingSeconds,
+            long takeoverCount,
+            long stuckCount,
+            long safetyStopCount,
+            long pickFailureCount,
+            long pickAttemptCount,
+            long silenceCount) {
+        this(
+                cohortId,
+                startMillis,
+                workingSeconds,
+                takeoverCount,
+                stuckCount,
+                safetyStopCount,
+                pickFailureCount,
+                pickAttemptCount,
+                silenceCount,
+                Map.of());
+    }
+
+    long getEventCount(int metricId) {
+        return switch (metricId) {
+            case BuiltInMetrics.TAKEOVER -> takeoverCount;
+            case BuiltInMetrics.STUCK -> stuckCount;
+            case BuiltInMetrics.SAFETY_STOP -> safetyStopCount;
+            case BuiltInMetrics.PICK_FAILURE -> pickFailureCount;
+            case BuiltInMetrics.SILENCE -> silenceCount;
+            default -> customCounts.getOrDefault(metricId, 0L);
         };
     }
 

@@ -1,0 +1,271 @@
+package dev.koru.gate.count;
+
+import dev.koru.gate.proto.CountUpdate;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The cumulative counts of one cohort. A getter without a model sums over all models. */
+public final class CohortCounts {
+    private static final int MAX_MODEL_COUNT = 6;
+
+    /** Bounds the time that one row can take. A cohort's filters pass far fewer events between two updates. */
+    private static final int MAX_ANNOUNCED_EVENT_COUNT = 10_000;
+
+    private record Subscription(CountListener listener, int index) {}
+
+    private final int id;
+    private final FleetCounts fleet;
+    private final MetricSums sums = new MetricSums();
+    private final RecentTotals recentTotals = new RecentTotals(this);
+
+    /** Oldest first. */
+    private ModelCounts[] models = new ModelCounts[0];
+
+    private Subscription[] subscriptions = new Subscription[0];
+    private @Nullable IntUnaryOperator affectedRobotCounter;
+    private boolean known;
+    private long evictionVersion;
+
+    CohortCounts(int id, FleetCounts fleet) {
+        this.id = id;
+        this.fleet = fleet;
+    }
+
+    /** Returns false until the cohort's partition has published it. All counts are 0 until then. */
+    public boolean isKnown() {
+        return known;
+    }
+
+    /** Returns the counts on one model. The result is valid until the counts next change. */
+    public ModelCounts getModel(long modelId) {
+        for (ModelCounts model : models) {
+            if (model.modelId == modelId) {
+                return model;
+            }
+        }
+        return fleet.emptyModel;
+    }
+
+    public MetricSums getSums() {
+        return sums;
+    }
+
+    public RecentTotals getRecentTotals() {
+        return recentTotals;
+    }
+
+    public int getRobotCount(RobotGauge gauge) {
+        int count = 0;
+        for (ModelCounts model : models) {
+            count += model.getRobotCount(gauge);
+        }
+        return count;
+    }
+
+    public double getWorkingSeconds() {
+        double seconds = 0;
+        for (ModelCounts model : models) {
+            seconds += model.getWorkingSeconds();
+        }
+        return seconds;
+    }
+
+    /** Returns the number of events that passed both filters. */
+    public long getEventCount(int metricId) {
+        return getCount(metricId, IncidentKind.TIMELY) + getCount(metricId, IncidentKind.UNTIMED);
+    }
+
+    public long getDebouncedCount(int metricId) {
+        return getEventCount(metricId) + getCount(metricId, IncidentKind.REPEAT);
+    }
+
+    /** Returns the number of events of a {@code kind} other than {@link IncidentKind#DROPPED}. */
+    public long getCount(int metricId, IncidentKind kind) {
+        long count = 0;
+        for (ModelCounts model : models) {
+            count += model.getCount(metricId, kind);
+        }
+        return count;
+    }
+
+    public long getRawCount(int metricId) {
+        long count = 0;
+        for (ModelCounts model : models) {
+            count += model.getRawCount(metricId);
+        }
+        return count;
+    }
+
+    /** Returns how many robots had an event in the 15 minutes before the latest event on {@code modelId}. */
+    public int countAffectedRobots(int metricId, long modelId) {
+        return affectedRobotCounter == null
+                ? getModel(modelId).getPublishedAffectedCount(metricId)
+                : affectedRobotCounter.applyAsInt(metricId);
+    }
+
+    /** Sends each later change to {@code listener}, with {@code index} as the cohort. */
+    public void subscribe(CountListener listener, int index) {
+        subscriptions = Arrays.copyOf(subscriptions, subscriptions.length + 1);
+        subscriptions[subscriptions.length - 1] = new Subscription(listener, index);
+    }
+
+    public void unsubscribe(CountListener listener) {
+        subscriptions = Arrays.stream(subscriptions)
+                .filter(subscription -> !subscription.listener().equals(listener))
+                .toArray(Subscription[]::new);
+    }
+
+    /** Declares that the cohort's robots are counted in this process. */
+    void attachRobots(IntUnaryOperator newAffectedRobotCounter) {
+        affectedRobotCounter = newAffectedRobotCounter;
+        known = true;
+        evictionVersion = ++fleet.version;
+    }
+
+    ModelCounts reserveModel(long modelId) {
+        ModelCounts model = getModel(modelId);
+        return model.equals(fleet.emptyModel) ? addModel(modelId) : model;
+    }
+
+    void addIncident(int metricId, long modelId, IncidentKind kind, long rawCount, long occurredMillis) {
+        reserveModel(modelId).addIncident(metricId, kind, rawCount, occurredMillis);
+        announceIncident(metricId, modelId, kind);
+    }
+
+    void changeRobotCount(long modelId, RobotGauge gauge, int change) {
+        if (reserveModel(modelId).changeRobotCount(gauge, change)) {
+            announceRobotChange();
+        }
+    }
+
+    void addBacklog(long modelId, double seconds) {
+        ModelCounts model = reserveModel(modelId);
+        model.addWorkingSeconds(seconds);
+        model.backlogSeconds += seconds;
+        model.markChanged();
+        announceBacklog(modelId, seconds);
+    }
+
+    /** Announces the work of {@code seconds} in which no update arrived. */
+    void announceGap(double seconds) {
+        for (ModelCounts model : models) {
+            announceBacklog(model.modelId, seconds * model.getRobotCount(RobotGauge.WORKING));
+        }
+    }
+
+    /** Puts the working time and sums of reporting robots in the next update. */
+    void markWorkChanged() {
+        for (ModelCounts model : models) {
+            if (model.getRobotCount(RobotGauge.REPORTING) > 0) {
+                model.markChanged();
+            }
+        }
+    }
+
+    void writeRow(CountUpdate.Builder update, long sinceVersion) {
+        boolean complete = evictionVersion > sinceVersion;
+        boolean changed = complete;
+        for (ModelCounts model : models) {
+            changed |= model.version > sinceVersion;
+        }
+        if (!changed) {
+            return;
+        }
+        CountUpdate.Cohort.Builder row =
+                CountUpdate.Cohort.newBuilder().setCohortId(id).setListsAllModels(complete);
+        for (ModelCounts model : models) {
+            if (complete || model.version > sinceVersion) {
+                row.addModels(model.createRow(sinceVersion, metricId -> countAffectedRobots(metricId, model.modelId)));
+            }
+        }
+        sums.writeRow(row);
+        update.addCohorts(row);
+    }
+
+    /** Copies {@code row}, and announces what it adds. The first row is history, and announces no event. */
+    void applyRow(CountUpdate.Cohort row, long clockOffsetMillis) {
+        if (row.getListsAllModels()) {
+            models = Arrays.stream(models)
+                    .filter(model ->
+                            row.getModelsList().stream().anyMatch(listed -> listed.getModelId() == model.modelId))
+                    .toArray(ModelCounts[]::new);
+        }
+        for (CountUpdate.Model modelRow : row.getModelsList()) {
+            ModelCounts model = reserveModel(modelRow.getModelId());
+            boolean announces = known && model.modelId != ModelCounts.RETIRED_MODEL_ID;
+            double backlogSeconds = modelRow.getBacklogSeconds() - model.backlogSeconds;
+            if (model.applyWork(modelRow)) {
+                announceRobotChange();
+            }
+            for (CountUpdate.Incidents incidents : modelRow.getIncidentsList()) {
+                applyIncidents(model, incidents, clockOffsetMillis, announces);
+            }
+            announceBacklog(model.modelId, announces ? backlogSeconds : 0);
+        }
+        sums.applyRow(row, known, fleet.getTimeMillis());
+        if (!known) {
+            known = true;
+            recentTotals.reset(fleet.getTimeMillis());
+        }
+    }
+
+    int getMetricIdLimit() {
+        int limit = 0;
+        for (ModelCounts model : models) {
+            limit = Math.max(limit, model.getMetricIdLimit());
+        }
+        return limit;
+    }
+
+    private void applyIncidents(
+            ModelCounts model, CountUpdate.Incidents row, long clockOffsetMillis, boolean announces) {
+        int metricId = row.getMetricId();
+        long[] increases = new long[IncidentKind.STORED.size()];
+        Arrays.setAll(
+                increases, kind -> row.getKindCounts(kind) - model.getCount(metricId, IncidentKind.STORED.get(kind)));
+        model.applyIncidents(row, clockOffsetMillis);
+        for (int kind = 0; announces && kind < increases.length; kind++) {
+            for (long i = Math.min(increases[kind], MAX_ANNOUNCED_EVENT_COUNT); i > 0; i--) {
+                announceIncident(metricId, model.modelId, IncidentKind.STORED.get(kind));
+            }
+        }
+        announceIncident(metricId, model.modelId, IncidentKind.DROPPED);
+    }
+
+    private ModelCounts addModel(long modelId) {
+        if (affectedRobotCounter != null
+                && models.length >= MAX_MODEL_COUNT
+                && modelId != ModelCounts.RETIRED_MODEL_ID) {
+            Arrays.stream(models).filter(ModelCounts::isEvictable).findFirst().ifPresent(this::evictModel);
+        }
+        ModelCounts model = new ModelCounts(fleet, modelId);
+        models = Arrays.copyOf(models, models.length + 1);
+        models[models.length - 1] = model;
+        return model;
+    }
+
+    private void evictModel(ModelCounts evicted) {
+        models = Arrays.stream(models).filter(model -> !model.equals(evicted)).toArray(ModelCounts[]::new);
+        reserveModel(ModelCounts.RETIRED_MODEL_ID).addCounts(evicted);
+        evictionVersion = ++fleet.version;
+    }
+
+    private void announceIncident(int metricId, long modelId, IncidentKind kind) {
+        for (Subscription subscription : subscriptions) {
+            subscription.listener().onIncident(subscription.index(), metricId, modelId, kind);
+        }
+    }
+
+    private void announceBacklog(long modelId, double seconds) {
+        for (int i = 0; seconds > 0 && i < subscriptions.length; i++) {
+            subscriptions[i].listener().onBacklog(subscriptions[i].index(), modelId, seconds);
+        }
+    }
+
+    private void announceRobotChange() {
+        for (Subscription subscription : subscriptions) {
+            subscription.listener().onRobotChange(subscription.index());
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.koru.gate.count;
+
+import com.google.protobuf.ByteString;
+import dev.koru.gate.StoredFormat;
+import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.CohortDay;
+import dev.koru.gate.proto.CohortHistory;
+import dev.koru.gate.proto.CounterSnapshot;
+import dev.koru.gate.proto.ReleasedSnapshot;
+import dev.koru.protocol.BuiltInMetrics;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Divides a cohort's counts on its known-good model into days. A day without such work is skipped, so time on a candidate
+ * never ages the history out.
+ */
+final class DayRecorder {
+    // Totals are the working seconds and the pick attempts, then the debounced and the counted events of each metric
+    // id.
+    private static final int SECONDS = 0;
+    private static final int PICK_ATTEMPTS = 1;
+    private static final int FIRST_METRIC = 2;
+
+    private final CohortCounts counts;
+    private long modelId = CountedCohort.ANY_MODEL;
+    private double[] openDay = new double[0];
+
+    /** The totals up to which {@link #openDay} has been recorded. */
+    private double[] recordedTotals = new double[0];
+
+    /** A serialized {@link CohortHistory}, which takes a quarter of the memory of the parsed days. */
+    private ByteString closedDays = ByteString.EMPTY;
+
+    DayRecorder(CohortCounts counts) {
+        this.counts = counts;
+    }
+
+    static List<CohortDay> parseDays(ByteString encoded) {
+        return StoredFormat.parseMessage("history", CohortHistory.parser(), encoded)
+                .getDaysList();
+    }
+
+    void setModelId(long newModelId) {
+        if (newModelId != modelId) {
+            openDay = computeOpenDay();
+            modelId = newModelId;
+            recordedTotals = readTotals();
+        }
+    }
+
+    /** The result lists all days up to now, newest first, on any thread. */
+    Supplier<List<CohortDay>> captureDays() {
+        double[] totals = computeOpenDay();
+        ByteString capturedDays = closedDays;
+        return () -> Stream.concat(
+                        totals[SECONDS] > 0 ? Stream.of(createDay(totals)) : Stream.empty(),
+                        parseDays(capturedDays).stream())
+                .toList();
+    }
+
+    void closeDay() {
+        // A few robots that lag behind their cohort must not displace full days. Their work joins the next day.
+        double newestSeconds = parseDays(closedDays).stream()
+                .findFirst()
+                .map(CohortDay::getWorkingSeconds)
+                .orElse(0f);
+        if (computeOpenDay()[SECONDS] > newestSeconds / 10) {
+            replaceDays(captureDays().get());
+        }
+    }
+
+    /** Replaces all days by {@code days}, one day older, and opens an empty day. */
+    void replaceDays(List<CohortDay> days) {
+        CohortHistory.Builder history = CohortHistory.newBuilder();
+        days.stream()
+                .filter(day -> day.getAgeDays() < FleetHistory.MAX_AGE_DAYS)
+                .forEach(day -> history.addDays(day.toBuilder().setAgeDays(day.getAgeDays() + 1)));
+        closedDays = history.build().toByteString();
+        openDay = new double[0];
+        recordedTotals = readTotals();
+    }
+
+    void saveState(CounterSnapshot.Cohort.Builder state) {
+        state.setKnownGoodModelId(modelId).setClosedDays(closedDays);
+        Arrays.stream(openDay).forEach(state::addOpenDay);
+        Arrays.stream(recordedTotals).forEach(state::addRecordedTotals);
+    }
+
+    void restoreState(CounterSnapshot.Cohort state) {
+        modelId = state.getKnownGoodModelId();
+        closedDays = state.getClosedDays();
+        openDay =
+                state.getOpenDayList().stream().mapToDouble(Double::doubleValue).toArray();
+        recordedTotals = state.getRecordedTotalsList().stream()
+                .mapToDouble(Double::doubleValue)
+                .toArray();
+    }
+
+    /** Returns the open day of a snapshot of 1197fe1 in this class's layout. Its counted events are an estimate. */
+    static List<Double> convertOpenDay(ReleasedSnapshot.Cohort cohort) {
+        List<Double> totals = new ArrayList<>();
+        totals.add(sumOpenDay(cohort, released -> (double) released.getActiveMillis()) / 1000);
+        totals.add(sumOpenDay(cohort, released -> (double) released.getPickAttemptCount()));
+        IntStream.range(0, cohort.getOpenDay().getEventCountsCount()).forEach(metricId -> {
+            double count = sumOpenDay(cohort, released -> (double) released.getEventCounts(metricId));
+            totals.add(count);
+            totals.add(count * DistinctFilter.getPassingShare(cohort.getRobotsCount()));
+        });
+        return totals;
+    }
+
+    private static double sumOpenDay(ReleasedSnapshot.Cohort cohort, ToDoubleFunction<ReleasedSnapshot.Totals> field) {
+        return field.applyAsDouble(cohort.getOpenDay())
+                + (cohort.hasRecordingStart()
+                        ? field.applyAsDouble(cohort.getTotals()) - field.applyAsDouble(cohort.getRecordingStart())
+                        : 0);
+    }
+
+    private static CohortDay createDay(double[] totals) {
+        CohortDay.Builder day = CohortDay.newBuilder()
+                .setWorkingSeconds((float) totals[SECONDS])
+                .setPickAttemptCount(Math.round(totals[PICK_ATTEMPTS]));
+        for (int index = FIRST_METRIC; index < totals.length; index += 2) {
+            day.addEventCounts(Math.round(totals[index]))
+                    .addDistinctCounts(Math.round(totals[index + 1]))
+                    .addExposureSeconds((float) totals[SECONDS]);
+        }
+        return day.build();
+    }
+
+    private double[] computeOpenDay() {
+        double[] totals = readTotals();
+        double[] recorded = Arrays.copyOf(recordedTotals, totals.length);
+        double[] day = Arrays.copyOf(openDay, totals.length);
+        Arrays.setAll(day, index -> day[index] + Math.max(0, totals[index] - recorded[index]));
+        return day;
+    }
+
+    private double[] readTotals() {
+        boolean anyModel = modelId == CountedCohort.ANY_MODEL;
+        ModelCounts model = counts.getModel(modelId);
+        int metricIdLimit = Math.max(BuiltInMetrics.CRASH + 1, counts.getMetricIdLimit());
+        double[] totals = new double[FIRST_METRIC + 2 * metricIdLimit];
+        totals[SECONDS] = anyModel ? counts.getWorkingSeconds() : model.getWorkingSeconds();
+        totals[PICK_ATTEMPTS] = counts.getSums().getDenominator(BuiltInMetrics.PICK_FAILURE);
+        for (int metricId = 0; metricId < metricIdLimit; metricId++) {
+            totals[FIRST_METRIC + 2 * metricId] =
+                    (double) (anyModel ? counts.getDebouncedCount(metricId) : model.getDebouncedCount(metricId));
+            totals[FIRST_METRIC + 2 * metricId + 1] =
+                    (double) (anyModel ? counts.getEventCount(metricId) : model.getEventCount(metricId));
+        }
+        return totals;
+    }
+}

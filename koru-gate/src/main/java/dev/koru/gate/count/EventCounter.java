@@ -1,0 +1,273 @@
+package dev.koru.gate.count;
+
+import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.CohortDay;
+import dev.koru.gate.proto.CounterSnapshot;
+import dev.koru.protocol.BuiltInMetrics;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Filters the events of robots into {@link FleetCounts}, and records history. Every event counts under the model that its
+ * robot ran. A call for one robot takes constant time and ignores an unknown robot. Not thread-safe.
+ */
+public final class EventCounter {
+    /** An event that is older on arrival is {@link IncidentKind#UNTIMED}. */
+    static final long MAX_TIMELY_AGE_MILLIS = 60_000;
+
+    private final FleetCounts counts;
+    private final Map<Integer, TrackedCohort> cohorts = new TreeMap<>();
+    private final Set<TrackedRobot> crashedRobots = new LinkedHashSet<>();
+    private final PostedIncidentQueue postedIncidents = new PostedIncidentQueue();
+    private @Nullable TrackedRobot[] robotsById = new TrackedRobot[0];
+    private @Nullable MetricSums[] sumsByCohortId = new MetricSums[0];
+
+    /** Creates a counter that writes to {@code counts}, where working robots add working time as its clock advances. */
+    public EventCounter(FleetCounts counts) {
+        this.counts = counts;
+    }
+
+    /**
+     * Replaces the inventory. Cohorts and robots that remain keep their state.
+     *
+     * @throws IllegalArgumentException if an id is negative or duplicated
+     */
+    public void configure(List<CountedCohort> specs) {
+        BitSet cohortIds = collectIds("Cohort", specs.stream().mapToInt(CountedCohort::id));
+        BitSet robotIds = collectIds(
+                "Robot",
+                specs.stream().flatMap(spec -> spec.robotIds().stream()).mapToInt(Integer::intValue));
+        for (TrackedRobot robot : robotsById) {
+            if (robot != null && !robotIds.get(robot.id)) {
+                robot.changeGauges(-1);
+                crashedRobots.remove(robot);
+                robotsById[robot.id] = null;
+            }
+        }
+        robotsById = Arrays.copyOf(robotsById, robotIds.length());
+        sumsByCohortId = new MetricSums[cohortIds.length()];
+        for (CountedCohort spec : specs) {
+            TrackedCohort cohort = cohorts.computeIfAbsent(spec.id(), id -> new TrackedCohort(id, counts));
+            sumsByCohortId[spec.id()] = cohort.counts.getSums();
+            cohort.history.setModelId(spec.knownGoodModelId());
+            cohort.robots.clear();
+            spec.robotIds().forEach(robotId -> attachRobot(robotId, cohort));
+        }
+        cohorts.keySet().removeIf(id -> !cohortIds.get(id));
+        counts.retainCohorts(cohorts.keySet());
+    }
+
+    /** Moves the clock forward. An earlier {@code nowMillis} has no effect. */
+    public void advanceTime(long nowMillis) {
+        long previousMillis = counts.getTimeMillis();
+        if (nowMillis <= previousMillis) {
+            return;
+        }
+        counts.advanceTime(nowMillis);
+        if (nowMillis / FleetHistory.DAY_MILLIS > previousMillis / FleetHistory.DAY_MILLIS) {
+            cohorts.values().forEach(cohort -> cohort.history.closeDay());
+        }
+        if (nowMillis / 1000 > previousMillis / 1000) {
+            postedIncidents.releaseIncidents(nowMillis, this::countPostedIncident);
+        }
+        if (nowMillis / 10_000 > previousMillis / 10_000) {
+            crashedRobots.removeIf(robot -> robot.expireCrashes(nowMillis));
+        }
+    }
+
+    /** Records that a robot reports, whether it works, and the model that it runs. */
+    public void setRobotState(int robotId, boolean working, long modelId) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null) {
+            robot.setState(working ? TrackedRobot.Activity.WORKING : TrackedRobot.Activity.IDLE, modelId);
+        }
+    }
+
+    /** Records that a robot's reports have timed out. That is an incident if it was working. */
+    public void markSilent(int robotId) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null && robot.getActivity() == TrackedRobot.Activity.WORKING) {
+            robot.setState(TrackedRobot.Activity.SILENT, robot.getModelId());
+            if (robot.cohort.acceptSilence(counts.getTimeMillis())) {
+                countEvents(robot, BuiltInMetrics.SILENCE, robot.getModelId(), counts.getTimeMillis(), 1, false);
+            }
+        } else if (robot != null && robot.isReporting()) {
+            markOffline(robotId);
+        }
+    }
+
+    /** Records that a robot has stopped reporting for a reason that is no evidence, such as an orderly shutdown. */
+    public void markOffline(int robotId) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null) {
+            robot.setState(TrackedRobot.Activity.OFFLINE, robot.getModelId());
+        }
+    }
+
+    /** Counts one raw event that occurred {@code ageMillis} ago, whether or not its robot works. */
+    public void addIncident(int robotId, int metricId, long modelId, long ageMillis) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null) {
+            countEvents(
+                    robot,
+                    metricId,
+                    modelId,
+                    counts.getTimeMillis() - ageMillis,
+                    1,
+                    ageMillis <= MAX_TIMELY_AGE_MILLIS);
+        }
+    }
+
+    /** Counts events that a server reports for a robot. They are raw events at once, and are filtered after a delay. */
+    public void postIncident(int robotId, int metricId, long occurredMillis, long modelId, long count) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null && count > 0) {
+            long pastMillis = Math.min(occurredMillis, counts.getTimeMillis());
+            robot.cohort.counts.addIncident(metricId, modelId, IncidentKind.DROPPED, count, pastMillis);
+            postedIncidents.addIncident(
+                    CounterSnapshot.PostedIncident.newBuilder()
+                            .setRobotId(robotId)
+                            .setMetricId(metricId)
+                            .setModelId(modelId)
+                            .setOccurredMillis(pastMillis)
+                            .build(),
+                    counts.getTimeMillis());
+        }
+    }
+
+    /** Records that the control process crashed on {@code modelId}, failed to load it, or left it after a failure. */
+    public void addCrash(int robotId, long modelId) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null) {
+            robot.addCrash(modelId, counts.getTimeMillis());
+            crashedRobots.add(robot);
+            addIncident(robotId, BuiltInMetrics.CRASH, modelId, 0);
+        }
+    }
+
+    /** Records that an agent has just restarted without an orderly stop. A power cut does that too, so it is a silence. */
+    public void addRestart(int robotId, long modelId) {
+        addIncident(robotId, BuiltInMetrics.SILENCE, modelId, 0);
+    }
+
+    /** Adds working time that arrives after a gap. Call it after adding the events of that time. */
+    public void addLateWork(int robotId, long modelId, double workingSeconds) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null) {
+            robot.cohort.counts.addBacklog(modelId, workingSeconds);
+        }
+    }
+
+    /** Adds to a cohort's {@link MetricSums}. The attempts of a failure metric are its {@code denominator}. */
+    public void addSums(int cohortId, int metricId, double numerator, double denominator) {
+        MetricSums sums = cohortId < sumsByCohortId.length ? sumsByCohortId[cohortId] : null;
+        if (sums != null) {
+            sums.addSums(metricId, numerator, denominator, counts.getTimeMillis());
+        }
+    }
+
+    /** Captures the history cheaply. The result builds it on any thread. */
+    public Supplier<FleetHistory> captureHistory() {
+        Map<Integer, Supplier<List<CohortDay>>> captures = new HashMap<>();
+        cohorts.forEach((id, cohort) -> captures.put(id, cohort.history.captureDays()));
+        return () -> new FleetHistory(captures.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().get())));
+    }
+
+    /** Replaces the whole history of each cohort that {@code history} has. */
+    public void importHistory(FleetHistory history) {
+        for (TrackedCohort cohort : cohorts.values()) {
+            if (!history.getDays(cohort.id).isEmpty()) {
+                cohort.history.replaceDays(history.getDays(cohort.id));
+            }
+        }
+    }
+
+    @Nullable
+    TrackedRobot findRobot(int robotId) {
+        return robotId >= 0 && robotId < robotsById.length ? robotsById[robotId] : null;
+    }
+
+    Collection<TrackedCohort> getCohorts() {
+        return cohorts.values();
+    }
+
+    /** Counts {@code rawCount} simultaneous events as one incident. */
+    void countEvents(
+            TrackedRobot robot, int metricId, long modelId, long occurredMillis, long rawCount, boolean timely) {
+        IncidentKind kind = robot.debounceEvent(metricId, occurredMillis);
+        if (kind == IncidentKind.REPEAT && robot.cohort.acceptDistinctEvent(robot, metricId)) {
+            kind = timely ? IncidentKind.TIMELY : IncidentKind.UNTIMED;
+        }
+        robot.cohort.counts.addIncident(metricId, modelId, kind, rawCount, occurredMillis);
+    }
+
+    CounterSnapshot.Builder saveState() {
+        CounterSnapshot.Builder state = CounterSnapshot.newBuilder().setCounts(counts.createUpdate(0));
+        cohorts.values().forEach(cohort -> state.addCohorts(cohort.saveState()));
+        postedIncidents.saveState(state);
+        return state;
+    }
+
+    void restoreState(CounterSnapshot state) {
+        counts.applyUpdate(0, state.getCounts(), state.getCounts().getTimeMillis());
+        configure(state.getCohortsList().stream()
+                .map(cohort -> new CountedCohort(
+                        cohort.getId(),
+                        cohort.getKnownGoodModelId(),
+                        cohort.getRobotsList().stream()
+                                .map(CounterSnapshot.Robot::getId)
+                                .toList()))
+                .toList());
+        for (CounterSnapshot.Cohort saved : state.getCohortsList()) {
+            TrackedCohort cohort = Objects.requireNonNull(cohorts.get(saved.getId()));
+            cohort.restoreState(saved);
+            cohort.robots.stream().filter(TrackedRobot::hasRecentCrash).forEach(crashedRobots::add);
+        }
+        postedIncidents.restoreState(state);
+    }
+
+    private static BitSet collectIds(String subject, IntStream ids) {
+        BitSet seenIds = new BitSet();
+        ids.forEach(id -> {
+            if (id < 0 || seenIds.get(id)) {
+                throw new IllegalArgumentException(subject + " id " + id + " is negative or duplicated");
+            }
+            seenIds.set(id);
+        });
+        return seenIds;
+    }
+
+    private void attachRobot(int robotId, TrackedCohort cohort) {
+        TrackedRobot robot = robotsById[robotId];
+        if (robot == null) {
+            robot = new TrackedRobot(robotId, cohort);
+            robotsById[robotId] = robot;
+        } else if (!robot.cohort.equals(cohort)) {
+            robot.changeGauges(-1);
+            robot.cohort = cohort;
+            robot.changeGauges(1);
+        }
+        cohort.robots.add(robot);
+    }
+
+    private void countPostedIncident(CounterSnapshot.PostedIncident incident) {
+        TrackedRobot robot = findRobot(incident.getRobotId());
+        if (robot != null) {
+            countEvents(robot, incident.getMetricId(), incident.getModelId(), incident.getOccurredMillis(), 0, false);
+        }
+    }
+}

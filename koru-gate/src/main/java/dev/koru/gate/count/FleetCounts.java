@@ -1,0 +1,100 @@
+package dev.koru.gate.count;
+
+import dev.koru.gate.StoredFormat;
+import dev.koru.gate.proto.CountUpdate;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The latest counts of every cohort. A controller replica has one, which all of its gates read. It is rebuilt from the
+ * partitions' updates, so nothing in it is stored. Not thread-safe.
+ */
+public final class FleetCounts {
+    static final int FORMAT_VERSION = 1;
+
+    /** An update that covers more time than this is a backlog. */
+    private static final long MAX_UPDATE_INTERVAL_MILLIS = 1000;
+
+    /** For this long after an update, older ones come from a stale replica. Later, the partition's clock was reset. */
+    private static final long STALE_UPDATE_TIMEOUT_MILLIS = 60_000;
+
+    private static final class Partition {
+        final BitSet cohortIds = new BitSet();
+        long logMillis;
+        long arrivalMillis;
+    }
+
+    final boolean extrapolates;
+    final ModelCounts emptyModel = new ModelCounts(this, ModelCounts.RETIRED_MODEL_ID);
+    long version;
+    private final Map<Integer, CohortCounts> cohorts = new TreeMap<>();
+    private final Map<Integer, Partition> partitions = new HashMap<>();
+    private long timeMillis;
+
+    public FleetCounts() {
+        this(true);
+    }
+
+    FleetCounts(boolean extrapolates) {
+        this.extrapolates = extrapolates;
+    }
+
+    /**
+     * Applies the next update of a partition's stream, which must begin with a complete update.
+     *
+     * @param nowMillis the clock that the gates get
+     * @throws IllegalArgumentException if {@code update} has another format version
+     */
+    public void applyUpdate(int partitionId, CountUpdate update, long nowMillis) {
+        StoredFormat.checkVersion("count update", update.getFormatVersion(), FORMAT_VERSION);
+        advanceTime(nowMillis);
+        Partition partition = partitions.computeIfAbsent(partitionId, id -> new Partition());
+        long intervalMillis = partition.cohortIds.isEmpty() ? 0 : update.getTimeMillis() - partition.logMillis;
+        if (intervalMillis < 0 && timeMillis - partition.arrivalMillis < STALE_UPDATE_TIMEOUT_MILLIS) {
+            return;
+        }
+        partition.logMillis = update.getTimeMillis();
+        partition.arrivalMillis = timeMillis;
+        for (CountUpdate.Cohort row : update.getCohortsList()) {
+            partition.cohortIds.set(row.getCohortId());
+            getCohort(row.getCohortId()).applyRow(row, timeMillis - update.getTimeMillis());
+        }
+        if (intervalMillis > MAX_UPDATE_INTERVAL_MILLIS) {
+            partition.cohortIds.stream().forEach(id -> getCohort(id).announceGap((double) intervalMillis / 1000));
+        }
+    }
+
+    /** Returns the counts of a cohort, as a view that stays current. */
+    public CohortCounts getCohort(int cohortId) {
+        return cohorts.computeIfAbsent(cohortId, id -> new CohortCounts(id, this));
+    }
+
+    /** Moves the clock forward. An earlier {@code nowMillis} has no effect. */
+    public void advanceTime(long nowMillis) {
+        long previousMillis = timeMillis;
+        timeMillis = Math.max(timeMillis, nowMillis);
+        if (timeMillis / RecentTotals.DECAY_INTERVAL_MILLIS > previousMillis / RecentTotals.DECAY_INTERVAL_MILLIS) {
+            cohorts.values().forEach(cohort -> cohort.getRecentTotals().decay(timeMillis));
+        }
+    }
+
+    public long getTimeMillis() {
+        return timeMillis;
+    }
+
+    void retainCohorts(Set<Integer> cohortIds) {
+        cohorts.keySet().retainAll(cohortIds);
+    }
+
+    CountUpdate createUpdate(long sinceVersion) {
+        CountUpdate.Builder update =
+                CountUpdate.newBuilder().setFormatVersion(FORMAT_VERSION).setTimeMillis(timeMillis);
+        if (version > sinceVersion) {
+            cohorts.values().forEach(cohort -> cohort.writeRow(update, sinceVersion));
+        }
+        return update.build();
+    }
+}

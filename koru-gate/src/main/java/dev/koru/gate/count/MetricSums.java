@@ -1,0 +1,83 @@
+package dev.koru.gate.count;
+
+import dev.koru.gate.proto.CountUpdate;
+import java.util.Arrays;
+
+/**
+ * One cohort's numerators and denominators, over all models: completions and working seconds, values and their number, or
+ * nothing and attempts. Each has a cumulative total, and a recent one that decays with a time constant of 5 minutes.
+ */
+public final class MetricSums {
+    private static final double RECENT_MILLIS = 300_000;
+    private static final int NUMERATOR = 0;
+    private static final int DENOMINATOR = 1;
+    private static final int RECENT_NUMERATOR = 2;
+    private static final int RECENT_DENOMINATOR = 3;
+    private static final int UPDATED_MILLIS = 4;
+    private static final int FIELD_COUNT = 5;
+
+    private double[] values = new double[0];
+
+    MetricSums() {}
+
+    public double getNumerator(int metricId) {
+        return getValue(metricId, NUMERATOR);
+    }
+
+    public double getDenominator(int metricId) {
+        return getValue(metricId, DENOMINATOR);
+    }
+
+    public double getRecentNumerator(int metricId) {
+        return getValue(metricId, RECENT_NUMERATOR);
+    }
+
+    public double getRecentDenominator(int metricId) {
+        return getValue(metricId, RECENT_DENOMINATOR);
+    }
+
+    void addSums(int metricId, double numerator, double denominator, long nowMillis) {
+        int offset = metricId * FIELD_COUNT;
+        if (offset >= values.length) {
+            values = Arrays.copyOf(values, offset + FIELD_COUNT);
+        }
+        double decay =
+                RECENT_MILLIS / (RECENT_MILLIS + Math.max(0, (double) nowMillis - values[offset + UPDATED_MILLIS]));
+        values[offset + NUMERATOR] += numerator;
+        values[offset + DENOMINATOR] += denominator;
+        values[offset + RECENT_NUMERATOR] = decay * values[offset + RECENT_NUMERATOR] + numerator;
+        values[offset + RECENT_DENOMINATOR] = decay * values[offset + RECENT_DENOMINATOR] + denominator;
+        values[offset + UPDATED_MILLIS] = (double) nowMillis;
+    }
+
+    void writeRow(CountUpdate.Cohort.Builder row) {
+        for (int metricId = 0; metricId < values.length / FIELD_COUNT; metricId++) {
+            if (getDenominator(metricId) > 0 || getNumerator(metricId) > 0) {
+                row.addSumMetricIds(metricId).addSums(getNumerator(metricId)).addSums(getDenominator(metricId));
+            }
+        }
+    }
+
+    /** Sets the totals to those of {@code row}. Their increase is recent only if the row {@code continues} earlier ones. */
+    void applyRow(CountUpdate.Cohort row, boolean continues, long nowMillis) {
+        for (int i = 0; i < row.getSumMetricIdsCount(); i++) {
+            int metricId = row.getSumMetricIds(i);
+            double numerator = row.getSums(2 * i);
+            double denominator = row.getSums(2 * i + 1);
+            boolean recent =
+                    continues && numerator >= getNumerator(metricId) && denominator >= getDenominator(metricId);
+            addSums(
+                    metricId,
+                    recent ? numerator - getNumerator(metricId) : 0,
+                    recent ? denominator - getDenominator(metricId) : 0,
+                    nowMillis);
+            values[metricId * FIELD_COUNT + NUMERATOR] = numerator;
+            values[metricId * FIELD_COUNT + DENOMINATOR] = denominator;
+        }
+    }
+
+    private double getValue(int metricId, int field) {
+        int index = metricId * FIELD_COUNT + field;
+        return index < values.length ? values[index] : 0;
+    }
+}

@@ -1,0 +1,192 @@
+package dev.koru.gate.count;
+
+import dev.koru.gate.proto.CountUpdate;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/** The cumulative counts of one cohort on one model. */
+public final class ModelCounts {
+    /** The model under which the counts of evicted models are kept, so that a cohort's totals never fall. */
+    static final long RETIRED_MODEL_ID = -1;
+
+    // The fields of one metric in values. The counts by IncidentKind come first.
+    private static final int RAW_COUNT = 4;
+    private static final int LAST_EVENT_MILLIS = 5;
+    private static final int AFFECTED_ROBOT_COUNT = 6;
+    private static final int VERSION = 7;
+    private static final int FIELD_COUNT = 8;
+
+    private static final double MAX_UNANNOUNCED_CHANGE = 0.15;
+
+    final long modelId;
+    long version;
+    double backlogSeconds;
+    private final FleetCounts fleet;
+    private final int[] robotCounts = new int[RobotGauge.ALL.size()];
+    private long[] values = new long[0];
+    private double workingSeconds;
+    private long updatedMillis;
+    private int announcedWorkingCount;
+
+    ModelCounts(FleetCounts fleet, long modelId) {
+        this.fleet = fleet;
+        this.modelId = modelId;
+    }
+
+    public int getRobotCount(RobotGauge gauge) {
+        return robotCounts[gauge.ordinal()];
+    }
+
+    /** Returns the working time. Outside a partition, working robots add to it between updates. */
+    public double getWorkingSeconds() {
+        return fleet.extrapolates
+                ? workingSeconds
+                        + getRobotCount(RobotGauge.WORKING) * 0.001 * (double) (fleet.getTimeMillis() - updatedMillis)
+                : workingSeconds;
+    }
+
+    /** Returns the number of events that passed both filters. */
+    public long getEventCount(int metricId) {
+        return getCount(metricId, IncidentKind.TIMELY) + getCount(metricId, IncidentKind.UNTIMED);
+    }
+
+    public long getDebouncedCount(int metricId) {
+        return getEventCount(metricId) + getCount(metricId, IncidentKind.REPEAT);
+    }
+
+    public long getRawCount(int metricId) {
+        return getValue(metricId, RAW_COUNT);
+    }
+
+    /** Returns when the most recently added event occurred; 0 if there is none. */
+    public long getLastEventMillis(int metricId) {
+        return getValue(metricId, LAST_EVENT_MILLIS);
+    }
+
+    long getCount(int metricId, IncidentKind kind) {
+        return getValue(metricId, kind.ordinal());
+    }
+
+    int getPublishedAffectedCount(int metricId) {
+        return (int) getValue(metricId, AFFECTED_ROBOT_COUNT);
+    }
+
+    void addIncident(int metricId, IncidentKind kind, long rawCount, long occurredMillis) {
+        int offset = reserveMetric(metricId);
+        if (kind != IncidentKind.DROPPED) {
+            values[offset + kind.ordinal()]++;
+        }
+        values[offset + RAW_COUNT] += rawCount;
+        values[offset + LAST_EVENT_MILLIS] = occurredMillis;
+        markChanged();
+        values[offset + VERSION] = version;
+    }
+
+    void addWorkingSeconds(double seconds) {
+        workingSeconds += seconds;
+    }
+
+    /** Returns whether the change is large enough to be announced at once. */
+    boolean changeRobotCount(RobotGauge gauge, int change) {
+        if (gauge == RobotGauge.WORKING) {
+            workingSeconds = getWorkingSeconds();
+            updatedMillis = fleet.getTimeMillis();
+        }
+        robotCounts[gauge.ordinal()] += change;
+        int workingCount = getRobotCount(RobotGauge.WORKING);
+        if (change == 0
+                || (gauge == RobotGauge.WORKING
+                        && Math.abs(workingCount - announcedWorkingCount)
+                                <= MAX_UNANNOUNCED_CHANGE * announcedWorkingCount)) {
+            return false;
+        }
+        announcedWorkingCount = workingCount;
+        markChanged();
+        return true;
+    }
+
+    int getMetricIdLimit() {
+        return values.length / FIELD_COUNT;
+    }
+
+    boolean isEvictable() {
+        return modelId != RETIRED_MODEL_ID && Arrays.stream(robotCounts).allMatch(count -> count == 0);
+    }
+
+    void addCounts(ModelCounts other) {
+        markChanged();
+        workingSeconds += other.workingSeconds;
+        for (int metricId = 0; metricId < other.getMetricIdLimit(); metricId++) {
+            if (other.getValue(metricId, VERSION) > 0) {
+                int offset = reserveMetric(metricId);
+                for (int field = 0; field <= RAW_COUNT; field++) {
+                    values[offset + field] += other.values[offset + field];
+                }
+                values[offset + VERSION] = version;
+            }
+        }
+    }
+
+    void markChanged() {
+        version = ++fleet.version;
+    }
+
+    CountUpdate.Model createRow(long sinceVersion, IntUnaryOperator affectedRobotCounter) {
+        CountUpdate.Model.Builder row = CountUpdate.Model.newBuilder()
+                .setModelId(modelId)
+                .setWorkingSeconds(getWorkingSeconds())
+                .setBacklogSeconds(backlogSeconds);
+        for (int count : robotCounts) {
+            row.addRobotCounts(count);
+        }
+        for (int metricId = 0; metricId < getMetricIdLimit(); metricId++) {
+            if (getValue(metricId, VERSION) > sinceVersion) {
+                CountUpdate.Incidents.Builder incidents = CountUpdate.Incidents.newBuilder()
+                        .setMetricId(metricId)
+                        .setRawCount(getRawCount(metricId))
+                        .setLastEventMillis(getLastEventMillis(metricId))
+                        .setAffectedRobotCount(affectedRobotCounter.applyAsInt(metricId));
+                for (IncidentKind kind : IncidentKind.STORED) {
+                    incidents.addKindCounts(getCount(metricId, kind));
+                }
+                row.addIncidents(incidents);
+            }
+        }
+        return row.build();
+    }
+
+    /** Copies everything but the incidents from {@code row}, and returns whether that must be announced. */
+    boolean applyWork(CountUpdate.Model row) {
+        boolean announce = false;
+        for (RobotGauge gauge : RobotGauge.ALL) {
+            announce |= changeRobotCount(gauge, row.getRobotCounts(gauge.ordinal()) - getRobotCount(gauge));
+        }
+        workingSeconds = row.getWorkingSeconds();
+        backlogSeconds = row.getBacklogSeconds();
+        markChanged();
+        return announce;
+    }
+
+    void applyIncidents(CountUpdate.Incidents row, long clockOffsetMillis) {
+        int offset = reserveMetric(row.getMetricId());
+        for (IncidentKind kind : IncidentKind.STORED) {
+            values[offset + kind.ordinal()] = row.getKindCounts(kind.ordinal());
+        }
+        values[offset + RAW_COUNT] = row.getRawCount();
+        values[offset + LAST_EVENT_MILLIS] = row.getLastEventMillis() + clockOffsetMillis;
+        values[offset + AFFECTED_ROBOT_COUNT] = row.getAffectedRobotCount();
+        values[offset + VERSION] = version;
+    }
+
+    private long getValue(int metricId, int field) {
+        int index = metricId * FIELD_COUNT + field;
+        return index < values.length ? values[index] : 0;
+    }
+
+    private int reserveMetric(int metricId) {
+        if (metricId * FIELD_COUNT >= values.length) {
+            values = Arrays.copyOf(values, (metricId + 1) * FIELD_COUNT);
+        }
+        return metricId * FIELD_COUNT;
+    }
+}

@@ -1,0 +1,172 @@
+package dev.koru.gate.count;
+
+import dev.koru.gate.proto.CounterSnapshot;
+import dev.koru.protocol.BuiltInMetrics;
+import java.util.Arrays;
+
+/** The state of one robot. It keeps its cohort's {@link RobotGauge}s current, and debounces its own events. */
+final class TrackedRobot {
+    /** Earlier than any time, and safe to subtract from one. */
+    static final long NEVER = Long.MIN_VALUE / 4;
+
+    /** For this long, an event makes its robot affected, and a crash can make it failed. */
+    static final long RECENT_MILLIS = 900_000;
+
+    static final long DEBOUNCE_MILLIS = 30_000;
+    private static final long RECOUNT_MILLIS = 60_000;
+
+    /** Ordinals are part of the snapshot format. */
+    enum Activity {
+        /** Never seen, stopped in order, disconnected while idle, or disconnected by a failure of Koru's own. */
+        OFFLINE,
+        IDLE,
+        WORKING,
+        SILENT
+    }
+
+    final int id;
+    TrackedCohort cohort;
+    long lastSummaryMillis = NEVER;
+    long lastArrivalMillis = NEVER;
+    private Activity activity = Activity.OFFLINE;
+    private long modelId;
+    private long crashedModelId;
+    private int crashCount;
+    private long lastCrashMillis;
+
+    /** By metric id, the times of the last event and of the last one that was not dropped. */
+    private long[] eventMillis = new long[0];
+
+    TrackedRobot(int id, TrackedCohort cohort) {
+        this.id = id;
+        this.cohort = cohort;
+        reserveMetric(BuiltInMetrics.PICK_FAILURE);
+    }
+
+    Activity getActivity() {
+        return activity;
+    }
+
+    long getModelId() {
+        return modelId;
+    }
+
+    boolean isReporting() {
+        return activity == Activity.WORKING || activity == Activity.IDLE;
+    }
+
+    boolean hasRecentCrash() {
+        return crashCount > 0;
+    }
+
+    void setState(Activity newActivity, long newModelId) {
+        if (newActivity == activity && newModelId == modelId) {
+            return;
+        }
+        if (newModelId == modelId
+                && isReporting()
+                && (newActivity == Activity.WORKING || newActivity == Activity.IDLE)) {
+            activity = newActivity;
+            cohort.counts.changeRobotCount(modelId, RobotGauge.WORKING, activity == Activity.WORKING ? 1 : -1);
+            return;
+        }
+        changeGauges(-1);
+        activity = newActivity;
+        modelId = newModelId;
+        changeGauges(1);
+    }
+
+    void addCrash(long newCrashedModelId, long nowMillis) {
+        changeGauges(-1);
+        crashCount = newCrashedModelId == crashedModelId && crashCount > 0 ? 2 : 1;
+        crashedModelId = newCrashedModelId;
+        lastCrashMillis = nowMillis;
+        changeGauges(1);
+    }
+
+    /** Forgets crashes that are no longer recent, and returns whether none is left. */
+    boolean expireCrashes(long nowMillis) {
+        if (nowMillis - lastCrashMillis > RECENT_MILLIS) {
+            changeGauges(-1);
+            crashCount = 0;
+            changeGauges(1);
+        }
+        return crashCount == 0;
+    }
+
+    /** Adds the robot to the gauges of its state ({@code change} 1), or removes it from them (-1). */
+    void changeGauges(int change) {
+        if (isReporting()) {
+            cohort.counts.changeRobotCount(modelId, RobotGauge.REPORTING, change);
+        }
+        if (activity == Activity.WORKING) {
+            cohort.counts.changeRobotCount(modelId, RobotGauge.WORKING, change);
+        } else if (activity == Activity.SILENT) {
+            cohort.counts.changeRobotCount(modelId, RobotGauge.SILENT, change);
+        }
+        if (crashCount > (modelId == crashedModelId ? 1 : 0)) {
+            cohort.counts.changeRobotCount(crashedModelId, RobotGauge.FAILED, change);
+        }
+    }
+
+    /** Records an event. Returns {@link IncidentKind#REPEAT} if it starts a burst, pending the distinct filter. */
+    IncidentKind debounceEvent(int metricId, long occurredMillis) {
+        int index = reserveMetric(metricId);
+        boolean startsBurst = Math.abs(occurredMillis - eventMillis[index]) >= DEBOUNCE_MILLIS;
+        eventMillis[index] = occurredMillis;
+        if (!startsBurst && Math.abs(occurredMillis - eventMillis[index + 1]) < RECOUNT_MILLIS) {
+            return IncidentKind.DROPPED;
+        }
+        eventMillis[index + 1] = occurredMillis;
+        return startsBurst ? IncidentKind.REPEAT : IncidentKind.RECOUNT;
+    }
+
+    boolean isAffected(int metricId, long nowMillis) {
+        return 2 * metricId < eventMillis.length && nowMillis - eventMillis[2 * metricId] <= RECENT_MILLIS;
+    }
+
+    CounterSnapshot.Robot saveState() {
+        CounterSnapshot.Robot.Builder state = CounterSnapshot.Robot.newBuilder()
+                .setId(id)
+                .setActivity(activity.ordinal())
+                .setModelId(modelId)
+                .setLastSummaryMillis(lastSummaryMillis)
+                .setLastArrivalMillis(lastArrivalMillis)
+                .setCrashedModelId(crashedModelId)
+                .setCrashCount(crashCount)
+                .setLastCrashMillis(lastCrashMillis);
+        for (int index = 0; index < eventMillis.length; index += 2) {
+            if (eventMillis[index] != NEVER) {
+                state.addEventMetricIds(index / 2)
+                        .addEventMillis(eventMillis[index])
+                        .addEventMillis(eventMillis[index + 1]);
+            }
+        }
+        return state.build();
+    }
+
+    /** Restores a new robot. The gauges are restored with the counts. */
+    void restoreState(CounterSnapshot.Robot state) {
+        activity = Activity.values()[state.getActivity()];
+        modelId = state.getModelId();
+        lastSummaryMillis = state.getLastSummaryMillis();
+        lastArrivalMillis = state.getLastArrivalMillis();
+        crashedModelId = state.getCrashedModelId();
+        crashCount = state.getCrashCount();
+        lastCrashMillis = state.getLastCrashMillis();
+        for (int i = 0; i < state.getEventMetricIdsCount(); i++) {
+            int index = reserveMetric(state.getEventMetricIds(i));
+            eventMillis[index] = state.getEventMillis(2 * i);
+            eventMillis[index + 1] = state.getEventMillis(2 * i + 1);
+        }
+    }
+
+    private int reserveMetric(int metricId) {
+        int length = eventMillis.length;
+        if (2 * metricId >= length) {
+            eventMillis = Arrays.copyOf(eventMillis, 2 * metricId + 2);
+            Arrays.fill(eventMillis, length, eventMillis.length, NEVER);
+        }
+        return 2 * metricId;
+    }
+}
