@@ -2,6 +2,7 @@ package dev.koru.netty;
 
 import dev.koru.runtime.Port;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -15,10 +16,16 @@ public final class FreePorts {
     /** Below the ephemeral range, which the outgoing connections of a simulated fleet can exhaust. */
     private static final String DEFAULT_RANGE = "7000-15999";
 
+    /**
+     * One UDP socket on the base port of each returned block. It keeps other processes from choosing the block before its
+     * node has started, or while that restarts.
+     */
+    private static final List<DatagramSocket> RESERVATIONS = new ArrayList<>();
+
     private FreePorts() {}
 
-    /** Returns the base ports of {@code nodeCount} distinct port blocks that are free now. */
-    public static List<Integer> findBasePorts(int nodeCount) {
+    /** Returns the base ports of {@code nodeCount} distinct port blocks that are free, and reserves them until this process exits. */
+ public static synchronized List<Integer> findBasePorts(int nodeCount) {
         String[] range =
                 System.getenv().getOrDefault("KORU_PORT_RANGE", DEFAULT_RANGE).split("-", 2);
         int firstPort = Integer.parseInt(range[0]);
@@ -30,8 +37,16 @@ public final class FreePorts {
         return basePorts.stream()
                 .filter(basePort ->
                         IntStream.range(basePort, basePort + Port.COUNT).allMatch(FreePorts::isFree))
-                .limit(nodeCount)
+                .filter(FreePorts::tryReserve).limit(nodeCount)
                 .toList();
+    }
+
+    private static boolean tryReserve(int basePort) {
+        try {
+            return RESERVATIONS.add(new DatagramSocket(basePort, InetAddress.getLoopbackAddress()));
+        } catch (IOException reserved) {
+            return false;
+        }
     }
 
     private static boolean isFree(int port) {

@@ -3,6 +3,7 @@ package dev.koru.netty;
 import dev.koru.runtime.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -10,18 +11,18 @@ import java.util.function.Supplier;
 
 /**
  * Starts the TLS handshakes of one event loop a few at a time, so that open connections are served in between. A socket
- * whose peer has given up meanwhile costs no handshake: epoll reports its close although it is not being read. The
+ * whose peer has given up meanwhile costs no handshake. The
  * acceptor's socket limit bounds the queue. Confined to the event loop.
  */
 final class HandshakeQueue {
-    private static final int BATCH_SIZE = 16;
+    private static final int TCP_ESTABLISHED = 1;
+private static final int BATCH_SIZE = 16;
     private static final Duration BATCH_DELAY = Duration.ofMillis(1);
 
     private final EventLoop eventLoop;
     private final Supplier<ChannelHandler> initializerFactory;
     private final Queue<Channel> channels = new ArrayDeque<>();
-    /** The channels that were queued before the previous batch, so that a poll has since reported their state. */
-    private int polledCount;
+    
 
     HandshakeQueue(EventLoop eventLoop, Supplier<ChannelHandler> initializerFactory) {
         this.eventLoop = eventLoop;
@@ -38,17 +39,22 @@ final class HandshakeQueue {
 
     private void startBatch() {
         int startedCount = 0;
-        for (; startedCount < BATCH_SIZE && polledCount > 0; polledCount--) {
+        while (startedCount < BATCH_SIZE && !channels.isEmpty()) {
             Channel channel = channels.remove();
-            if (channel.isActive()) {
+            if (isEstablished(channel)) {
                 channel.pipeline().addLast(initializerFactory.get());
                 channel.config().setAutoRead(true);
                 startedCount++;
             }
         }
-        polledCount = channels.size();
         if (!channels.isEmpty()) {
             eventLoop.schedule(BATCH_DELAY, this::startBatch);
         }
+    }
+
+    /** Asks the kernel, because the event loop can run several timers without polling its sockets in between. */
+    private static boolean isEstablished(Channel channel) {
+        return channel.isActive()
+                && (!(channel instanceof EpollSocketChannel socket) || socket.tcpInfo().state() == TCP_ESTABLISHED);
     }
 }

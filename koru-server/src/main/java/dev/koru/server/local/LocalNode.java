@@ -34,9 +34,7 @@ public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
     public Optional<ProcessHandle> findProcess() {
         try {
             return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile())))
-                    .filter(process -> process.info().arguments().stream()
-                            .flatMap(Stream::of)
-                            .anyMatch(layout.root().toString()::equals));
+                    .filter(process -> readArguments(process).contains(layout.root().toString()));
         } catch (IOException | NumberFormatException noPidFile) {
             return Optional.empty();
         }
@@ -65,6 +63,16 @@ public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
 
     public Path getLogFile() {
         return layout.root().resolve("server.log");
+    }
+
+    /** A process has an executable but no arguments while it is in {@code exec}, as the launcher script is twice. */
+    private static List<String> readArguments(ProcessHandle process) {
+        ProcessHandle.Info info = process.info();
+        for (int attempt = 0; attempt < 100 && info.command().isPresent() && info.arguments().isEmpty(); attempt++) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            info = process.info();
+        }
+        return info.arguments().map(List::of).orElse(List.of());
     }
 
     private Path getPidFile() {
