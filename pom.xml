@@ -32,6 +32,8 @@
   </modules>
 
   <properties>
+    <!-- Test JVMs per module: one for every four cores, and at least one. -->
+    <forkCount>0.25C</forkCount>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
@@ -193,6 +195,7 @@
           <systemPropertyVariables>
             <!-- Fault tests log expected errors. Set this property to info on the command line to see the logs. -->
             <org.slf4j.simpleLogger.defaultLogLevel>off</org.slf4j.simpleLogger.defaultLogLevel>
+            <junit.jupiter.tempdir.cleanup.mode.default>on_success</junit.jupiter.tempdir.cleanup.mode.default>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
         </configuration>
@@ -273,7 +276,14 @@
             <artifactId>maven-failsafe-plugin</artifactId>
             <version>3.5.4</version>
             <configuration>
+              <reuseForks>false</reuseForks>
+              <argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
+              <environmentVariables>
+                <!-- The tests' processes end before the optimizing compiler pays off. -->
+                <KORU_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</KORU_JAVA_OPTIONS>
+              </environmentVariables>
               <systemPropertyVariables>
+                <junit.jupiter.tempdir.cleanup.mode.default>on_success</junit.jupiter.tempdir.cleanup.mode.default>
                 <koru.root>${maven.multiModuleProjectDirectory}</koru.root>
                 <koru.launcher>${maven.multiModuleProjectDirectory}/packaging/bin/koru</koru.launcher>
                 <koru.libraries>${maven.multiModuleProjectDirectory}/koru-cli/target/lib</koru.libraries>
