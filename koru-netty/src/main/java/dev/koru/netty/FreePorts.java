@@ -25,7 +25,7 @@ public final class FreePorts {
     private FreePorts() {}
 
     /** Returns the base ports of {@code nodeCount} distinct port blocks that are free, and reserves them until this process exits. */
- public static synchronized List<Integer> findBasePorts(int nodeCount) {
+    public static synchronized List<Integer> findBasePorts(int nodeCount) {
         String[] range =
                 System.getenv().getOrDefault("KORU_PORT_RANGE", DEFAULT_RANGE).split("-", 2);
         int firstPort = Integer.parseInt(range[0]);
@@ -37,7 +37,8 @@ public final class FreePorts {
         return basePorts.stream()
                 .filter(basePort ->
                         IntStream.range(basePort, basePort + Port.COUNT).allMatch(FreePorts::isFree))
-                .filter(FreePorts::tryReserve).limit(nodeCount)
+                .filter(FreePorts::tryReserve)
+                .limit(nodeCount)
                 .toList();
     }
 

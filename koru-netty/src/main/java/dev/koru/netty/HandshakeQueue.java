@@ -16,13 +16,12 @@ import java.util.function.Supplier;
  */
 final class HandshakeQueue {
     private static final int TCP_ESTABLISHED = 1;
-private static final int BATCH_SIZE = 16;
+    private static final int BATCH_SIZE = 16;
     private static final Duration BATCH_DELAY = Duration.ofMillis(1);
 
     private final EventLoop eventLoop;
     private final Supplier<ChannelHandler> initializerFactory;
     private final Queue<Channel> channels = new ArrayDeque<>();
-    
 
     HandshakeQueue(EventLoop eventLoop, Supplier<ChannelHandler> initializerFactory) {
         this.eventLoop = eventLoop;
@@ -55,6 +54,7 @@ private static final int BATCH_SIZE = 16;
     /** Asks the kernel, because the event loop can run several timers without polling its sockets in between. */
     private static boolean isEstablished(Channel channel) {
         return channel.isActive()
-                && (!(channel instanceof EpollSocketChannel socket) || socket.tcpInfo().state() == TCP_ESTABLISHED);
+                && (!(channel instanceof EpollSocketChannel socket)
+                        || socket.tcpInfo().state() == TCP_ESTABLISHED);
     }
 }

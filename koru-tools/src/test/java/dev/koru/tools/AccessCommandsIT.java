@@ -1,14 +1,15 @@
 package dev.koru.tools;
 
-import org.junit.jupiter.api.Test;
-import dev.koru.cli.common.ExitCodes;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.cli.common.ExitCodes;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs the commands for tokens against server processes. */
 class AccessCommandsIT {
-@RegisterExtension
-static final ClusterExtension cluster = new ClusterExtension();
+    @RegisterExtension
+    static final ClusterExtension cluster = new ClusterExtension();
 
     @Test
     void enforcesTheRoleAndRevocationOfAToken() {
@@ -31,7 +32,8 @@ static final ClusterExtension cluster = new ClusterExtension();
                                 "list",
                                 "--retry-seconds=0",
                                 "--cluster-directory=" + cluster.getDirectory().root(),
-                                "--ca-certificate=" + cluster.getDirectory().root().resolve("operator/robot-ca.crt"))
+                                "--ca-certificate="
+                                        + cluster.getDirectory().root().resolve("operator/robot-ca.crt"))
                         .expectExitCode(ExitCodes.UNAVAILABLE)
                         .errors())
                 .contains("node-ca.crt");

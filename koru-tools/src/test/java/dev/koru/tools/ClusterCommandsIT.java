@@ -1,18 +1,20 @@
 package dev.koru.tools;
 
-import org.junit.jupiter.api.Test;
-import dev.koru.cli.common.ExitCodes;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.cli.common.ExitCodes;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs the {@code cluster} commands against server processes. */
 class ClusterCommandsIT {
-@RegisterExtension
-static final ClusterExtension cluster = new ClusterExtension();
+    @RegisterExtension
+    static final ClusterExtension cluster = new ClusterExtension();
 
     @Test
     void changesOneSettingAndNeverOverwritesABackup() {
-        assertThat(cluster.runCommand("cluster settings --report-retention-days 45", 0).output())
+        assertThat(cluster.runCommand("cluster settings --report-retention-days 45", 0)
+                        .output())
                 .contains("report_retention_days: 45", "grant_ttl_millis: 1000");
         cluster.runCommand("cluster backup ./backup.bin", 0);
         assertThat(cluster.resolvePath("backup.bin")).isNotEmptyFile();

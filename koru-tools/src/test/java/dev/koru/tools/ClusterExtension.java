@@ -1,16 +1,16 @@
 package dev.koru.tools;
 
-import java.util.List;
-import dev.koru.api.fleet.InventoryRow;
-import dev.koru.server.config.ClusterSpec;
-import dev.koru.server.ClusterDirectory;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import dev.koru.api.csv.InventoryCsv;
-import dev.koru.simulator.cluster.DataFiles;
+import dev.koru.api.fleet.InventoryRow;
+import dev.koru.server.ClusterDirectory;
+import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.local.LocalCluster;
+import dev.koru.simulator.cluster.DataFiles;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -29,7 +29,9 @@ final class ClusterExtension implements BeforeAllCallback, AfterAllCallback, Tes
     @Override
     public void beforeAll(ExtensionContext context) throws IOException {
         directory = Files.createTempDirectory(context.getRequiredTestClass().getSimpleName());
-        servers = LocalCluster.create(resolvePath("cluster"), new ClusterSpec(ClusterSpec.createLocal(3, 0).nodes(), 3));
+        servers = LocalCluster.create(
+                resolvePath("cluster"),
+                new ClusterSpec(ClusterSpec.createLocal(3, 0).nodes(), 3));
         servers.start();
         List<InventoryRow> robots = Stream.of("bonn", "lyon", "oslo", "riga", "rome")
                 .flatMap(site ->
@@ -40,7 +42,6 @@ final class ClusterExtension implements BeforeAllCallback, AfterAllCallback, Tes
         Files.writeString(directory.resolve("base.bin"), "base");
         runCommand("model register ./base.bin --name base --known-good", 0);
     }
-
 
     @Override
     public void testFailed(ExtensionContext context, Throwable cause) {

@@ -1,11 +1,13 @@
 package dev.koru.tools;
 
-import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.server.local.KoruLauncher;
 import java.io.IOException;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.koru.server.local.KoruLauncher;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class LauncherIT {
     @Test
     void printsThePackagedVersion() throws IOException {

@@ -1,18 +1,19 @@
 package dev.koru.tools;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.koru.cli.common.ExitCodes;
-import dev.koru.api.json.Json;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
+
+import dev.koru.api.json.Json;
+import dev.koru.cli.common.ExitCodes;
 import dev.koru.server.local.KoruLauncher;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs the {@code rollout} commands against server processes. */
 class RolloutCommandsIT {
-@RegisterExtension
-static final ClusterExtension cluster = new ClusterExtension();
+    @RegisterExtension
+    static final ClusterExtension cluster = new ClusterExtension();
 
     @Test
     void rollsBackAndRetries() throws IOException {
@@ -30,7 +31,9 @@ static final ClusterExtension cluster = new ClusterExtension();
                         .get("state")
                         .asText())
                 .isEqualTo("rolled_back");
-        assertThat(cluster.runCommand("rollout history bonn --json", 0).parseJson().findValuesAsText("kind"))
+        assertThat(cluster.runCommand("rollout history bonn --json", 0)
+                        .parseJson()
+                        .findValuesAsText("kind"))
                 .containsExactly("start", "pause", "resume", "rollback");
         cluster.runCommand("rollout advance bonn --override --reason mistake", ExitCodes.CONFLICT);
         cluster.runCommand("rollout retry bonn --name bonn-2", 0);
@@ -44,7 +47,8 @@ static final ClusterExtension cluster = new ClusterExtension();
         cluster.runCommand("rollout start ./lyon.yaml", 0);
         cluster.runCommand("rollout advance lyon", ExitCodes.CONFLICT);
         cluster.runCommand("rollout advance lyon --override", ExitCodes.INVALID_INPUT);
-        cluster.runCommand("rollout advance lyon --override --reason urgent --expected-revision 99", ExitCodes.CONFLICT);
+        cluster.runCommand(
+                "rollout advance lyon --override --reason urgent --expected-revision 99", ExitCodes.CONFLICT);
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(cluster.runCommand("rollout advance lyon --override --reason urgent --idempotency-key once", 0)
                             .output())
@@ -74,7 +78,8 @@ static final ClusterExtension cluster = new ClusterExtension();
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
             assertThat(Json.MAPPER.readTree(process.getInputStream()))
-                    .isEqualTo(cluster.runCommand("rollout " + verb + " rome --json", 0).parseJson());
+                    .isEqualTo(cluster.runCommand("rollout " + verb + " rome --json", 0)
+                            .parseJson());
         }
     }
 }

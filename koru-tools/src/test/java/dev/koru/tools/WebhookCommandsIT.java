@@ -1,25 +1,26 @@
 package dev.koru.tools;
 
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.koru.server.local.LocalNode;
-import dev.koru.api.json.Json;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Set;
 import com.sun.net.httpserver.HttpServer;
-import java.util.concurrent.atomic.AtomicBoolean;
+import dev.koru.api.json.Json;
+import dev.koru.server.local.LocalNode;
 import java.net.InetAddress;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs the {@code webhook} commands against server processes. */
 class WebhookCommandsIT {
-@RegisterExtension
-static final ClusterExtension cluster = new ClusterExtension();
+    @RegisterExtension
+    static final ClusterExtension cluster = new ClusterExtension();
 
     @Test
     void deliversPendingWebhookEventsAfterTheLeaderIsKilled() throws Exception {

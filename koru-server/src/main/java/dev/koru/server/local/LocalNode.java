@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /** The process of one local node. It outlives its parent, and is found again through its pid file. */
 public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
@@ -34,7 +33,8 @@ public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
     public Optional<ProcessHandle> findProcess() {
         try {
             return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile())))
-                    .filter(process -> readArguments(process).contains(layout.root().toString()));
+                    .filter(process ->
+                            readArguments(process).contains(layout.root().toString()));
         } catch (IOException | NumberFormatException noPidFile) {
             return Optional.empty();
         }
@@ -68,7 +68,9 @@ public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
     /** A process has an executable but no arguments while it is in {@code exec}, as the launcher script is twice. */
     private static List<String> readArguments(ProcessHandle process) {
         ProcessHandle.Info info = process.info();
-        for (int attempt = 0; attempt < 100 && info.command().isPresent() && info.arguments().isEmpty(); attempt++) {
+        for (int attempt = 0;
+                attempt < 100 && info.command().isPresent() && info.arguments().isEmpty();
+                attempt++) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
             info = process.info();
         }
