@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,12 @@ public final class ApiException extends RuntimeException {
 
     public static ApiException conflict(String message) {
         return new ApiException(ErrorCode.CONFLICT, message);
+    }
+
+    /** Creates the refusal of an operation whose {@code consequences}, which are verb phrases, need a confirmation. */
+    public static ApiException unconfirmed(String operation, List<String> consequences) {
+        return conflict(operation + " would " + String.join(", and ", consequences)
+                + "; nothing was changed. To proceed, repeat it with --confirm");
     }
 
     public static ApiException unauthenticated() {

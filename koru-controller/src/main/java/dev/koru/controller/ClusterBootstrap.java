@@ -1,5 +1,6 @@
 package dev.koru.controller;
 
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.Topology;
 import java.time.Instant;
@@ -14,6 +15,7 @@ public record ClusterBootstrap(ClusterSettings settings, Topology topology, Stri
     public static ClusterSettings createDefaultSettings(String clusterId) {
         return ClusterSettings.newBuilder()
                 .setClusterId(clusterId)
+                .setFeatureLevel(FeatureLevels.MIN_WRITTEN)
                 .setGrantTtlMillis(1000)
                 .setLeaseMillis(120_000)
                 .setSiteActivationsPerSecond(100)

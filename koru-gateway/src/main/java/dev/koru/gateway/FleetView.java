@@ -108,6 +108,8 @@ final class FleetView {
                         .setDesired(desired)
                         .setSiteId(robot.siteId())
                         .setCohortId(robot.cohortId())
+                        .setHardwareRevision(
+                                clusterView.fleet().getCohorts(robot.cohortId()).getHardwareRevision())
                         .setGrantTtlMillis(settings.getGrantTtlMillis())
                         .setLeaseMillis(settings.getLeaseMillis()))
                 .build();

@@ -1,6 +1,7 @@
 package dev.koru.gateway;
 
 import dev.koru.cluster.NodeContext;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.Topology;
@@ -64,7 +65,7 @@ final class ModelCache implements ModelServer.Policy {
             Map<String, Long> sizes = new TreeMap<>();
             next.getClusterView().assignments().getStatesList().stream()
                     .flatMap(ModelCache::listModels)
-                    .forEach(model -> sizes.put(model.getDigest(), model.getSizeBytes()));
+                    .forEach(model -> sizes.putAll(Releases.getFileSizes(model)));
             if (!sizes.equals(modelSizes)) {
                 retainModels(sizes);
             }
@@ -113,7 +114,9 @@ final class ModelCache implements ModelServer.Policy {
     }
 
     private static Stream<ModelManifest> listModels(DesiredState state) {
-        return Stream.of(state.getKnownGood(), state.getCandidate(), state.getPrefetch())
+        return Stream.concat(
+                        Stream.of(state.getKnownGood(), state.getCandidate(), state.getPrefetch()),
+                        state.getFallbacksList().stream())
                 .filter(model -> !model.getDigest().isEmpty());
     }
 }

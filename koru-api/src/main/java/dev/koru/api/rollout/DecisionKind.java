@@ -19,6 +19,24 @@ public enum DecisionKind {
     SUSPEND,
     /** The model is revoked, and the cohorts return to their previous model. */
     RECALL,
-    /** A finding with no effect: a shadow verdict, a stage timeout or a local cause. */
-    NOTICE
+    /** A finding with no effect, such as a stage timeout. */
+    NOTICE,
+    /** Cohorts that are no canaries receive the candidate for some periods of the current stage. */
+    DRAW,
+    /** The cohorts begin to alternate between the two models, so that the gate can test a suspicion. */
+    PROBE_START,
+    /** A probe found no harm, and its cohorts return to the new model. */
+    PROBE_CLEAR,
+    /** A probe ended without a verdict. An {@link #EXCLUDE} follows if its cohorts stay on the old model. */
+    PROBE_UNDECIDED,
+    /** A finding with no effect that needs an operator's attention. */
+    PAGE,
+    /** An alarm on which the gate cannot act, for example in shadow mode or with probes turned off. */
+    ALARM,
+    /** The gate stops monitoring a promoted model. */
+    WATCH_END,
+    /** The cohorts leave the rollout and its model, which is not revoked. */
+    EXCLUDE,
+    /** An operator lets the rollout continue after cohort rollbacks. */
+    ACKNOWLEDGE
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.koru.api.Metric;
 import dev.koru.api.Validation;
 import dev.koru.api.fleet.Selector;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param seed seed of the canary selection; random if absent
  * @param shadow whether the gate only records its verdicts, leaving advances and rollbacks to the operator
  * @param allowUnwatched whether cohorts with no controls or no history may become canaries
+ * @param warmUpSeconds time after a switch in which the model is expected to perform worse; the gate does not count it
+ * @param probes whether the gate may return cohorts to the old model to test a suspicion; true if absent
+ * @param watchSeconds time for which the gate monitors the model after its promotion; 7 days if absent
+ * @param maxSwitches limit on a cohort's model switches in 7 days; 60 if absent
+ * @param criticalEvents events of which a number on the new model rolls the rollout back
+ * @param takeOver whether the targets may be taken from active rollouts
  */
 public record RolloutSpec(
         String name,
@@ -31,8 +38,30 @@ public record RolloutSpec(
         @Nullable Long seed,
         boolean shadow,
         boolean allowUnwatched,
-        List<FreezeWindow> freezeWindows) {
+        List<FreezeWindow> freezeWindows,
+        long warmUpSeconds,
+        @JsonSetter(nulls = Nulls.SET) Boolean probes,
+        @JsonSetter(nulls = Nulls.SET) Long watchSeconds,
+        @JsonSetter(nulls = Nulls.SET) Integer maxSwitches,
+        List<CriticalEvent> criticalEvents,
+        boolean takeOver) {
+
     public static final int MAX_STAGE_COUNT = 16;
+    private static final long DEFAULT_WATCH_SECONDS = Duration.ofDays(7).toSeconds();
+    private static final int DEFAULT_MAX_SWITCHES = 60;
+
+    /**
+     * A limit that needs no statistics.
+     *
+     * @param count number of events on the new model, however late they arrive, at which the rollout is rolled back
+     */
+    public record CriticalEvent(
+            String metric, @JsonSetter(nulls = Nulls.FAIL) int count) {
+        public CriticalEvent {
+            Validation.requireName("metric", metric);
+            Validation.requireRange("count", count, 1, Integer.MAX_VALUE);
+        }
+    }
 
     public RolloutSpec {
         Validation.requireName("name", name);
@@ -40,12 +69,68 @@ public record RolloutSpec(
         selector = requireNonNullElse(selector, Selector.ALL);
         stages = stages.isEmpty() ? StageSpec.DEFAULT_STAGES : List.copyOf(stages);
         metrics = List.copyOf(metrics.isEmpty() ? EnumSet.allOf(Metric.class) : EnumSet.copyOf(metrics));
+        probes = requireNonNullElse(probes, true);
+        watchSeconds = requireNonNullElse(watchSeconds, DEFAULT_WATCH_SECONDS);
+        maxSwitches = requireNonNullElse(maxSwitches, DEFAULT_MAX_SWITCHES);
+        Validation.requireRange(
+                "warm_up_seconds", warmUpSeconds, 0, Duration.ofDays(1).toSeconds());
+        Validation.requireRange(
+                "watch_seconds", watchSeconds, 0, Duration.ofDays(365).toSeconds());
+        Validation.requireRange("max_switches", maxSwitches, 4, 10_000);
         validateStages(stages);
+    }
+
+    /** Creates a specification with the default warm-up, probes, watch and switch limit. */
+    public RolloutSpec(
+            String name,
+            String model,
+            Selector selector,
+            List<StageSpec> stages,
+            List<Metric> metrics,
+            @Nullable Long seed,
+            boolean shadow,
+            boolean allowUnwatched,
+            List<FreezeWindow> freezeWindows) {
+        this(
+                name,
+                model,
+                selector,
+                stages,
+                metrics,
+                seed,
+                shadow,
+                allowUnwatched,
+                freezeWindows,
+                0,
+                true,
+                DEFAULT_WATCH_SECONDS,
+                DEFAULT_MAX_SWITCHES,
+                List.of(),
+                false);
     }
 
     /** Creates a specification for the whole fleet with all metrics. */
     public static RolloutSpec of(String name, String model, List<StageSpec> stages, @Nullable Long seed) {
         return new RolloutSpec(name, model, Selector.ALL, stages, List.of(), seed, false, false, List.of());
+    }
+
+    public RolloutSpec withName(String newName) {
+        return new RolloutSpec(
+                newName,
+                model,
+                selector,
+                stages,
+                metrics,
+                seed,
+                shadow,
+                allowUnwatched,
+                freezeWindows,
+                warmUpSeconds,
+                probes,
+                watchSeconds,
+                maxSwitches,
+                criticalEvents,
+                takeOver);
     }
 
     private static void validateStages(List<StageSpec> stages) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param requireApproval whether an operator must approve before the rollout leaves this stage
  * @param maxFleetRateRatio the stage passes once the canary-to-control rate ratio is shown to be below this value
  * @param maxClassRateRatio the same limit for each hardware revision and each task
+ * @param pilotSites sites whose target cohorts all join this stage, in addition to the drawn ones
  */
 public record StageSpec(
         double percent,
@@ -22,7 +23,8 @@ public record StageSpec(
         @Nullable Long timeoutSeconds,
         boolean requireApproval,
         @Nullable Double maxFleetRateRatio,
-        @Nullable Double maxClassRateRatio) {
+        @Nullable Double maxClassRateRatio,
+        List<String> pilotSites) {
     private static final long MAX_DURATION_SECONDS = 365L * 24 * 3600;
     private static final long MAX_RATE_RATIO = 100;
 
@@ -36,6 +38,26 @@ public record StageSpec(
         Validation.requireRange("timeout_seconds", timeoutSeconds, 1, MAX_DURATION_SECONDS);
         Validation.requireRange("max_fleet_rate_ratio", maxFleetRateRatio, 1, MAX_RATE_RATIO);
         Validation.requireRange("max_class_rate_ratio", maxClassRateRatio, 1, MAX_RATE_RATIO);
+    }
+
+    /** Creates a stage without pilot sites. */
+    public StageSpec(
+            double percent,
+            boolean holdback,
+            @Nullable Long minSoakSeconds,
+            @Nullable Long timeoutSeconds,
+            boolean requireApproval,
+            @Nullable Double maxFleetRateRatio,
+            @Nullable Double maxClassRateRatio) {
+        this(
+                percent,
+                holdback,
+                minSoakSeconds,
+                timeoutSeconds,
+                requireApproval,
+                maxFleetRateRatio,
+                maxClassRateRatio,
+                List.of());
     }
 
     public static StageSpec of(double percent, boolean holdback, @Nullable Long minSoakSeconds) {

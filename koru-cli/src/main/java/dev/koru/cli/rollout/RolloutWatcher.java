@@ -35,7 +35,7 @@ final class RolloutWatcher {
             RolloutState state = report.status().state();
             return (this == REVERTED || state == RolloutState.ROLLED_BACK)
                     ? report.hasNoPendingReverts()
-                    : state == RolloutState.PROMOTED;
+                    : !state.isActive();
         }
     }
 

@@ -87,6 +87,7 @@ public final class ModelService implements ModelApi {
         return describeResult(
                 model,
                 requests.saveCommand(requests.createDecision(context, "model.recall", model, request.reason())
+                        .setConfirmed(true)
                         .setRecallModel(model)));
     }
 

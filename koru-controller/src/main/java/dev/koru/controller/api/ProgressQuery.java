@@ -47,7 +47,7 @@ final class ProgressQuery {
         String digest = rollout.getModel().getDigest();
         candidateModelId = ModelDigests.toModelId(digest);
         withdrawals = Withdrawal.listWithdrawals(state, rollout);
-        reachedCohorts = Rollouts.getReachedCohorts(rollout);
+        reachedCohorts = Rollouts.getExposedCohorts(rollout);
         withdrawals.forEach(withdrawal -> reachedCohorts.or(withdrawal.cohortIds()));
         reachedCohorts.stream()
                 .filter(cohortId -> getDesiredDigest(cohortId).equals(digest))

@@ -60,7 +60,7 @@ final class RolloutPlanner {
         Validation.require(
                 !targets.isEmpty(),
                 "the selector matches no robots, or they already run model '" + model.getName() + "'");
-        StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry);
+        StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, spec.takeOver());
     }
 
     RolloutRecord createRollout(FleetHistory history, long rolloutId, long seed) {

@@ -15,8 +15,8 @@ final class ViewBuilder {
     private ClusterView view = ClusterView.EMPTY;
 
     ClusterView buildView(ControllerState state) {
-        // Every change of a rollout that is visible in the view is a decision.
-        boolean unchanged = state.getDecisionsCount() == previousState.getDecisionsCount()
+        // An unchanged rollout keeps its instance, so the comparison is cheap.
+        boolean unchanged = state.getRolloutsList().equals(previousState.getRolloutsList())
                 && state.getStamp().getGeneration() == previousState.getStamp().getGeneration()
                 && state.getLineages().equals(previousState.getLineages());
         previousState = state;
@@ -33,7 +33,7 @@ final class ViewBuilder {
 
     private static MonitoredRollouts buildMonitoredRollouts(ControllerState state) {
         MonitoredRollouts.Builder rollouts = MonitoredRollouts.newBuilder();
-        for (RolloutRecord rollout : Rollouts.listActive(state)) {
+        for (RolloutRecord rollout : Rollouts.listMonitored(state)) {
             rollouts.addRollouts(MonitoredRollout.newBuilder()
                     .setRolloutId(rollout.getId())
                     .setName(rollout.getName())

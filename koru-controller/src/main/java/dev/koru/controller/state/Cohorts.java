@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Queries on the inventory, and conversions of sets of cohort ids. */
@@ -21,6 +22,52 @@ public final class Cohorts {
         BitSet set = new BitSet();
         cohortIds.forEach(set::set);
         return set;
+    }
+
+    public static BitSet toSet(IntStream cohortIds) {
+        return cohortIds.collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    /** Returns a new set with the ids that are in both sets. */
+    public static BitSet intersect(BitSet first, BitSet second) {
+        BitSet result = (BitSet) first.clone();
+        result.and(second);
+        return result;
+    }
+
+    /** Returns a new set with the ids that are in either set. */
+    public static BitSet unite(BitSet first, BitSet second) {
+        BitSet result = (BitSet) first.clone();
+        result.or(second);
+        return result;
+    }
+
+    /** Returns a new set with the ids of {@code first} that are not in {@code second}. */
+    public static BitSet subtract(BitSet first, BitSet second) {
+        BitSet result = (BitSet) first.clone();
+        result.andNot(second);
+        return result;
+    }
+
+    /** Returns the cohorts that have robots. */
+    public static BitSet findOccupied(Inventory inventory) {
+        return toSet(IntStream.range(0, inventory.getCohortRobotCountsCount())
+                .filter(cohortId -> inventory.getCohortRobotCounts(cohortId) > 0));
+    }
+
+    /** Describes a set that is not empty, as in "40 robots in 3 cohorts, such as berlin/rev-b/pick". */
+    public static String describeSet(Inventory inventory, BitSet cohortIds) {
+        return "%d robots in %d cohorts, such as %s"
+                .formatted(
+                        countRobots(inventory, cohortIds),
+                        cohortIds.cardinality(),
+                        formatName(inventory.getTable(), cohortIds.nextSetBit(0)));
+    }
+
+    /** Returns the hardware revision and the task. */
+    static List<String> getClassKey(FleetTable table, int cohortId) {
+        FleetTable.Cohort cohort = table.getCohorts(cohortId);
+        return List.of(cohort.getHardwareRevision(), cohort.getTask());
     }
 
     public static List<Integer> toList(BitSet cohortIds) {

@@ -5,13 +5,12 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Operation;
 import dev.koru.controller.proto.Origin;
+import dev.koru.protocol.FeatureLevels;
 
 /** Creates and applies commands. Application is a pure function of the state and the command. */
 public final class Commands {
     /** The actor of commands that neither a token nor the gate requested. */
     public static final String SYSTEM_ACTOR = "system";
-
-    private static final int FORMAT_VERSION = 1;
 
     private Commands() {}
 
@@ -21,7 +20,15 @@ public final class Commands {
     }
 
     public static Command.Builder createCommand(Origin.Builder origin) {
-        return Command.newBuilder().setFormatVersion(FORMAT_VERSION).setOrigin(origin);
+        return Command.newBuilder().setFeatureLevel(FeatureLevels.MIN_WRITTEN).setOrigin(origin);
+    }
+
+    /** Creates the command that raises the committed feature level. Propose it once every node supports {@code level}. */
+    public static Command createUpgrade(int level) {
+        return createCommand(SYSTEM_ACTOR)
+                .setFeatureLevel(level)
+                .setOperation(createOperation("cluster.upgrade", "feature level " + level, ""))
+                .build();
     }
 
     public static Operation createOperation(String action, String target, String detail) {
@@ -39,16 +46,15 @@ public final class Commands {
      * @throws IllegalStateException if a later version of Koru wrote the command
      */
     public static ControllerState applyCommand(ControllerState state, Command command) {
-        if (command.getFormatVersion() != FORMAT_VERSION) {
-            throw new IllegalStateException("the decision log has a command of format version "
-                    + command.getFormatVersion() + ", expected " + FORMAT_VERSION);
-        }
+        Upgrades.checkReadable(command, command.getFeatureLevel());
         if (AuditLog.containsRequest(state, command)) {
             return state;
         }
-        Transaction transaction = new Transaction(state, command);
+        Transaction transaction = new Transaction(Upgrades.raiseLevel(state, command.getFeatureLevel()), command);
         AccessControl.checkActor(transaction);
-        applyBody(transaction, command);
+        if (command.getFeatureLevel() > FeatureLevels.FIRST || !FirstLevelRules.tryApply(transaction, command)) {
+            applyBody(transaction, command);
+        }
         AuditLog.appendRecord(transaction.getState(), command);
         return transaction.getState().build();
     }
@@ -63,6 +69,7 @@ public final class Commands {
             case RECALL_MODEL -> ModelControl.recallModel(transaction, command.getRecallModel());
             case START_ROLLOUT -> RolloutControl.startRollout(transaction, command.getStartRollout());
             case CHANGE_ROLLOUT -> RolloutControl.changeRollout(transaction, command.getChangeRollout());
+            case STEP_ROLLOUT -> GateStepControl.stepRollout(transaction, command.getStepRollout());
             case ROLL_BACK -> RollbackControl.rollBack(transaction, command.getRollBack());
             case CREATE_TOKEN -> AccessControl.createToken(transaction, command.getCreateToken());
             case REVOKE_TOKEN -> AccessControl.revokeToken(transaction, command.getRevokeToken());

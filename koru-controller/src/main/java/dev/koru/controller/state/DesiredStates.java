@@ -1,52 +1,67 @@
 package dev.koru.controller.state;
 
-import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Derives what each cohort must run from its lineage and the active rollouts. */
+/** Derives what each cohort must run from its lineage and the rollouts. */
 public final class DesiredStates {
-    /** The part that a cohort has in an active rollout: it is a canary, or it prefetches the model. */
-    private record Participation(RolloutRecord rollout, boolean canary) {}
+    private static final int MAX_FALLBACK_COUNT = 2;
+
+    /** The part of a cohort in a rollout. */
+    private enum Arm {
+        /** Runs the rollout's model under a lease. */
+        NEW,
+        /** Stores the rollout's model, and runs the one before it. */
+        OLD,
+        /** Has the rollout's model as its known-good one. */
+        PROMOTED
+    }
+
+    private record Participation(int rolloutIndex, Arm arm, boolean frozen) {}
+
+    /** Everything that determines a cohort's desired state. */
+    private record Inputs(
+            int lineageIndex,
+            @Nullable Participation promoted,
+            @Nullable Participation active) {}
 
     private DesiredStates() {}
 
-    public static Assignments buildAssignments(ControllerState state) {
+    public static Assignments buildAssignments(ControllerStateOrBuilder state) {
         LineageTable table = state.getLineages();
-        List<Participation> participations = new ArrayList<>();
-        // 0 for a cohort with no part in a rollout, and otherwise 1 plus an index into participations.
-        int[] participationNumbers = new int[table.getCohortLineageIndexesCount()];
-        for (RolloutRecord rollout : Rollouts.listActive(state)) {
-            participations.add(new Participation(rollout, true));
-            Rollouts.getCanaryCohorts(rollout).stream().forEach(id -> participationNumbers[id] = participations.size());
-            participations.add(new Participation(rollout, false));
-            Rollouts.getNextCohorts(rollout).stream().forEach(id -> participationNumbers[id] = participations.size());
+        Participation[] promoted = new Participation[table.getCohortLineageIndexesCount()];
+        Participation[] active = new Participation[promoted.length];
+        for (int index = 0; index < state.getRolloutsCount(); index++) {
+            RolloutRecord rollout = state.getRollouts(index);
+            if (Rollouts.isActive(rollout)) {
+                addParticipations(state, index, active);
+            } else if (Rollouts.isWatched(rollout) || rollout.getFrozenSiteIdsCount() > 0) {
+                addParticipations(state, index, promoted);
+            }
         }
         Assignments.Builder assignments = Assignments.newBuilder();
-        int[] stateIndexes = new int[table.getLineagesCount() * (participations.size() + 1)];
-        Arrays.fill(stateIndexes, -1);
-        for (int cohortId = 0; cohortId < participationNumbers.length; cohortId++) {
-            int number = participationNumbers[cohortId];
-            int key = number * table.getLineagesCount() + table.getCohortLineageIndexes(cohortId);
-            if (stateIndexes[key] < 0) {
-                stateIndexes[key] = assignments.getStatesCount();
-                assignments.addStates(buildState(
-                        state,
-                        Lineages.getLineage(table, cohortId),
-                        number == 0 ? null : participations.get(number - 1)));
-            }
-            assignments.addCohortStateIndexes(stateIndexes[key]);
+        Map<Inputs, Integer> indexesByInputs = new HashMap<>();
+        Map<DesiredState, Integer> indexesByState = new LinkedHashMap<>();
+        for (int cohortId = 0; cohortId < promoted.length; cohortId++) {
+            assignments.addCohortStateIndexes(indexesByInputs.computeIfAbsent(
+                    new Inputs(table.getCohortLineageIndexes(cohortId), promoted[cohortId], active[cohortId]),
+                    inputs -> indexesByState.computeIfAbsent(
+                            buildState(state, inputs), absent -> indexesByState.size())));
         }
-        return assignments.build();
+        return assignments.addAllStates(indexesByState.keySet()).build();
     }
 
     public static DesiredState getState(Assignments assignments, int cohortId) {
@@ -59,24 +74,75 @@ public final class DesiredStates {
         return Optional.of(model.getDigest()).filter(digest -> !digest.isEmpty());
     }
 
-    private static DesiredState buildState(
-            ControllerState state, Lineage lineage, @Nullable Participation participation) {
-        DesiredState.Builder desired = DesiredState.newBuilder().setWithdrawnRolloutId(lineage.getWithdrawnRolloutId());
+    private static void addParticipations(
+            ControllerStateOrBuilder state, int rolloutIndex, Participation[] participations) {
+        RolloutRecord rollout = state.getRollouts(rolloutIndex);
+        boolean active = Rollouts.isActive(rollout);
+        BitSet members = Rollouts.getMemberCohorts(rollout);
+        BitSet unpromoted = active ? members : Rollouts.getCohortsWithArms(rollout);
+        BitSet newArm = Rollouts.getCandidateCohorts(rollout);
+        Set<Integer> frozenSiteIds = new HashSet<>(rollout.getFrozenSiteIdsList());
+        rollout.getUnfrozenSiteIdsList().forEach(frozenSiteIds::remove);
+        members.stream()
+                .filter(cohortId -> active
+                        || Lineages.getPromotingRolloutId(Lineages.getLineage(state.getLineages(), cohortId))
+                                == rollout.getId())
+                .forEach(cohortId -> {
+                    Arm assignedArm = newArm.get(cohortId) ? Arm.NEW : Arm.OLD;
+                    participations[cohortId] = new Participation(
+                            rolloutIndex,
+                            unpromoted.get(cohortId) ? assignedArm : Arm.PROMOTED,
+                            frozenSiteIds.contains(state.getInventory()
+                                    .getTable()
+                                    .getCohorts(cohortId)
+                                    .getSiteId()));
+                });
+    }
+
+    /** A probe demotes the promoted model to a candidate, so that a suspect model runs under a lease only. */
+    private static DesiredState buildState(ControllerStateOrBuilder state, Inputs inputs) {
+        Participation promoted = inputs.promoted;
+        boolean probed = promoted != null && promoted.arm != Arm.PROMOTED;
+        Lineage saved = state.getLineages().getLineages(inputs.lineageIndex);
+        Lineage lineage = probed ? Lineages.demoteKnownGood(saved) : saved;
+        DesiredState.Builder desired = describeLineage(state, lineage);
+        if (promoted != null) {
+            desired.setWatched(Rollouts.isWatched(state.getRollouts(promoted.rolloutIndex)))
+                    .setFrozen(promoted.frozen && !lineage.getReverted());
+            addRolloutModel(state, promoted, desired);
+        }
+        if (inputs.active != null) {
+            addRolloutModel(state, inputs.active, desired);
+        }
+        return desired.build();
+    }
+
+    private static DesiredState.Builder describeLineage(ControllerStateOrBuilder state, Lineage lineage) {
+        DesiredState.Builder desired = DesiredState.newBuilder()
+                .setWithdrawnRolloutId(lineage.getWithdrawnRolloutId())
+                .addAllRevokedDigests(lineage.getRevokedDigestsList());
         Lineages.findKnownGood(lineage)
                 .ifPresent(promotion -> desired.setKnownGood(
-                                Models.getModel(state, promotion.getDigest()).getManifest())
-                        .setRolloutId(promotion.getRolloutId()));
-        List<String> revokedDigests = lineage.getRevokedDigestsList();
-        if (participation != null) {
-            ModelManifest model = participation.rollout.getModel();
-            if (participation.canary) {
-                // In a retry, the revocation is lifted for the canaries only.
-                desired.setCandidate(model).setRolloutId(participation.rollout.getId());
-                revokedDigests = Lists.removeMatches(revokedDigests, model.getDigest()::equals);
-            } else if (!revokedDigests.contains(model.getDigest())) {
-                desired.setPrefetch(model);
-            }
+                        Models.getModel(state, promotion.getDigest()).getManifest()));
+        Lineages.listFallbacks(lineage).stream()
+                .limit(MAX_FALLBACK_COUNT)
+                .forEach(digest ->
+                        desired.addFallbacks(Models.getModel(state, digest).getManifest()));
+        return desired.setRolloutId(desired.getFallbacksCount() == 0 ? 0 : Lineages.getPromotingRolloutId(lineage));
+    }
+
+    private static void addRolloutModel(
+            ControllerStateOrBuilder state, Participation participation, DesiredState.Builder desired) {
+        RolloutRecord rollout = state.getRollouts(participation.rolloutIndex);
+        if (Rollouts.hasModel(rollout, desired.getKnownGood().getDigest())) {
+            return;
         }
-        return desired.addAllRevokedDigests(revokedDigests).build();
+        if (participation.arm == Arm.NEW) {
+            desired.setCandidate(rollout.getModel())
+                    .setRolloutId(rollout.getId())
+                    .setFrozen(participation.frozen);
+        } else if (!desired.hasPrefetch()) {
+            desired.setPrefetch(rollout.getModel());
+        }
     }
 }

@@ -4,6 +4,7 @@ import dev.koru.api.ApiException;
 import dev.koru.cluster.FleetChanges;
 import dev.koru.controller.proto.CommitImport;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.protocol.wire.FleetTable;
@@ -27,27 +28,51 @@ final class InventoryControl {
     static void commitImport(Transaction transaction, CommitImport commit) {
         ControllerState.Builder state = transaction.getState();
         Inventory previous = state.getInventory();
+        applyFragments(state, commit);
+        CohortInheritance.assignLineages(state, previous);
+        recordDepartures(state, previous.getTable());
+    }
+
+    /** Changes the inventory only, so the caller must give the new cohorts their lineages. */
+    static void applyFragments(ControllerState.Builder state, CommitImport commit) {
+        Inventory previous = state.getInventory();
         checkStagedFragments(state, commit.getImportId(), commit.getFragmentCount());
         if (previous.getRevision() != commit.getExpectedRevision()) {
             throw createConflict();
         }
         FleetTable.Builder table = previous.getTable().toBuilder();
         state.getStagedFragmentsList().forEach(fragment -> FleetChanges.applyChange(table, fragment.getChange()));
-        state.clearStagedFragments().setInventory(createInventory(table.build(), previous.getRevision() + 1));
-        Lineages.addNewCohorts(state, previous);
+        Inventory.Builder inventory =
+                previous.toBuilder().setRevision(previous.getRevision() + 1).setTable(table);
+        state.getStagedFragmentsList().forEach(fragment -> inventory.putAllCohortLabels(fragment.getCohortLabelsMap()));
+        countRobots(inventory);
+        state.clearStagedFragments().setInventory(inventory);
     }
 
-    private static Inventory createInventory(FleetTable table, long revision) {
+    private static void recordDepartures(ControllerState.Builder state, FleetTable previous) {
+        FleetTable table = state.getInventory().getTable();
+        Departures.Builder departures = Departures.newBuilder().setStamp(state.getStamp());
+        for (int robotId = 0; robotId < previous.getRobotCohortIdsCount(); robotId++) {
+            int cohortId = previous.getRobotCohortIds(robotId);
+            if (cohortId != Cohorts.RETIRED && cohortId != table.getRobotCohortIds(robotId)) {
+                departures.addRobotIds(robotId).addCohortIds(cohortId);
+            }
+        }
+        if (departures.getRobotIdsCount() > 0) {
+            state.setInventory(state.getInventory().toBuilder().addDepartures(departures));
+        }
+    }
+
+    private static void countRobots(Inventory.Builder inventory) {
+        FleetTable table = inventory.getTable();
         int[] robotCounts = new int[table.getCohortsCount()];
         for (int robotId = 0; robotId < table.getRobotCohortIdsCount(); robotId++) {
             if (table.getRobotCohortIds(robotId) != Cohorts.RETIRED) {
                 robotCounts[table.getRobotCohortIds(robotId)]++;
             }
         }
-        Inventory.Builder inventory =
-                Inventory.newBuilder().setRevision(revision).setTable(table);
+        inventory.clearCohortRobotCounts();
         Arrays.stream(robotCounts).forEach(inventory::addCohortRobotCounts);
-        return inventory.build();
     }
 
     private static void checkStagedFragments(ControllerState.Builder state, long importId, int expectedCount) {

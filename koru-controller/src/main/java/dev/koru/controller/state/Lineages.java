@@ -1,20 +1,17 @@
 package dev.koru.controller.state;
 
 import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
-import dev.koru.controller.proto.ModelRecord;
-import dev.koru.protocol.wire.FleetTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -22,8 +19,6 @@ import java.util.stream.IntStream;
 public final class Lineages {
     /** The number of successive recalls that a cohort can follow, plus one. */
     static final int MAX_PROMOTION_COUNT = 8;
-    /** Bounds the size of a directive. An agent remembers the revocation of a model that it holds. */
-    static final int MAX_REVOKED_COUNT = 32;
 
     private Lineages() {}
 
@@ -42,34 +37,100 @@ public final class Lineages {
                 .isPresent();
     }
 
+    /** Returns the digests that successive recalls of the known-good model would return to, in that order. */
+    public static List<String> listFallbacks(Lineage lineage) {
+        int count = lineage.getPromotionsCount();
+        return IntStream.range(0, count)
+                .mapToObj(offset -> lineage.getPromotions(count - 1 - offset).getDigest())
+                .distinct()
+                .skip(1)
+                .toList();
+    }
+
+    /** Returns the id of the rollout that promoted the known-good model, or 0. */
+    public static long getPromotingRolloutId(Lineage lineage) {
+        return findKnownGood(lineage).map(Lineage.Promotion::getRolloutId).orElse(0L);
+    }
+
+    static boolean hasModel(Lineage lineage, String digest) {
+        return lineage.getPromotionsList().stream()
+                .anyMatch(promotion -> promotion.getDigest().equals(digest));
+    }
+
+    /** Returns the cohorts whose lineage matches {@code filter}, which is called once per distinct lineage. */
+    public static BitSet findCohorts(LineageTable table, Predicate<Lineage> filter) {
+        BitSet matches = new BitSet();
+        IntStream.range(0, table.getLineagesCount())
+                .filter(index -> filter.test(table.getLineages(index)))
+                .forEach(matches::set);
+        return Cohorts.toSet(IntStream.range(0, table.getCohortLineageIndexesCount())
+                .filter(cohortId -> matches.get(table.getCohortLineageIndexes(cohortId))));
+    }
+
     /** Returns the cohorts that have the promotion of {@code rolloutId}, including later cohorts that inherited it. */
     static BitSet findPromotedCohorts(LineageTable table, long rolloutId) {
-        return IntStream.range(0, table.getCohortLineageIndexesCount())
-                .filter(cohortId -> getLineage(table, cohortId).getPromotionsList().stream()
-                        .anyMatch(promotion -> promotion.getRolloutId() == rolloutId))
-                .collect(BitSet::new, BitSet::set, BitSet::or);
+        return findCohorts(
+                table,
+                lineage -> lineage.getPromotionsList().stream()
+                        .anyMatch(promotion -> promotion.getRolloutId() == rolloutId));
     }
 
     static Lineage promoteModel(Lineage lineage, String digest, long rolloutId) {
-        return Lineage.newBuilder()
-                .setWithdrawnRolloutId(lineage.getWithdrawnRolloutId())
-                .addAllPromotions(Lists.takeLast(lineage.getPromotionsList(), MAX_PROMOTION_COUNT - 1))
-                .addPromotions(Lineage.Promotion.newBuilder().setDigest(digest).setRolloutId(rolloutId))
-                .addAllRevokedDigests(Lists.removeMatches(lineage.getRevokedDigestsList(), digest::equals))
+        List<Lineage.Promotion> promotions = new ArrayList<>(lineage.getPromotionsList());
+        promotions.add(Lineage.Promotion.newBuilder()
+                .setDigest(digest)
+                .setRolloutId(rolloutId)
+                .build());
+        return setPromotions(lineage, Lists.takeLast(promotions, MAX_PROMOTION_COUNT))
+                .clearReverted()
                 .build();
     }
 
-    /** Removes every promotion of the model, so that no later recall can return to it. */
+    /** Removes every promotion of the model, so that no later rollback or recall can return to it. */
     static Lineage revokeModel(Lineage lineage, String digest) {
-        List<String> otherDigests = Lists.removeMatches(lineage.getRevokedDigestsList(), digest::equals);
-        return Lineage.newBuilder()
-                .setWithdrawnRolloutId(lineage.getWithdrawnRolloutId())
-                .addAllPromotions(Lists.removeMatches(
-                        lineage.getPromotionsList(),
-                        promotion -> promotion.getDigest().equals(digest)))
-                .addAllRevokedDigests(Lists.takeLast(otherDigests, MAX_REVOKED_COUNT - 1))
-                .addRevokedDigests(digest)
+        return addRevocation(removeModel(lineage, digest), digest);
+    }
+
+    static Lineage removeModel(Lineage lineage, String digest) {
+        return setPromotions(
+                        lineage,
+                        Lists.removeMatches(
+                                lineage.getPromotionsList(),
+                                promotion -> promotion.getDigest().equals(digest)))
                 .build();
+    }
+
+    /** Makes the first fallback, which must exist, the known-good model. Revokes nothing. */
+    static Lineage demoteKnownGood(Lineage lineage) {
+        int count = lineage.getPromotionsCount();
+        while (isKnownGood(lineage, lineage.getPromotions(count - 1).getDigest())) {
+            count--;
+        }
+        return setPromotions(lineage, lineage.getPromotionsList().subList(0, count))
+                .build();
+    }
+
+    /**
+     * Undoes one rollout. Another promotion of the same model is a separate decision, and stays. The model is then revoked
+     * only if robots must leave it now, because an agent may delete a revoked model.
+     */
+    static Lineage withdrawRollout(Lineage lineage, long rolloutId, String digest) {
+        boolean demoted = getPromotingRolloutId(lineage) == rolloutId
+                && !listFallbacks(lineage).isEmpty();
+        Lineage.Builder remainder = demoted
+                ? demoteKnownGood(lineage).toBuilder()
+                : setPromotions(
+                        lineage,
+                        Lists.removeMatches(
+                                lineage.getPromotionsList(), promotion -> promotion.getRolloutId() == rolloutId));
+        Lineage withdrawn = remainder.setWithdrawnRolloutId(rolloutId).build();
+        return demoted || !hasModel(withdrawn, digest) ? addRevocation(withdrawn, digest) : withdrawn;
+    }
+
+    static Lineage addRevocation(Lineage lineage, String digest) {
+        return lineage.getRevokedDigestsList().contains(digest)
+                ? lineage
+                : lineage.toBuilder().addRevokedDigests(digest).build();
     }
 
     static void changeAllCohorts(ControllerState.Builder state, UnaryOperator<Lineage> change) {
@@ -97,50 +158,15 @@ public final class Lineages {
         state.setLineages(changed.addAllLineages(newIndexes.keySet()));
     }
 
-    /**
-     * Gives each new cohort the lineage of the most robots with its hardware revision and task, or else the default
-     * model. A new class therefore never receives a model that was only tested on other classes.
-     */
-    static void addNewCohorts(ControllerState.Builder state, Inventory previous) {
-        LineageTable.Builder table = state.getLineages().toBuilder();
-        FleetTable fleet = state.getInventory().getTable();
-        Map<List<String>, Map<Integer, Integer>> robotCountsByClass = new HashMap<>();
-        for (int cohortId = 0; cohortId < previous.getCohortRobotCountsCount(); cohortId++) {
-            robotCountsByClass
-                    .computeIfAbsent(getClassKey(fleet, cohortId), absent -> new TreeMap<>())
-                    .merge(
-                            table.getCohortLineageIndexes(cohortId),
-                            previous.getCohortRobotCounts(cohortId),
-                            Integer::sum);
-        }
-        int defaultIndex = table.getLineagesCount();
-        table.addLineages(createDefaultLineage(state));
-        for (int cohortId = previous.getCohortRobotCountsCount(); cohortId < fleet.getCohortsCount(); cohortId++) {
-            table.addCohortLineageIndexes(
-                    robotCountsByClass.getOrDefault(getClassKey(fleet, cohortId), Map.of()).entrySet().stream()
-                            .max(Map.Entry.comparingByValue())
-                            .map(Map.Entry::getKey)
-                            .orElse(defaultIndex));
-        }
-        // The identity change removes the default lineage if it is unused or a duplicate.
-        changeAllCohorts(state.setLineages(table), UnaryOperator.identity());
-    }
-
-    /** A robot can bring a recalled model into a new cohort. */
-    private static Lineage createDefaultLineage(ControllerState.Builder state) {
-        Lineage lineage = Lineage.getDefaultInstance();
-        for (ModelRecord model : state.getModelsList()) {
-            if (model.getRecalled()) {
-                lineage = revokeModel(lineage, model.getManifest().getDigest());
-            }
-        }
-        return state.getDefaultModelDigest().isEmpty()
-                ? lineage
-                : promoteModel(lineage, state.getDefaultModelDigest(), 0);
-    }
-
-    private static List<String> getClassKey(FleetTable fleet, int cohortId) {
-        FleetTable.Cohort cohort = fleet.getCohorts(cohortId);
-        return List.of(cohort.getHardwareRevision(), cohort.getTask());
+    /** Lifts the revocation of the resulting known-good model. */
+    private static Lineage.Builder setPromotions(Lineage lineage, List<Lineage.Promotion> promotions) {
+        String knownGoodDigest = promotions.isEmpty()
+                ? ""
+                : promotions.get(promotions.size() - 1).getDigest();
+        return Lineage.newBuilder()
+                .setWithdrawnRolloutId(lineage.getWithdrawnRolloutId())
+                .setReverted(!promotions.isEmpty() && (lineage.getReverted() || !isKnownGood(lineage, knownGoodDigest)))
+                .addAllPromotions(promotions)
+                .addAllRevokedDigests(Lists.removeMatches(lineage.getRevokedDigestsList(), knownGoodDigest::equals));
     }
 }

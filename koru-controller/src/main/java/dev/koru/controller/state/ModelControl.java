@@ -56,14 +56,21 @@ final class ModelControl {
     }
 
     static void recallModel(Transaction transaction, String nameOrDigest) {
-        ControllerState.Builder state = transaction.getState();
+        String digest = markRecalled(transaction.getState(), nameOrDigest);
+        RollbackControl.rollBackMatches(
+                transaction, rollout -> Rollouts.hasModel(rollout, digest), DecisionRecord.Kind.RECALL);
+        Lineages.changeAllCohorts(transaction.getState(), lineage -> Lineages.revokeModel(lineage, digest));
+        Fallbacks.checkRecall(transaction);
+        RolloutReconciler.reconcileRollouts(transaction);
+    }
+
+    /** Returns the digest of the model. */
+    static String markRecalled(ControllerState.Builder state, String nameOrDigest) {
         int modelIndex = Models.getIndex(state, nameOrDigest);
         String digest = state.getModels(modelIndex).getManifest().getDigest();
         state.setModels(modelIndex, state.getModels(modelIndex).toBuilder().setRecalled(true));
         clearDefault(state, digest);
-        RollbackControl.rollBackMatches(
-                transaction, rollout -> Rollouts.hasModel(rollout, digest), DecisionRecord.Kind.RECALL);
-        Lineages.changeAllCohorts(state, lineage -> Lineages.revokeModel(lineage, digest));
+        return digest;
     }
 
     /** Keeps a revoked model from becoming the known-good model of future cohorts. */

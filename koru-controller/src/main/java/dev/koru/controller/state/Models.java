@@ -5,6 +5,7 @@ import dev.koru.api.Validation;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.ModelRecord;
 import dev.koru.protocol.wire.ModelManifest;
+import java.util.List;
 import java.util.OptionalInt;
 
 /** Queries on the model registry. */
@@ -36,6 +37,13 @@ public final class Models {
                         + existing.getDigest() + "; a name and a digest identify each other");
             }
         }
+    }
+
+    static List<String> listRecalledDigests(ControllerStateOrBuilder state) {
+        return state.getModelsList().stream()
+                .filter(ModelRecord::getRecalled)
+                .map(model -> model.getManifest().getDigest())
+                .toList();
     }
 
     static int getIndex(ControllerStateOrBuilder state, String nameOrDigest) {

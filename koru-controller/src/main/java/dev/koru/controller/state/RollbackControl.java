@@ -1,110 +1,136 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Applies rollbacks. They name no revision and succeed in every state; a repeated one has no effect. */
+/**
+ * Applies rollbacks. They name no revision and are accepted in every state of a rollout; a repeated one has no effect. A
+ * rollback undoes its own rollout only, and omits the cohorts that have no other model.
+ */
 final class RollbackControl {
     private RollbackControl() {}
 
     static void rollBack(Transaction transaction, RollBack command) {
-        int index = Rollouts.getIndex(transaction.getState(), command.getRollout());
-        if (command.getCohortIdsCount() > 0) {
-            rollBackCohorts(transaction, index, command.getCohortIdsList(), DecisionRecord.Kind.ROLLBACK);
-        } else {
+        ControllerState.Builder state = transaction.getState();
+        int index = Rollouts.getIndex(state, command.getRollout());
+        RolloutRecord.Builder rollout = state.getRollouts(index).toBuilder();
+        BitSet received = findReceivingCohorts(state, rollout);
+        BitSet requested = command.getCohortIdsCount() == 0
+                ? received
+                : selectCohorts(rollout, received, command.getCohortIdsList());
+        if (rollout.getState() == RolloutRecord.State.ROLLED_BACK
+                || (command.getCohortIdsCount() > 0 && requested.isEmpty())) {
+            return;
+        }
+
+        BitSet omitted = Cohorts.intersect(requested, Fallbacks.findDependentCohorts(state, rollout.getId()));
+        if (!omitted.isEmpty() && omitted.equals(requested)) {
+            throw ApiException.conflict(Fallbacks.describeDependentCohorts(state, rollout, omitted));
+        }
+        if (omitted.isEmpty() && (command.getCohortIdsCount() == 0 || coversRollout(state, rollout, requested))) {
             rollBackRollout(
                     transaction,
                     index,
+                    rollout,
                     command.getSuspend() ? DecisionRecord.Kind.SUSPEND : DecisionRecord.Kind.ROLLBACK);
+        } else {
+            rollBackCohorts(transaction, index, rollout, Cohorts.subtract(requested, omitted));
         }
+        savePages(transaction, index, rollout, omitted);
+        RolloutReconciler.reconcileRollouts(transaction);
     }
 
+    /** Rolls back whole rollouts, even where that leaves no model. */
     static void rollBackMatches(Transaction transaction, Predicate<RolloutRecord> filter, DecisionRecord.Kind kind) {
         for (int index = 0; index < transaction.getState().getRolloutsCount(); index++) {
-            if (filter.test(transaction.getState().getRollouts(index))) {
-                rollBackRollout(transaction, index, kind);
+            RolloutRecord rollout = transaction.getState().getRollouts(index);
+            if (rollout.getState() != RolloutRecord.State.ROLLED_BACK && filter.test(rollout)) {
+                rollBackRollout(transaction, index, rollout.toBuilder(), kind);
             }
         }
     }
 
-    private static void rollBackRollout(Transaction transaction, int index, DecisionRecord.Kind kind) {
-        RolloutRecord rollout = transaction.getState().getRollouts(index);
-        if (rollout.getState() != RolloutRecord.State.ROLLED_BACK) {
-            RolloutRecord.Builder ended = rollout.toBuilder()
-                    .setState(RolloutRecord.State.ROLLED_BACK)
-                    .clearGatePlan()
-                    .clearGateCheckpoint();
-            BitSet cohortIds = Rollouts.getCanaryCohorts(rollout);
-            if (rollout.getState() == RolloutRecord.State.PROMOTED) {
-                cohortIds.or(Lineages.findPromotedCohorts(transaction.getState().getLineages(), rollout.getId()));
-            }
-            revokeModel(transaction, index, ended, kind, cohortIds);
-        }
+    /** Returns the cohorts that got the model from this rollout, also by inheritance, and were not rolled back since. */
+    private static BitSet findReceivingCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
+        return Cohorts.unite(
+                Cohorts.subtract(
+                        Rollouts.getExposedCohorts(rollout), Cohorts.toSet(rollout.getRolledBackCohortIdsList())),
+                Lineages.findPromotedCohorts(state.getLineages(), rollout.getId()));
     }
 
-    /** A cohort of a later stage is withdrawn from that stage. A rollback of the last canary ends the rollout. */
-    private static void rollBackCohorts(
-            Transaction transaction, int index, List<Integer> cohortIds, DecisionRecord.Kind endingKind) {
-        RolloutRecord rollout = transaction.getState().getRollouts(index);
-        BitSet targets = Rollouts.getTargetCohorts(rollout);
+    /** Returns those of {@code cohortIds} that are not rolled back yet. */
+    private static BitSet selectCohorts(RolloutRecordOrBuilder rollout, BitSet received, List<Integer> cohortIds) {
+        BitSet rolledBack = Cohorts.subtract(Cohorts.toSet(rollout.getRolledBackCohortIdsList()), received);
+        BitSet members = Cohorts.unite(Rollouts.getTargetCohorts(rollout), Cohorts.unite(received, rolledBack));
         for (int cohortId : cohortIds) {
-            if (cohortId < 0 || !targets.get(cohortId)) {
+            if (cohortId < 0 || !members.get(cohortId)) {
                 throw ApiException.invalid(
                         "cohort " + cohortId + " is not a target of rollout '" + rollout.getName() + "'");
             }
         }
-        BitSet rolledBack = Cohorts.toSet(rollout.getRolledBackCohortIdsList());
-        BitSet added = Cohorts.toSet(cohortIds);
-        added.andNot(rolledBack);
-        if (added.isEmpty()) {
-            return;
-        }
-        rolledBack.or(added);
-        RolloutRecord.Builder changed =
-                rollout.toBuilder().clearRolledBackCohortIds().addAllRolledBackCohortIds(Cohorts.toList(rolledBack));
-        if (Rollouts.getCanaryCohorts(changed).isEmpty()) {
-            rollBackRollout(transaction, index, endingKind);
-        } else {
-            revokeModel(transaction, index, changed, DecisionRecord.Kind.COHORT_ROLLBACK, added);
-        }
+        return Cohorts.subtract(Cohorts.toSet(cohortIds), rolledBack);
     }
 
-    private static void revokeModel(
+    /** Returns whether {@code cohortIds} include the last canary or, before the first draw, the last target. */
+    private static boolean coversRollout(
+            ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout, BitSet cohortIds) {
+        BitSet assigned = Cohorts.unite(
+                Rollouts.getCanaryCohorts(rollout), Lineages.findPromotedCohorts(state.getLineages(), rollout.getId()));
+        return Cohorts.subtract(assigned.isEmpty() ? Rollouts.getMemberCohorts(rollout) : assigned, cohortIds)
+                .isEmpty();
+    }
+
+    private static void rollBackRollout(
+            Transaction transaction, int index, RolloutRecord.Builder rollout, DecisionRecord.Kind kind) {
+        BitSet cohortIds = findReceivingCohorts(transaction.getState(), rollout);
+        GateStepControl.endMonitoring(rollout.setState(RolloutRecord.State.ROLLED_BACK));
+        withdrawModel(transaction, index, rollout, kind, cohortIds);
+    }
+
+    private static void rollBackCohorts(
+            Transaction transaction, int index, RolloutRecord.Builder rollout, BitSet cohortIds) {
+        BitSet rolledBack = Cohorts.unite(Cohorts.toSet(rollout.getRolledBackCohortIdsList()), cohortIds);
+        rollout.clearRolledBackCohortIds().addAllRolledBackCohortIds(Cohorts.toList(rolledBack));
+        Arms.clearArms(rollout, cohortIds);
+        withdrawModel(transaction, index, rollout, DecisionRecord.Kind.COHORT_ROLLBACK, cohortIds);
+    }
+
+    private static void withdrawModel(
             Transaction transaction,
             int index,
             RolloutRecord.Builder rollout,
             DecisionRecord.Kind kind,
             BitSet cohortIds) {
+        String digest = rollout.getModel().getDigest();
         Lineages.changeCohorts(
                 transaction.getState(),
                 cohortIds::get,
-                lineage -> Lineages.revokeModel(lineage, rollout.getModel().getDigest()).toBuilder()
-                        .setWithdrawnRolloutId(rollout.getId())
-                        .build());
+                lineage -> Lineages.withdrawRollout(lineage, rollout.getId(), digest));
+        ModelControl.clearDefault(transaction.getState(), digest);
         transaction.saveDecision(index, rollout, kind, cohortIds);
-        ModelControl.clearDefault(transaction.getState(), rollout.getModel().getDigest());
-        withdrawCohorts(
-                transaction,
-                rollout.getModel().getDigest(),
-                cohortIds,
-                kind == DecisionRecord.Kind.RECALL ? kind : DecisionRecord.Kind.ROLLBACK);
     }
 
-    /** Rolls the cohorts back in every other rollout of the model, which would otherwise assign it to them again. */
-    private static void withdrawCohorts(
-            Transaction transaction, String digest, BitSet cohortIds, DecisionRecord.Kind endingKind) {
-        for (int index = 0; index < transaction.getState().getRolloutsCount(); index++) {
-            RolloutRecord other = transaction.getState().getRollouts(index);
-            if (Rollouts.hasModel(other, digest)) {
-                BitSet shared = Rollouts.getTargetCohorts(other);
-                shared.and(cohortIds);
-                rollBackCohorts(transaction, index, Cohorts.toList(shared), endingKind);
-            }
+    private static void savePages(Transaction transaction, int index, RolloutRecord.Builder rollout, BitSet omitted) {
+        ControllerState.Builder state = transaction.getState();
+        if (!omitted.isEmpty()) {
+            transaction
+                    .withReason(Fallbacks.describeDependentCohorts(state, rollout, omitted))
+                    .saveDecision(index, rollout, DecisionRecord.Kind.PAGE, omitted);
+        }
+        BitSet unprotected = Fallbacks.findNewlyUnprotectedCohorts(transaction);
+        if (!unprotected.isEmpty()) {
+            transaction
+                    .withReason(Cohorts.describeSet(state.getInventory(), unprotected)
+                            + ", have no further model to roll back to.")
+                    .saveDecision(index, rollout, DecisionRecord.Kind.PAGE, unprotected);
         }
     }
 }

@@ -3,12 +3,15 @@ package dev.koru.controller.state;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /** Queries on rollouts. Each returned set is a new instance. */
@@ -42,15 +45,39 @@ public final class Rollouts {
         return state.getRolloutsList().stream().filter(Rollouts::isActive).toList();
     }
 
+    /** Returns whether the rollout is promoted and its gate still runs. */
+    public static boolean isWatched(RolloutRecordOrBuilder rollout) {
+        return rollout.getWatchEndEpochMillis() > 0;
+    }
+
+    public static boolean isMonitored(RolloutRecordOrBuilder rollout) {
+        return isActive(rollout) || isWatched(rollout);
+    }
+
+    /** Lists the active and the watched rollouts. */
+    public static List<RolloutRecord> listMonitored(ControllerStateOrBuilder state) {
+        return state.getRolloutsList().stream().filter(Rollouts::isMonitored).toList();
+    }
+
+    /** Returns whether a cohort of an active rollout was rolled back since the operator's last acknowledgement. */
+    public static boolean hasUnacknowledgedRollback(RolloutRecordOrBuilder rollout) {
+        return isActive(rollout) && rollout.getRolledBackCohortIdsCount() > rollout.getAcknowledgedRollbackCount();
+    }
+
     public static boolean isAwaitingApproval(RolloutRecordOrBuilder rollout) {
         return isActive(rollout)
                 && rollout.getStages(rollout.getStageIndex()).getRequiresApproval()
                 && !rollout.getStageApproved();
     }
 
-    /** Returns the cohorts of all stages. */
+    /** Returns the cohorts with which the rollout started. */
     public static BitSet getTargetCohorts(RolloutRecordOrBuilder rollout) {
-        return collectCohorts(rollout.getStagesList());
+        return Cohorts.unite(Cohorts.toSet(rollout.getTargetCohortIdsList()), collectCohorts(rollout.getStagesList()));
+    }
+
+    /** Returns the targets that are neither rolled back nor excluded. */
+    public static BitSet getMemberCohorts(RolloutRecordOrBuilder rollout) {
+        return removeFormerMembers(getTargetCohorts(rollout), rollout);
     }
 
     /** Returns the cohorts of the stages that have begun. */
@@ -58,19 +85,61 @@ public final class Rollouts {
         return collectCohorts(rollout.getStagesList().subList(0, rollout.getStageIndex() + 1));
     }
 
-    /** Returns the cohorts to which the rollout's last decision assigns its model. */
+    /** Returns the members that the stages have reached, including those that are in an old arm at present. */
     public static BitSet getCanaryCohorts(RolloutRecordOrBuilder rollout) {
         return rollout.getState() == RolloutRecord.State.ROLLED_BACK
                 ? new BitSet()
-                : removeRolledBack(getReachedCohorts(rollout), rollout);
+                : removeFormerMembers(getReachedCohorts(rollout), rollout);
     }
 
-    /** Returns the cohorts that the next advance would add. */
+    /** Returns the members that are no canaries yet, from which the next draw selects. */
     public static BitSet getNextCohorts(RolloutRecordOrBuilder rollout) {
-        int nextIndex = rollout.getStageIndex() + 1;
-        return nextIndex == rollout.getStagesCount()
-                ? new BitSet()
-                : removeRolledBack(collectCohorts(List.of(rollout.getStages(nextIndex))), rollout);
+        return Cohorts.subtract(getMemberCohorts(rollout), getReachedCohorts(rollout));
+    }
+
+    /** Returns the cohorts that are in a swap or a probe. */
+    public static BitSet getCohortsWithArms(RolloutRecordOrBuilder rollout) {
+        return Cohorts.unite(
+                Cohorts.toSet(rollout.getOldArmCohortIdsList()), Cohorts.toSet(rollout.getCandidateArmCohortIdsList()));
+    }
+
+    /** Returns the targets to which the rollout has ever assigned its model. */
+    public static BitSet getExposedCohorts(RolloutRecordOrBuilder rollout) {
+        return Cohorts.unite(getReachedCohorts(rollout), Cohorts.toSet(rollout.getSwappedCohortIdsList()));
+    }
+
+    /**
+     * Returns the cohorts that the gate may draw, probe and roll back. After the promotion, these are the members that still
+     * have the model as their known-good one, have a fallback, and are no canaries of an active rollout.
+     */
+    public static BitSet getMonitoredCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
+        if (!isWatched(rollout)) {
+            return isActive(rollout) ? getMemberCohorts(rollout) : new BitSet();
+        }
+        BitSet cohortIds = getRevertibleCohorts(state, rollout);
+        listActive(state)
+                .forEach(active ->
+                        cohortIds.andNot(Cohorts.unite(getCanaryCohorts(active), getCohortsWithArms(active))));
+        return cohortIds;
+    }
+
+    /** Returns the cohorts to which the stages and arms assign the rollout's model at present. */
+    public static BitSet getCandidateCohorts(RolloutRecordOrBuilder rollout) {
+        return Cohorts.subtract(
+                Cohorts.unite(getCanaryCohorts(rollout), Cohorts.toSet(rollout.getCandidateArmCohortIdsList())),
+                Cohorts.toSet(rollout.getOldArmCohortIdsList()));
+    }
+
+    /** Returns the canaries whose known-good model is the rollout's promotion and has a fallback. */
+    static BitSet getRevertibleCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
+        LineageTable table = state.getLineages();
+        Map<Integer, Boolean> resultsByLineage = new HashMap<>();
+        return Cohorts.toSet(getCanaryCohorts(rollout).stream()
+                .filter(cohortId -> resultsByLineage.computeIfAbsent(
+                        table.getCohortLineageIndexes(cohortId),
+                        index -> Lineages.getPromotingRolloutId(table.getLineages(index)) == rollout.getId()
+                                && !Lineages.listFallbacks(table.getLineages(index))
+                                        .isEmpty())));
     }
 
     /** Throws {@link ApiException} unless the rollout is running and has {@code expectedRevision}. */
@@ -79,6 +148,13 @@ public final class Rollouts {
         checkRevision(rollout, expectedRevision);
         if (rollout.getState() == RolloutRecord.State.PAUSED) {
             throw ApiException.conflict(describeState(rollout) + "; resume it first");
+        }
+    }
+
+    static void checkApproval(RolloutRecordOrBuilder rollout) {
+        if (isAwaitingApproval(rollout)) {
+            throw ApiException.conflict("stage %d needs approval first; run: koru rollout approve %s"
+                    .formatted(rollout.getStageIndex() + 1, rollout.getName()));
         }
     }
 
@@ -120,7 +196,8 @@ public final class Rollouts {
         return cohortIds;
     }
 
-    private static BitSet removeRolledBack(BitSet cohortIds, RolloutRecordOrBuilder rollout) {
+    private static BitSet removeFormerMembers(BitSet cohortIds, RolloutRecordOrBuilder rollout) {
+        rollout.getExcludedCohortIdsList().forEach(cohortIds::clear);
         rollout.getRolledBackCohortIdsList().forEach(cohortIds::clear);
         return cohortIds;
     }

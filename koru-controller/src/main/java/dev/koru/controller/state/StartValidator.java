@@ -13,7 +13,12 @@ public final class StartValidator {
 
     /** Throws {@link ApiException} unless a rollout with these properties may start. */
     public static void checkStart(
-            ControllerStateOrBuilder state, String name, String digest, BitSet targets, boolean retry) {
+            ControllerStateOrBuilder state,
+            String name,
+            String digest,
+            BitSet targets,
+            boolean retry,
+            boolean takeOver) {
         ModelManifest model = Models.getUsableModel(state, digest);
         if (state.getRolloutsList().stream()
                 .anyMatch(rollout -> rollout.getName().equals(name)
@@ -21,14 +26,14 @@ public final class StartValidator {
             throw ApiException.conflict("rollout '" + name + "' already exists");
         }
         for (RolloutRecord active : Rollouts.listActive(state)) {
-            BitSet overlap = Rollouts.getTargetCohorts(active);
-            overlap.and(targets);
-            if (!overlap.isEmpty()) {
-                throw ApiException.conflict("the targets overlap with active rollout '%s' in %d cohorts, such as %s"
-                        .formatted(
-                                active.getName(),
-                                overlap.cardinality(),
-                                Cohorts.formatName(state.getInventory().getTable(), overlap.nextSetBit(0))));
+            BitSet overlap = Cohorts.intersect(Rollouts.getMemberCohorts(active), targets);
+            if (!takeOver && !overlap.isEmpty()) {
+                throw ApiException.conflict(
+                        "the targets overlap with active rollout '%s' in %d cohorts, such as %s; to take them from it, set take_over: true"
+                                .formatted(
+                                        active.getName(),
+                                        overlap.cardinality(),
+                                        Cohorts.formatName(state.getInventory().getTable(), overlap.nextSetBit(0))));
             }
         }
         checkKnownGoodModels(state, targets);

@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.protocol.FeatureLevels;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -16,10 +17,9 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 
-/** The format of snapshots and backups: a magic number, a version, the length-prefixed state and a CRC-32C. */
+/** The format of snapshots and backups: a magic number, the feature level, the length-prefixed state and a CRC-32C. */
 public final class StateCodec {
     private static final byte[] MAGIC = "KORUCTRL".getBytes(StandardCharsets.US_ASCII);
-    private static final int FORMAT_VERSION = 1;
 
     private StateCodec() {}
 
@@ -27,7 +27,7 @@ public final class StateCodec {
         CRC32C checksum = new CRC32C();
         DataOutputStream output = new DataOutputStream(new CheckedOutputStream(target, checksum));
         output.write(MAGIC);
-        output.writeInt(FORMAT_VERSION);
+        output.writeInt(FeatureLevels.getCommittedLevel(state.getSettings()));
         state.writeDelimitedTo(output);
         output.writeInt((int) checksum.getValue());
     }
@@ -42,7 +42,12 @@ public final class StateCodec {
         return output.toByteArray();
     }
 
-    /** Throws {@link IOException} if {@code source} is truncated, corrupt or of another format. */
+    /**
+     * Reads a state of any supported feature level.
+     *
+     * @throws IOException if {@code source} is truncated, corrupt or of another format
+     * @throws IllegalStateException if a later version of Koru wrote the state
+     */
     public static ControllerState readState(InputStream source) throws IOException {
         CRC32C checksum = new CRC32C();
         DataInputStream input = new DataInputStream(new CheckedInputStream(source, checksum));
@@ -50,15 +55,12 @@ public final class StateCodec {
             throw new IOException("the input is not a backup or snapshot of a Koru controller");
         }
         try {
-            int version = input.readInt();
-            if (version != FORMAT_VERSION) {
-                throw new IOException(
-                        "the controller state has format version " + version + ", expected " + FORMAT_VERSION);
-            }
+            int featureLevel = input.readInt();
             ControllerState state = ControllerState.parseDelimitedFrom(input);
             if ((int) checksum.getValue() != input.readInt()) {
                 throw new IOException("the controller state is corrupt: its checksum does not match");
             }
+            Upgrades.checkReadable(state, featureLevel);
             return state;
         } catch (EOFException | InvalidProtocolBufferException e) {
             throw new IOException("the controller state is truncated or corrupt", e);

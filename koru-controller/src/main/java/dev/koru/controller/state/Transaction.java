@@ -1,20 +1,66 @@
 package dev.koru.controller.state;
 
+import dev.koru.api.ApiException;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.Evidence;
 import java.util.BitSet;
+import java.util.List;
 
-/** The changes of one command. They are discarded if the command is rejected with an {@link dev.koru.api.ApiException}. */
+/** The changes of one command. They are discarded if the command is rejected with an {@link ApiException}. */
 final class Transaction {
+    private final ControllerState previousState;
     private final ControllerState.Builder state;
     private final Command command;
+    private final String reason;
+    private final List<Evidence> evidence;
 
     Transaction(ControllerState state, Command command) {
-        this.state = state.toBuilder();
+        this(state, state.toBuilder(), command, command.getReason(), List.of());
+    }
+
+    private Transaction(
+            ControllerState previousState,
+            ControllerState.Builder state,
+            Command command,
+            String reason,
+            List<Evidence> evidence) {
+        this.previousState = previousState;
+        this.state = state;
         this.command = command;
+        this.reason = reason;
+        this.evidence = evidence;
+    }
+
+    /** Returns a view of this transaction whose decisions have another reason. */
+    Transaction withReason(String newReason) {
+        return new Transaction(previousState, state, command, newReason, evidence);
+    }
+
+    /** Returns a view of this transaction whose decisions have other evidence. */
+    Transaction withEvidence(List<Evidence> newEvidence) {
+        return new Transaction(previousState, state, command, reason, newEvidence);
+    }
+
+    /** Returns the state before the command. */
+    ControllerState getPreviousState() {
+        return previousState;
+    }
+
+    /** Returns whether the command is an entry that the first release wrote. */
+    boolean hasFirstLevel() {
+        return command.getFeatureLevel() == FeatureLevels.FIRST;
+    }
+
+    /** Throws {@link ApiException} if there are {@code consequences} and the operator has not confirmed the command. */
+    void requireConfirmation(String operation, List<String> consequences) {
+        if (!consequences.isEmpty() && !command.getConfirmed()) {
+            throw ApiException.unconfirmed(operation, consequences);
+        }
     }
 
     ControllerState.Builder getState() {
@@ -28,6 +74,11 @@ final class Transaction {
     /** Stores {@code rollout} at {@code rolloutIndex} with its next revision, and records the decision. */
     void saveDecision(int rolloutIndex, RolloutRecord.Builder rollout, DecisionRecord.Kind kind, BitSet cohortIds) {
         rollout.setRevision(rollout.getRevision() + 1).setLastDecisionStamp(state.getStamp());
+        RolloutRecord saved = state.getRollouts(rolloutIndex);
+        BitSet canaries = Rollouts.getCanaryCohorts(rollout);
+        if (Rollouts.isActive(saved) || !canaries.equals(Rollouts.getCanaryCohorts(saved))) {
+            rollout.setCanaryRobotCount(Cohorts.countRobots(state.getInventory(), canaries));
+        }
         state.setRollouts(rolloutIndex, rollout)
                 .addDecisions(DecisionRecord.newBuilder()
                         .setStamp(state.getStamp())
@@ -37,7 +88,8 @@ final class Transaction {
                         .setRevision(rollout.getRevision())
                         .setStageIndex(rollout.getStageIndex())
                         .addAllCohortIds(Cohorts.toList(cohortIds))
-                        .setReason(command.getReason())
+                        .setReason(reason)
+                        .addAllGateEvidence(evidence)
                         .addAllEvidence(command.getEvidenceList()));
     }
 }

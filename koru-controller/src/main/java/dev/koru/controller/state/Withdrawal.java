@@ -7,6 +7,7 @@ import dev.koru.protocol.wire.Stamp;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A decision that took a rollout's model from cohorts that had received it.
@@ -14,6 +15,12 @@ import java.util.List;
  * @param leased whether the model could only run under a lease, so that a robot without contact leaves it by itself
  */
 public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
+    static final Set<DecisionRecord.Kind> KINDS = Set.of(
+            DecisionRecord.Kind.ROLLBACK,
+            DecisionRecord.Kind.COHORT_ROLLBACK,
+            DecisionRecord.Kind.SUSPEND,
+            DecisionRecord.Kind.RECALL);
+
     /** Returns the withdrawals of {@code rollout}, oldest first. */
     public static List<Withdrawal> listWithdrawals(ControllerState state, RolloutRecord rollout) {
         List<DecisionRecord> decisions = state.getDecisionsList().stream()
@@ -29,17 +36,18 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
             leased &= decision.getStamp().getGeneration()
                     == decisions.get(0).getStamp().getGeneration();
             switch (decision.getKind()) {
-                case START, ADVANCE -> assignedCohorts.or(cohortIds);
+                case START, ADVANCE, DRAW -> assignedCohorts.or(cohortIds);
                 case PROMOTE -> {
                     leased = false;
                     // Any cohort of a later import can inherit the promotion.
                     assignedCohorts.set(0, state.getInventory().getTable().getCohortsCount());
                 }
-                case ROLLBACK, COHORT_ROLLBACK, SUSPEND, RECALL -> {
-                    cohortIds.and(assignedCohorts);
-                    withdrawals.add(new Withdrawal(decision.getStamp(), cohortIds, leased));
+                default -> {
+                    if (KINDS.contains(decision.getKind())) {
+                        cohortIds.and(assignedCohorts);
+                        withdrawals.add(new Withdrawal(decision.getStamp(), cohortIds, leased));
+                    }
                 }
-                default -> {}
             }
         }
         return withdrawals;

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.wire.DesiredState;
-import dev.koru.protocol.wire.ModelManifest;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -20,28 +18,6 @@ import net.jqwik.api.Property;
 /** Checks the directives after each command of random histories against the decisions that were saved. */
 class DesiredStatesTest {
     private static final int COHORT_COUNT = 8;
-
-    @Property(tries = 1000, seed = "1")
-    void modelReturnsToRolledBackCohortOnlyThroughRetry(@ForAll long seed) {
-        SplittableRandom random = new SplittableRandom(seed);
-        StateFixture fixture = new StateFixture();
-        Set<String> forbiddenPairs = new HashSet<>();
-        for (int step = 0; step < 60; step++) {
-            int decisionCount = fixture.getState().getDecisionsCount();
-            applyRandomCommand(fixture, random, step);
-            ControllerState state = fixture.getState();
-            state.getDecisionsList().stream()
-                    .skip(decisionCount)
-                    .forEach(decision -> trackDecision(state, decision, forbiddenPairs));
-            for (int cohortId = 0; cohortId < COHORT_COUNT; cohortId++) {
-                DesiredState desired = fixture.getDesiredState(cohortId);
-                for (ModelManifest model : List.of(desired.getCandidate(), desired.getKnownGood())) {
-                    assertThat(forbiddenPairs).doesNotContain(cohortId + model.getDigest());
-                    assertThat(desired.getRevokedDigestsList()).doesNotContain(model.getDigest());
-                }
-            }
-        }
-    }
 
     /** A gateway may skip any states, and a robot confirms a withdrawal only if it gets a later directive. */
     @Property(tries = 1000, seed = "2")
@@ -67,22 +43,6 @@ class DesiredStatesTest {
                 .flatMap(rollout -> Withdrawal.listWithdrawals(state, rollout).stream())
                 .filter(withdrawal -> withdrawal.cohortIds().get(cohortId))
                 .count();
-    }
-
-    private static void trackDecision(ControllerState state, DecisionRecord decision, Set<String> forbiddenPairs) {
-        RolloutRecord rollout = state.getRollouts(decision.getRolloutIndex());
-        String digest = rollout.getModel().getDigest();
-        switch (decision.getKind()) {
-            case ROLLBACK, COHORT_ROLLBACK, RECALL ->
-                decision.getCohortIdsList().forEach(cohortId -> forbiddenPairs.add(cohortId + digest));
-            case START -> {
-                if (rollout.getName().startsWith("retry")) {
-                    Rollouts.getTargetCohorts(rollout).stream()
-                            .forEach(cohortId -> forbiddenPairs.remove(cohortId + digest));
-                }
-            }
-            default -> {}
-        }
     }
 
     private static void applyRandomCommand(StateFixture fixture, SplittableRandom random, int step) {

@@ -43,7 +43,7 @@ class InventoryControlTest {
 
         fixture.addSite("c", "pick", "weld");
 
-        assertThat(fixture.formatDesiredModels()).isEqualTo("v3 v3 v2 v2 v2 v2 v1 v1 v2 v1");
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v3 v3 v2 v2 v2 v2 v1 v1 v2 -");
     }
 
     private void stageMove(long importId, int index) {

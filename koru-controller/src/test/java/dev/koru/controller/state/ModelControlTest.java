@@ -41,7 +41,7 @@ class ModelControlTest {
         fixture.registerModel("v3", true);
         fixture.addSite("c", "weld");
 
-        assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v1 v1 v1 v1 v1 v1 v3");
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v1 v1 v1 v1 v1 v1 -");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
+import dev.koru.controller.proto.RolloutRecord;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,11 +19,11 @@ class RolloutControlTest {
     }
 
     @Test
-    void assignsCandidateByStageAndPrefetchesForTheNext() {
+    void assignsCandidateByStageAndPrefetchesForLaterStages() {
         assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v1 v1 v1 v1 v1 v1");
         assertThat(IntStream.range(0, 8)
                         .filter(id -> fixture.getDesiredState(id).hasPrefetch()))
-                .containsExactly(2, 3);
+                .containsExactly(2, 3, 4, 5);
 
         fixture.advanceRollout("release");
         fixture.advanceRollout("release");
@@ -92,9 +93,10 @@ class RolloutControlTest {
 
         fixture.startRollout("again", "v2", true);
 
-        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).isEmpty();
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v1 v1 v1 v1 v1 v1");
+        // A robot that missed the rollback must not keep the model without a lease.
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2");
         assertThat(fixture.getDesiredState(2).getRevokedDigestsList()).containsExactly("v2");
-        assertThat(fixture.getDesiredState(2).hasPrefetch()).isFalse();
     }
 
     @Test
@@ -108,6 +110,8 @@ class RolloutControlTest {
 
         fixture.registerModel("v0", true);
         fixture.startRollout("other", "v3", false, List.of(List.of(6, 7)));
-        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v2 v0 v0 v0 v0 v3 v3");
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v0 v0 v0 v0 v0 v0 v3 v3");
+        assertThat(Rollouts.getRollout(fixture.getState(), "release").getState())
+                .isEqualTo(RolloutRecord.State.CANCELLED);
     }
 }

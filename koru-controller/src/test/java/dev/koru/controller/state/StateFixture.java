@@ -8,17 +8,21 @@ import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommitImport;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.controller.proto.RegisterModel;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StartRollout;
+import dev.koru.controller.proto.StepRollout;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetChange;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.Topology;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -102,6 +106,47 @@ final class StateFixture {
                 StartRollout.newBuilder().setRollout(rollout).setRetry(retry)));
     }
 
+    /** Starts a watched rollout of three stages on cohorts 0 to 5, with cohort 0 as its first canary. */
+    void startDrawnRollout(String name, String model, boolean takeOver) {
+        RolloutRecord.Builder rollout = RolloutRecord.newBuilder()
+                .setId(state.getRolloutsCount() + 1L)
+                .setName(name)
+                .setModel(Models.getModel(state, model).getManifest())
+                .addAllTargetCohortIds(List.of(0, 1, 2, 3, 4, 5))
+                .addAllStages(Collections.nCopies(3, RolloutRecord.Stage.getDefaultInstance()))
+                .setWatchMillis(1000);
+        applyCommand(command -> command.setStartRollout(StartRollout.newBuilder()
+                .setRollout(rollout)
+                .setTakeOver(takeOver)
+                .setFirstStep(GateStep.newBuilder()
+                        .setAdvance(GateStep.Advance.newBuilder().addAddedCohortIds(0)))));
+    }
+
+    void applyStep(String name, UnaryOperator<GateStep.Builder> step) {
+        RolloutRecord rollout = getRollout(name);
+        applyCommand(command -> command.setStepRollout(StepRollout.newBuilder()
+                .setRolloutId(rollout.getId())
+                .setStep(step.apply(GateStep.newBuilder().setExpectedStepCount(rollout.getGateStepCount())))));
+    }
+
+    RolloutRecord getRollout(String name) {
+        return Rollouts.getRollout(state, name);
+    }
+
+    DecisionRecord getLastDecision() {
+        return state.getDecisions(state.getDecisionsCount() - 1);
+    }
+
+    /** Returns the candidate, the known-good model and the fallbacks, as in "v3 v2 [v1]", with "-" for none. */
+    String formatSlots(int cohortId) {
+        DesiredState desired = getDesiredState(cohortId);
+        return (desired.hasCandidate() ? desired.getCandidate().getName() : "-") + " "
+                + (desired.hasKnownGood() ? desired.getKnownGood().getName() : "-") + " "
+                + desired.getFallbacksList().stream()
+                        .map(ModelManifest::getName)
+                        .toList();
+    }
+
     void changeRollout(String name, UnaryOperator<ChangeRollout.Builder> change) {
         applyCommand(command ->
                 command.setChangeRollout(change.apply(ChangeRollout.newBuilder().setRollout(name))));
@@ -125,7 +170,7 @@ final class StateFixture {
     }
 
     void recallModel(String name) {
-        applyCommand(command -> command.setRecallModel(name));
+        applyCommand(command -> command.setRecallModel(name).setConfirmed(true));
     }
 
     DesiredState getDesiredState(int cohortId) {

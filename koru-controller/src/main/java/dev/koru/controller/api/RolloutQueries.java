@@ -1,0 +1,79 @@
+package dev.koru.controller.api;
+
+import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.DecisionQuery;
+import dev.koru.api.rollout.Explanation;
+import dev.koru.api.rollout.RolloutPlan;
+import dev.koru.api.rollout.RolloutProgress;
+import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.controller.gate.GateRunner;
+import dev.koru.controller.gate.PartitionTracker;
+import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.StoredJson;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The read-only rollout operations. */
+final class RolloutQueries {
+    private final RequestExecutor requests;
+    private final GateRunner gateRunner;
+    private final PartitionCaller partitions;
+    private final PartitionTracker tracker;
+
+    RolloutQueries(
+            RequestExecutor requests, GateRunner gateRunner, PartitionCaller partitions, PartitionTracker tracker) {
+        this.requests = requests;
+        this.gateRunner = gateRunner;
+        this.partitions = partitions;
+        this.tracker = tracker;
+    }
+
+    CompletableFuture<List<RolloutStatus>> listRollouts() {
+        return readRollouts()
+                .thenApply(describer -> describer.state().getRolloutsList().stream()
+                        .map(describer::describeStatus)
+                        .toList());
+    }
+
+    CompletableFuture<RolloutStatus> getStatus(String rollout) {
+        return readRollouts().thenApply(describer -> describer.describeStatus(rollout));
+    }
+
+    CompletableFuture<RolloutPlan> getPlan(String rollout) {
+        return requests.readState().thenApply(state -> StoredJson.parsePlan(Rollouts.getRollout(state, rollout)));
+    }
+
+    CompletableFuture<RolloutProgress> getProgress(String rollout) {
+        return requests.readState()
+                .thenCompose(state -> requests.callOnReplica(tracker::listObservedModels)
+                        .thenCompose(
+                                observed -> new ProgressQuery(partitions, state, Rollouts.getRollout(state, rollout))
+                                        .fetchProgress(observed)));
+    }
+
+    CompletableFuture<Explanation> explainRollout(String rollout) {
+        return readRollouts().thenApply(describer -> describer.explainRollout(rollout));
+    }
+
+    CompletableFuture<List<Decision>> listDecisions(DecisionQuery query) {
+        return requests.readState().thenApply(state -> Decisions.selectDecisions(state, query));
+    }
+
+    /** Needs no second confirmation, whose failure would report a saved mutation as refused. */
+    CompletableFuture<RolloutStatus> describeResult(String rollout, CompletableFuture<ControllerState> mutation) {
+        return mutation.thenCompose(saved -> requests.callOnReplica(this::observeRollouts))
+                .thenApply(describer -> describer.describeStatus(rollout));
+    }
+
+    CompletableFuture<RolloutDescriber> readRollouts() {
+        return requests.startOnReplica(
+                () -> requests.getReplica().confirmState().thenApply(confirmed -> observeRollouts()));
+    }
+
+    private RolloutDescriber observeRollouts() {
+        return new RolloutDescriber(
+                requests.getReplica().publishState(), gateRunner.explainRollouts(), requests.getWallTime());
+    }
+}

@@ -1,0 +1,202 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Departures;
+import dev.koru.controller.proto.Inventory;
+import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.LineageTable;
+import dev.koru.protocol.wire.FleetTable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+
+/**
+ * Chooses the known-good model of each cohort that an import gives its first robots. The first matching rule applies:
+ *
+ * <ol>
+ *   <li>The model that most of its robots had in cohorts of the same class, as after the renaming of a site.
+ *   <li>The model of most robots of its class in the fleet, unless a cohort of its site has revoked that model.
+ *   <li>The model that most of its robots had in any cohort.
+ *   <li>In the first import, the default model. Otherwise none, so that the robots keep their installed model.
+ * </ol>
+ */
+final class CohortInheritance {
+    private final ControllerState.Builder state;
+    private final Inventory previous;
+    private final FleetTable table;
+    private final LineageTable lineages;
+
+    /** By destination cohort, the number of robots from each source cohort. */
+    private final Map<Integer, Map<Integer, Integer>> arrivalCounts = new HashMap<>();
+
+    private final Map<List<String>, Lineage> lineagesByClass = new HashMap<>();
+    private final Map<Integer, Set<Integer>> lineageIndexesBySite = new HashMap<>();
+
+    private CohortInheritance(ControllerState.Builder state, Inventory previous) {
+        this.state = state;
+        this.previous = previous;
+        table = state.getInventory().getTable();
+        lineages = state.getLineages();
+    }
+
+    static void assignLineages(ControllerState.Builder state, Inventory previous) {
+        BitSet cohortIds = Cohorts.subtract(Cohorts.findOccupied(state.getInventory()), Cohorts.findOccupied(previous));
+        cohortIds.set(previous.getCohortRobotCountsCount(), state.getInventory().getCohortRobotCountsCount());
+        Rollouts.listMonitored(state)
+                .forEach(rollout -> cohortIds.andNot(
+                        Rollouts.isActive(rollout)
+                                ? Rollouts.getMemberCohorts(rollout)
+                                : Rollouts.getCohortsWithArms(rollout)));
+        if (!cohortIds.isEmpty()) {
+            new CohortInheritance(state, previous).assignLineages(cohortIds);
+        }
+    }
+
+    private void assignLineages(BitSet cohortIds) {
+        countArrivals(cohortIds);
+        indexPreviousCohorts();
+        LineageTable.Builder changed = lineages.toBuilder();
+        Map<Lineage, Integer> addedIndexes = new LinkedHashMap<>();
+        Lineage initial = createInitialLineage();
+        cohortIds.stream().forEach(cohortId -> {
+            boolean existed = cohortId < lineages.getCohortLineageIndexesCount();
+            Lineage own = existed ? Lineages.getLineage(lineages, cohortId) : initial;
+            Lineage lineage = findTemplate(cohortId)
+                    .map(template -> mergeRevocations(template, own))
+                    .orElse(own);
+            int index =
+                    lineages.getLineagesCount() + addedIndexes.computeIfAbsent(lineage, absent -> addedIndexes.size());
+            if (existed) {
+                changed.setCohortLineageIndexes(cohortId, index);
+            } else {
+                changed.addCohortLineageIndexes(index);
+            }
+        });
+        // The identity change removes duplicate and unused lineages.
+        Lineages.changeAllCohorts(
+                state.setLineages(changed.addAllLineages(addedIndexes.keySet())), UnaryOperator.identity());
+    }
+
+    /** A robot that returns from retirement arrives from its last cohort. */
+    private void countArrivals(BitSet cohortIds) {
+        Map<Integer, Integer> lastCohortIds = new HashMap<>();
+        for (Departures departures : previous.getDeparturesList()) {
+            for (int index = 0; index < departures.getRobotIdsCount(); index++) {
+                lastCohortIds.put(departures.getRobotIds(index), departures.getCohortIds(index));
+            }
+        }
+        for (int robotId = 0; robotId < previous.getTable().getRobotCohortIdsCount(); robotId++) {
+            int destination = table.getRobotCohortIds(robotId);
+            if (destination == Cohorts.RETIRED || !cohortIds.get(destination)) {
+                continue;
+            }
+            int previousCohortId = previous.getTable().getRobotCohortIds(robotId);
+            int source = previousCohortId == Cohorts.RETIRED
+                    ? lastCohortIds.getOrDefault(robotId, Cohorts.RETIRED)
+                    : previousCohortId;
+            if (source != Cohorts.RETIRED) {
+                arrivalCounts
+                        .computeIfAbsent(destination, absent -> new TreeMap<>())
+                        .merge(source, 1, Integer::sum);
+            }
+        }
+    }
+
+    private void indexPreviousCohorts() {
+        Map<List<String>, List<Integer>> cohortsByClass = new HashMap<>();
+        Cohorts.findOccupied(previous).stream().forEach(cohortId -> {
+            cohortsByClass
+                    .computeIfAbsent(Cohorts.getClassKey(table, cohortId), absent -> new ArrayList<>())
+                    .add(cohortId);
+            lineageIndexesBySite
+                    .computeIfAbsent(table.getCohorts(cohortId).getSiteId(), absent -> new HashSet<>())
+                    .add(lineages.getCohortLineageIndexes(cohortId));
+        });
+        cohortsByClass.forEach((classKey, cohortIds) -> findMajority(
+                        cohortIds,
+                        previous::getCohortRobotCounts,
+                        cohortIds.stream()
+                                .mapToInt(previous::getCohortRobotCounts)
+                                .sum())
+                .ifPresent(lineage -> lineagesByClass.put(classKey, lineage)));
+    }
+
+    private Optional<Lineage> findTemplate(int cohortId) {
+        List<String> classKey = Cohorts.getClassKey(table, cohortId);
+        Map<Integer, Integer> arrivals = arrivalCounts.getOrDefault(cohortId, Map.of());
+        IntUnaryOperator arrivalCount = source -> arrivals.getOrDefault(source, 0);
+        int robotCount = state.getInventory().getCohortRobotCounts(cohortId);
+        List<Integer> sameClassSources = arrivals.keySet().stream()
+                .filter(source -> Cohorts.getClassKey(table, source).equals(classKey))
+                .toList();
+        return findMajority(sameClassSources, arrivalCount, robotCount)
+                .or(() -> Optional.ofNullable(lineagesByClass.get(classKey))
+                        .filter(lineage -> !isRevokedAtSite(cohortId, getKnownGoodDigest(lineage))))
+                .or(() -> findMajority(arrivals.keySet(), arrivalCount, robotCount));
+    }
+
+    /** Finds the known-good model of over half of {@code robotCount} robots, and returns its most common lineage. */
+    private Optional<Lineage> findMajority(Collection<Integer> cohortIds, IntUnaryOperator weights, int robotCount) {
+        Map<String, Map<Integer, Integer>> weightsByModel = new HashMap<>();
+        for (int cohortId : cohortIds) {
+            Lineages.findKnownGood(Lineages.getLineage(lineages, cohortId))
+                    .ifPresent(promotion -> weightsByModel
+                            .computeIfAbsent(promotion.getDigest(), absent -> new LinkedHashMap<>())
+                            .merge(
+                                    lineages.getCohortLineageIndexes(cohortId),
+                                    weights.applyAsInt(cohortId),
+                                    Integer::sum));
+        }
+        return weightsByModel.values().stream()
+                .filter(byLineage -> 2L
+                                * byLineage.values().stream()
+                                        .mapToInt(Integer::intValue)
+                                        .sum()
+                        > robotCount)
+                .flatMap(byLineage -> byLineage.entrySet().stream())
+                .max(Map.Entry.comparingByValue())
+                .map(entry -> lineages.getLineages(entry.getKey()));
+    }
+
+    private boolean isRevokedAtSite(int cohortId, String digest) {
+        return lineageIndexesBySite.getOrDefault(table.getCohorts(cohortId).getSiteId(), Set.of()).stream()
+                .anyMatch(index ->
+                        lineages.getLineages(index).getRevokedDigestsList().contains(digest));
+    }
+
+    /** A robot can bring a recalled model into a new cohort. */
+    private Lineage createInitialLineage() {
+        Lineage lineage = Lineage.newBuilder()
+                .addAllRevokedDigests(Models.listRecalledDigests(state))
+                .build();
+        return state.getDefaultModelDigest().isEmpty() || previous.getCohortRobotCountsCount() > 0
+                ? lineage
+                : Lineages.promoteModel(lineage, state.getDefaultModelDigest(), 0);
+    }
+
+    /** A cohort that was empty keeps its revocations, and never inherits a model among them. */
+    private static Lineage mergeRevocations(Lineage template, Lineage own) {
+        if (template.equals(own) || own.getRevokedDigestsList().contains(getKnownGoodDigest(template))) {
+            return own;
+        }
+        Lineage merged = template;
+        for (String digest : own.getRevokedDigestsList()) {
+            merged = Lineages.revokeModel(merged, digest);
+        }
+        return merged;
+    }
+
+    private static String getKnownGoodDigest(Lineage lineage) {
+        return Lineages.findKnownGood(lineage).orElseThrow().getDigest();
+    }
+}

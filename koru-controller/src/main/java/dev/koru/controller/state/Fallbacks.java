@@ -1,0 +1,67 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.Inventory;
+import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The fallback rule: only a confirmed recall leaves a cohort without a model, and operators learn when a promoted model
+ * can no longer be rolled back.
+ */
+final class Fallbacks {
+    private Fallbacks() {}
+
+    /** Returns the cohorts that would have no model without the promotion of {@code rolloutId}. */
+    static BitSet findDependentCohorts(ControllerStateOrBuilder state, long rolloutId) {
+        return findOccupied(
+                state,
+                lineage -> lineage.getPromotionsCount() == 1 && Lineages.getPromotingRolloutId(lineage) == rolloutId);
+    }
+
+    static String describeDependentCohorts(
+            ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout, BitSet cohortIds) {
+        return "%s, keep model '%s' because they have no fallback. Roll out another model, or stop them with: koru model recall %2$s --confirm"
+                .formatted(
+                        Cohorts.describeSet(state.getInventory(), cohortIds),
+                        rollout.getModel().getName());
+    }
+
+    /** Returns the cohorts whose known-good model the transaction has made impossible to roll back. */
+    static BitSet findNewlyUnprotectedCohorts(Transaction transaction) {
+        return findNewMatches(
+                transaction,
+                lineage -> Lineages.getPromotingRolloutId(lineage) != 0
+                        && Lineages.listFallbacks(lineage).isEmpty());
+    }
+
+    /** Throws {@link ApiException} if the transaction took a cohort's last model or last fallback without a confirmation. */
+    static void checkRecall(Transaction transaction) {
+        Inventory inventory = transaction.getState().getInventory();
+        List<String> consequences = new ArrayList<>();
+        BitSet stopped = findNewMatches(transaction, lineage -> lineage.getPromotionsCount() == 0);
+        if (!stopped.isEmpty()) {
+            consequences.add("stop " + Cohorts.describeSet(inventory, stopped) + ", which have no other model");
+        }
+        BitSet unprotected = findNewlyUnprotectedCohorts(transaction);
+        if (!unprotected.isEmpty()) {
+            consequences.add(
+                    "leave " + Cohorts.describeSet(inventory, unprotected) + ", with no model to roll back to");
+        }
+        transaction.requireConfirmation("the recall", consequences);
+    }
+
+    private static BitSet findNewMatches(Transaction transaction, Predicate<Lineage> filter) {
+        return Cohorts.subtract(
+                findOccupied(transaction.getState(), filter), findOccupied(transaction.getPreviousState(), filter));
+    }
+
+    private static BitSet findOccupied(ControllerStateOrBuilder state, Predicate<Lineage> filter) {
+        return Cohorts.intersect(
+                Lineages.findCohorts(state.getLineages(), filter), Cohorts.findOccupied(state.getInventory()));
+    }
+}

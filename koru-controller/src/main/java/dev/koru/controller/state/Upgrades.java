@@ -1,0 +1,99 @@
+package dev.koru.controller.state;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.FeatureLevels;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Refuses data of later feature levels, and migrates the state from earlier ones. */
+final class Upgrades {
+    private Upgrades() {}
+
+    /** Throws {@link IllegalStateException} if {@code message} has a feature level or a field that this release lacks. */
+    static void checkReadable(Message message, int featureLevel) {
+        if (featureLevel < FeatureLevels.FIRST || featureLevel > FeatureLevels.MAX_SUPPORTED) {
+            throw new IllegalStateException(
+                    "a %s has feature level %d, but this release supports levels %d to %d; upgrade this node"
+                            .formatted(
+                                    message.getDescriptorForType().getName(),
+                                    featureLevel,
+                                    FeatureLevels.FIRST,
+                                    FeatureLevels.MAX_SUPPORTED));
+        }
+        checkFields(message);
+    }
+
+    /** Returns {@code state} with a committed feature level of at least {@code level}. */
+    static ControllerState raiseLevel(ControllerState state, int level) {
+        int committedLevel = FeatureLevels.getCommittedLevel(state.getSettings());
+        if (level <= committedLevel) {
+            return state;
+        }
+        ControllerState.Builder raised = state.toBuilder();
+        if (committedLevel == FeatureLevels.FIRST) {
+            restoreRevocations(raised);
+            for (int index = 0; index < state.getRolloutsCount(); index++) {
+                raised.setRollouts(index, migrateRollout(state, state.getRollouts(index)));
+            }
+        }
+        return raised.setSettings(state.getSettings().toBuilder().setFeatureLevel(level))
+                .build();
+    }
+
+    private static RolloutRecord.Builder migrateRollout(ControllerState state, RolloutRecord rollout) {
+        return rollout.toBuilder()
+                .addAllTargetCohortIds(Cohorts.toList(Rollouts.getTargetCohorts(rollout)))
+                .setCanaryRobotCount(Cohorts.countRobots(state.getInventory(), Rollouts.getCanaryCohorts(rollout)));
+    }
+
+    /** Level 1 kept 32 revocations per cohort. The decisions and the registry have the others. */
+    private static void restoreRevocations(ControllerState.Builder state) {
+        Map<String, BitSet> cohortsByDigest = new LinkedHashMap<>();
+        for (DecisionRecord decision : state.getDecisionsList()) {
+            if (Withdrawal.KINDS.contains(decision.getKind())) {
+                cohortsByDigest
+                        .computeIfAbsent(
+                                state.getRollouts(decision.getRolloutIndex())
+                                        .getModel()
+                                        .getDigest(),
+                                absent -> new BitSet())
+                        .or(Cohorts.toSet(decision.getCohortIdsList()));
+            }
+        }
+        for (String digest : Models.listRecalledDigests(state)) {
+            cohortsByDigest
+                    .computeIfAbsent(digest, absent -> new BitSet())
+                    .set(0, state.getLineages().getCohortLineageIndexesCount());
+        }
+        cohortsByDigest.forEach((digest, cohortIds) -> Lineages.changeCohorts(
+                state,
+                cohortIds::get,
+                lineage -> Lineages.hasModel(lineage, digest) ? lineage : Lineages.revokeModel(lineage, digest)));
+    }
+
+    private static void checkFields(Message message) {
+        Set<Integer> unknownNumbers = message.getUnknownFields().asMap().keySet();
+        if (!unknownNumbers.isEmpty()) {
+            throw new IllegalStateException(
+                    "a %s has the fields %s, which this release does not know; upgrade this node"
+                            .formatted(message.getDescriptorForType().getName(), unknownNumbers));
+        }
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+                continue;
+            }
+            if (field.isRepeated()) {
+                ((List<?>) message.getField(field)).forEach(element -> checkFields((Message) element));
+            } else if (message.hasField(field)) {
+                checkFields((Message) message.getField(field));
+            }
+        }
+    }
+}
