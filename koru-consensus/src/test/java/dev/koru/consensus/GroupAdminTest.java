@@ -74,7 +74,7 @@ class GroupAdminTest {
     }
 
     @Test
-    void invalidOperationsChangeNothing() {
+    void invalidOperationsChangeNothing() throws IOException {
         survivor.getMachine().kill();
         String name = survivor.getName();
 

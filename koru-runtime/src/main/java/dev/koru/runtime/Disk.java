@@ -16,7 +16,8 @@ public interface Disk {
     /** Opens a file for reading and writing, and creates it if it is absent. */
     DiskFile openFile(String name) throws IOException;
 
-    boolean exists(String name);
+    /** Returns false only if {@code name} is known to be absent. */
+    boolean exists(String name) throws IOException;
 
     /** Returns the sorted names of the files and subdirectories. */
     List<String> listNames() throws IOException;

@@ -5,14 +5,20 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A directory of the local file system. */
 public final class LocalDisk implements Disk {
@@ -22,24 +28,44 @@ public final class LocalDisk implements Disk {
         this.directory = directory;
     }
 
-    /** Opens {@code directory}, and creates it, accessible to its owner only, if it is absent. */
+    /** Opens {@code directory}, and creates it durably, accessible to its owner only, if it is absent. */
     public static LocalDisk open(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            Files.createDirectories(
-                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        }
+        createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         return new LocalDisk(directory);
     }
 
-    /** Excludes other processes from the directory until the result is closed. The caller must keep it reachable. */
+    /** Creates {@code directory} and its missing parents, so that they survive a power loss. */
+    public static Path createDirectories(Path directory, FileAttribute<?>... attributes) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !pathExists(directory)) {
+            createDirectories(parent, attributes);
+            Files.createDirectories(directory, attributes);
+            new LocalDisk(parent).sync();
+        } else if (!Files.readAttributes(directory, BasicFileAttributes.class).isDirectory()) {
+            throw new FileAlreadyExistsException(directory.toString(), null, "not a directory");
+        }
+        return directory;
+    }
+
+    /** Unlike {@link Files#exists}, throws if an error prevents the answer. */
+    public static boolean pathExists(Path path) throws IOException {
+        try {
+            Files.readAttributes(path, BasicFileAttributes.class);
+            return true;
+        } catch (NoSuchFileException absent) {
+            return false;
+        }
+    }
+
+    /** Excludes other writers from the directory until the result is closed. The caller must keep it reachable. */
     public Closeable lock() throws IOException {
-        FileChannel channel =
-                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (channel.tryLock() == null) {
-            channel.close();
+        LocalFile file = openLocalFile("lock");
+        if (file.channel().tryLock(0, Long.MAX_VALUE, file.writeFailure() != null) == null) {
+            file.close();
             throw new IOException(directory + " is in use by another process");
         }
-        return channel;
+        return file;
     }
 
     @Override
@@ -49,15 +75,30 @@ public final class LocalDisk implements Disk {
         return child;
     }
 
+    /** An existing file on a read-only file system opens too. Its writes then fail. */
     @Override
     public DiskFile openFile(String name) throws IOException {
-        return new LocalFile(FileChannel.open(
-                directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        return openLocalFile(name);
+    }
+
+    private LocalFile openLocalFile(String name) throws IOException {
+        Path path = directory.resolve(name);
+        try {
+            return new LocalFile(
+                    FileChannel.open(
+                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                    null);
+        } catch (FileSystemException e) {
+            if (Files.isWritable(path) || !pathExists(path) || Files.isDirectory(path)) {
+                throw e;
+            }
+            return new LocalFile(FileChannel.open(path), e);
+        }
     }
 
     @Override
-    public boolean exists(String name) {
-        return Files.exists(directory.resolve(name));
+    public boolean exists(String name) throws IOException {
+        return pathExists(directory.resolve(name));
     }
 
     @Override
@@ -96,7 +137,14 @@ public final class LocalDisk implements Disk {
         return directory.toFile().getUsableSpace();
     }
 
-    private record LocalFile(FileChannel channel) implements DiskFile {
+    private record LocalFile(FileChannel channel, @Nullable IOException writeFailure) implements DiskFile {
+        private FileChannel getWritableChannel() throws IOException {
+            if (writeFailure != null) {
+                throw new IOException("cannot write to " + writeFailure.getMessage(), writeFailure);
+            }
+            return channel;
+        }
+
         @Override
         public void read(long position, ByteBuffer target) throws IOException {
             long end = position + target.remaining();
@@ -111,7 +159,7 @@ public final class LocalDisk implements Disk {
         public void write(long position, ByteBuffer source) throws IOException {
             long offset = position;
             while (source.hasRemaining()) {
-                offset += channel.write(source, offset);
+                offset += getWritableChannel().write(source, offset);
             }
         }
 
@@ -122,7 +170,7 @@ public final class LocalDisk implements Disk {
 
         @Override
         public void truncate(long size) throws IOException {
-            channel.truncate(size);
+            getWritableChannel().truncate(size);
         }
 
         @Override

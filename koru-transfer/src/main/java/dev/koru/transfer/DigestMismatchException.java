@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class DigestMismatchException extends IOException {
     private static final long serialVersionUID = 1;
 
-    DigestMismatchException(String expectedDigest, String actualDigest) {
-        super("the model content has digest " + actualDigest + ", expected " + expectedDigest);
+    DigestMismatchException(String expectedDigest, String finding) {
+        super("the model content has " + finding + ", expected digest " + expectedDigest);
     }
 }

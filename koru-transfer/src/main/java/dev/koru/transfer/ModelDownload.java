@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One download. At any time it waits for exactly one of a disk operation, a response and a retry delay. */
+/** One download. It has a connection with pipelined requests, or waits for the disk or a retry delay. */
 final class ModelDownload {
     private static final Logger LOG = LoggerFactory.getLogger(ModelDownload.class);
     private static final long RESPONSE_TIMEOUT_MILLIS = 30_000;
@@ -36,7 +36,6 @@ final class ModelDownload {
     private long backoffMillis = MIN_BACKOFF_MILLIS;
     private long rejectionBackoffMillis = MIN_REJECTION_BACKOFF_MILLIS;
     private int serverIndex;
-    private long offset;
     private boolean finished;
 
     ModelDownload(
@@ -51,13 +50,24 @@ final class ModelDownload {
         this.listener = listener;
         this.onFinished = onFinished;
         resumeTimer = new DeadlineTimer(context.eventLoop(), this::resume);
-        responseTimer = new DeadlineTimer(context.eventLoop(), this::tryNextServer);
+        responseTimer = new DeadlineTimer(
+                context.eventLoop(), () -> tryNextServer("no response in " + RESPONSE_TIMEOUT_MILLIS + " ms"));
     }
 
+    /** The worker runs tasks in order, so the offset includes every chunk of an earlier connection. */
     void resume() {
-        runOnWorker(() -> context.store().verifyModel(digest)
-                ? OptionalLong.empty()
-                : OptionalLong.of(context.store().appendToDownload(digest, ByteString.EMPTY)));
+        if (session != null) {
+            session.restartRequests();
+            return;
+        }
+        BlockingCall.submit(
+                context.worker(),
+                context.eventLoop(),
+                () -> context.store().verifyModel(digest)
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(context.store().appendToDownload(digest, ByteString.EMPTY)),
+                this::continueAtOffset,
+                this::onStoreFailure);
     }
 
     void finish() {
@@ -67,31 +77,22 @@ final class ModelDownload {
         onFinished.run();
     }
 
-    /** {@code step} returns the next offset to request, or empty if the model is stored. */
-    private void runOnWorker(BlockingCall<OptionalLong> step) {
-        BlockingCall.submit(context.worker(), context.eventLoop(), step, this::onProgress, this::onStoreFailure);
-    }
-
-    private void onProgress(OptionalLong nextOffset) {
+    /** {@code offset} is empty if the model is stored. */
+    private void continueAtOffset(OptionalLong offset) {
         if (finished) {
             return;
         }
-        if (nextOffset.isEmpty()) {
+        if (offset.isEmpty()) {
             finish();
             listener.onStored();
             return;
         }
-        offset = nextOffset.getAsLong();
         responseTimer.setDelay(RESPONSE_TIMEOUT_MILLIS);
-        if (session != null) {
-            session.sendRequest();
-            return;
-        }
         List<NodeAddress> servers = context.servers().get();
         if (servers.isEmpty()) {
-            tryNextServer();
+            tryNextServer("no server is known");
         } else {
-            session = new Session(servers.get(Math.floorMod(serverIndex, servers.size())));
+            session = new Session(servers.get(Math.floorMod(serverIndex, servers.size())), offset.getAsLong());
         }
     }
 
@@ -101,56 +102,30 @@ final class ModelDownload {
         }
         LOG.warn("Cannot store model {}: {}", digest, cause.getMessage());
         if (cause instanceof DigestMismatchException) {
-            rejectContent();
+            rejectContent(String.valueOf(cause.getMessage()));
         } else {
             backoffMillis = MAX_BACKOFF_MILLIS;
-            tryNextServer();
+            tryNextServer("cannot store the file: " + cause.getMessage());
         }
     }
 
-    private void onChunk(ModelChunk chunk) {
-        responseTimer.cancel();
-        if (chunk.getRetryAfterMillis() > 0) {
-            if (chunk.getRetryAfterMillis() > MAX_IDLE_CONNECTION_MILLIS) {
-                closeSession();
-            }
-            scheduleResume(Math.min(chunk.getRetryAfterMillis(), MAX_BACKOFF_MILLIS));
-        } else if (!chunk.hasSizeBytes()
-                || chunk.getOffset() != offset
-                || !chunk.getDigest().equals(digest)) {
-            tryNextServer();
-        } else if (Long.compareUnsigned(chunk.getSizeBytes(), maxSizeBytes) > 0) {
-            LOG.warn("Model {} has size_bytes {}, expected at most {}", digest, chunk.getSizeBytes(), maxSizeBytes);
-            rejectContent();
-        } else {
-            backoffMillis = MIN_BACKOFF_MILLIS;
-            runOnWorker(() -> storeChunk(chunk));
-            listener.onProgress();
-        }
-    }
-
-    private OptionalLong storeChunk(ModelChunk chunk) throws IOException {
-        context.store().checkFreeSpace(chunk.getSizeBytes() - chunk.getOffset());
-        long nextOffset = context.store().appendToDownload(digest, chunk.getData());
-        if (nextOffset < chunk.getSizeBytes() && !chunk.getData().isEmpty()) {
-            return OptionalLong.of(nextOffset);
-        }
-        context.store().commitDownload(digest);
-        return OptionalLong.empty();
-    }
-
-    private void rejectContent() {
+    private void rejectContent(String cause) {
         backoffMillis = rejectionBackoffMillis;
         rejectionBackoffMillis = Math.min(2 * rejectionBackoffMillis, MAX_REJECTION_BACKOFF_MILLIS);
-        tryNextServer();
+        tryNextServer(cause);
         listener.onRejected();
     }
 
-    private void tryNextServer() {
+    private void tryNextServer(String cause) {
+        String source = session == null
+                ? ""
+                : " (server " + session.server.host() + ":"
+                        + session.server.getPort(context.service().port()) + ")";
         closeSession();
         serverIndex++;
         scheduleResume(backoffMillis);
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+        listener.onAttemptFailed(cause + source);
     }
 
     private void scheduleResume(long minDelayMillis) {
@@ -166,38 +141,131 @@ final class ModelDownload {
     }
 
     private final class Session implements ConnectionListener<ModelChunk> {
+        private final NodeAddress server;
         private final Connection<ModelChunkRequest> connection;
+        private DownloadWindow window = new DownloadWindow();
+        private long sizeBytes = Long.MAX_VALUE;
+        private long requestedOffset;
+        private long receivedOffset;
+        private int maxRequestCount = 1;
+        private int unansweredCount;
 
-        Session(NodeAddress server) {
+        /** Confined to the worker. The chunks after a failed write would leave a hole. */
+        private boolean writeFailed;
+
+        Session(NodeAddress server, long offset) {
+            this.server = server;
+            receivedOffset = offset;
             connection = context.network().connect(context.service(), server, context.eventLoop(), this);
         }
 
-        void sendRequest() {
-            connection.send(ModelChunkRequest.newBuilder()
-                    .setDigest(digest)
-                    .setOffset(offset)
-                    .build());
+        void restartRequests() {
+            window = new DownloadWindow();
+            requestedOffset = receivedOffset;
+            maxRequestCount = 1;
+            sendRequests();
+        }
+
+        private void sendRequests() {
+            while (requestedOffset < sizeBytes) {
+                int chunkBytes = window.tryAddRequest(
+                        maxRequestCount, context.eventLoop().getTimeMillis());
+                if (chunkBytes == 0) {
+                    return;
+                }
+                connection.send(ModelChunkRequest.newBuilder()
+                        .setDigest(digest)
+                        .setOffset(requestedOffset)
+                        .setMaxBytes(chunkBytes)
+                        .build());
+                requestedOffset += chunkBytes;
+                unansweredCount++;
+                responseTimer.setDelay(RESPONSE_TIMEOUT_MILLIS);
+            }
         }
 
         @Override
         public void onOpen() {
-            sendRequest();
+            restartRequests();
         }
 
         @Override
         public void onMessage(ModelChunk chunk) {
-            if (session == this && responseTimer.isPending()) {
-                onChunk(chunk);
+            if (session != this || unansweredCount == 0) {
+                return;
+            }
+            unansweredCount--;
+            responseTimer.setDelay(RESPONSE_TIMEOUT_MILLIS);
+            if (unansweredCount == 0) {
+                responseTimer.cancel();
+            }
+            if (chunk.getRetryAfterMillis() > 0) {
+                if (chunk.getRetryAfterMillis() > MAX_IDLE_CONNECTION_MILLIS || maxRequestCount > 1) {
+                    closeSession();
+                }
+                scheduleResume(Math.min(chunk.getRetryAfterMillis(), MAX_BACKOFF_MILLIS));
+            } else if (!chunk.hasSizeBytes()
+                    || chunk.getOffset() != receivedOffset
+                    || !chunk.getDigest().equals(digest)) {
+                tryNextServer("the server does not have the model, or refuses this client");
+            } else if (Long.compareUnsigned(chunk.getSizeBytes(), maxSizeBytes) > 0) {
+                LOG.warn("Model {} has size_bytes {}, expected at most {}", digest, chunk.getSizeBytes(), maxSizeBytes);
+                rejectContent("the file is larger than its manifest states");
+            } else {
+                acceptChunk(chunk);
+            }
+        }
+
+        private void acceptChunk(ModelChunk chunk) {
+            backoffMillis = MIN_BACKOFF_MILLIS;
+            maxRequestCount = Math.max(1, chunk.getMaxRequestCount());
+            sizeBytes = chunk.getData().isEmpty() ? receivedOffset : chunk.getSizeBytes();
+            receivedOffset += chunk.getData().size();
+            if (unansweredCount == 0) {
+                requestedOffset = receivedOffset;
+            }
+            boolean last = receivedOffset >= sizeBytes;
+            BlockingCall.submit(
+                    context.worker(),
+                    context.eventLoop(),
+                    () -> storeChunk(chunk, last),
+                    complete -> onChunkStored(complete, chunk.getDelayMillis()),
+                    cause -> {
+                        if (session == this) {
+                            onStoreFailure(cause);
+                        }
+                    });
+            listener.onProgress(receivedOffset, sizeBytes);
+        }
+
+        /** Returns true if the model is complete. */
+        private boolean storeChunk(ModelChunk chunk, boolean last) throws IOException {
+            if (writeFailed) {
+                return false;
+            }
+            writeFailed = true;
+            context.store().checkFreeSpace(chunk.getSizeBytes() - chunk.getOffset());
+            context.store().appendToDownload(digest, chunk.getData());
+            writeFailed = false;
+            if (last) {
+                context.store().commitDownload(digest);
+            }
+            return last;
+        }
+
+        private void onChunkStored(boolean complete, int serverDelayMillis) {
+            if (complete) {
+                continueAtOffset(OptionalLong.empty());
+            } else if (session == this) {
+                window.completeRequest(context.eventLoop().getTimeMillis(), serverDelayMillis);
+                sendRequests();
             }
         }
 
         @Override
         public void onClose(String reason) {
-            if (session == this) {
-                session = null;
-                if (responseTimer.isPending()) {
-                    tryNextServer();
-                }
+            if (session == this && receivedOffset < sizeBytes) {
+                tryNextServer(reason);
             }
         }
     }

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Downloads models into a store, one chunk at a time. A download resumes from its partial file, also after a restart,
+ * Downloads models into a store. A download resumes from its partial file, also after a restart,
  * and rotates through the servers until it succeeds or is cancelled. Call it, and receive its events, on its event
  * loop. A store has at most one downloader.
  */
@@ -40,7 +40,10 @@ public final class ModelDownloader {
         void onStored();
 
         /** A chunk has arrived. */
-        default void onProgress() {}
+        default void onProgress(long receivedBytes, long sizeBytes) {}
+
+        /** A server or the disk failed. The download continues after a delay. */
+        default void onAttemptFailed(String cause) {}
 
         /** The received content had the wrong digest or size and was discarded. The download continues. */
         default void onRejected() {}

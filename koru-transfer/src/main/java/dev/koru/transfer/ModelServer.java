@@ -21,12 +21,13 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Serves the models of a store. It runs on one event loop and reads on a worker. At most 64 chunks are in memory;
- * further requests, one per connection, wait in arrival order. Above 2,000 connections, new clients are told to retry.
+ * connections with further requests take turns. Above 2,000 connections, new clients are told to retry.
  * A robot's ninth connection closes its oldest one.
  */
 public final class ModelServer {
@@ -37,6 +38,8 @@ public final class ModelServer {
     private static final int MAX_CONNECTIONS_PER_ROBOT = 8;
 
     private static final int OVERLOAD_RETRY_MILLIS = 10_000;
+    private static final int MAX_REQUESTS_PER_CONNECTION = 32;
+    private static final int THROTTLE_MILLIS = 100;
     private static final int RETRY_MILLIS = 500;
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
@@ -45,6 +48,11 @@ public final class ModelServer {
     public interface Policy {
         default boolean isAuthorized(String peerName, String digest) {
             return true;
+        }
+
+        /** Passes the decision to {@code onDecision}, now or in a later task. */
+        default void authorizeRead(String peerName, String digest, Consumer<Boolean> onDecision) {
+            onDecision.accept(isAuthorized(peerName, digest));
         }
 
         /** Returns false to make the peer retry later. {@code byteCount} is at most {@link ModelStore#CHUNK_BYTES}. */
@@ -60,6 +68,8 @@ public final class ModelServer {
             return false;
         }
     }
+
+    private record QueuedRequest(ModelChunkRequest request, long arrivalMillis) {}
 
     private final ModelStore store;
     private final EventLoop eventLoop;
@@ -95,6 +105,11 @@ public final class ModelServer {
         return session;
     }
 
+    private void finishActiveRequest() {
+        activeRequestCount--;
+        serveWaitingSessions();
+    }
+
     private void serveWaitingSessions() {
         while (activeRequestCount < MAX_ACTIVE_REQUESTS && !waitingSessions.isEmpty()) {
             activeRequestCount++;
@@ -107,7 +122,9 @@ public final class ModelServer {
         private final DeadlineTimer closeTimer;
         private final boolean admitted = connectionCount < MAX_CONNECTIONS;
         private ModelChunkRequest request = ModelChunkRequest.getDefaultInstance();
-        private boolean unanswered;
+        private final Queue<QueuedRequest> queuedRequests = new ArrayDeque<>();
+        private long arrivalMillis;
+        private boolean answering;
         private boolean sending;
 
         Session(Connection<ModelChunk> connection) {
@@ -119,27 +136,57 @@ public final class ModelServer {
 
         @Override
         public void onMessage(ModelChunkRequest message) {
-            if (unanswered
-                    || !connection.isWritable()
+            if (queuedRequests.size() == MAX_REQUESTS_PER_CONNECTION
                     || message.getOffset() < 0
+                    || Integer.compareUnsigned(message.getMaxBytes(), ModelStore.CHUNK_BYTES) > 0
                     || !ModelDigests.isValid(message.getDigest())) {
                 connection.close();
                 return;
             }
-            finishSending();
+            queuedRequests.add(new QueuedRequest(message, eventLoop.getTimeMillis()));
+            startNextRequest();
+        }
+
+        private void startNextRequest() {
+            if (answering || queuedRequests.isEmpty() || !connection.isWritable()) {
+                return;
+            }
+            answering = true;
+            arrivalMillis = queuedRequests.element().arrivalMillis();
+            request = queuedRequests.remove().request();
             closeTimer.setDelay(IDLE_TIMEOUT.toMillis());
-            request = message;
-            if (!admitted) {
-                connection.send(createResponse()
-                        .setRetryAfterMillis(OVERLOAD_RETRY_MILLIS)
-                        .build());
-            } else if (!policy.isAuthorized(connection.getPeerName(), request.getDigest())) {
-                connection.send(createResponse().setUnavailable(true).build());
+            if (admitted) {
+                policy.authorizeRead(connection.getPeerName(), request.getDigest(), this::onAuthorization);
             } else {
-                unanswered = true;
+                answerRequest(createResponse().setRetryAfterMillis(OVERLOAD_RETRY_MILLIS));
+            }
+        }
+
+        private void onAuthorization(boolean authorized) {
+            if (!authorized) {
+                answerRequest(createResponse().setUnavailable(true));
+            } else if (request.getReaderName().isEmpty()) {
+                enqueueSession();
+            } else {
+                policy.authorizeRead(
+                        request.getReaderName(),
+                        request.getDigest(),
+                        readable -> answerRequest(createResponse().setUnavailable(!readable)));
+            }
+        }
+
+        private void enqueueSession() {
+            if (connection.isOpen()) {
                 waitingSessions.add(this);
                 serveWaitingSessions();
             }
+        }
+
+        /** Answers a request that never became active. */
+        private void answerRequest(ModelChunk.Builder response) {
+            connection.send(response.build());
+            answering = false;
+            startNextRequest();
         }
 
         void serveRequest() {
@@ -150,6 +197,7 @@ public final class ModelServer {
         private void serveChunk(OptionalLong sizeBytes) {
             String digest = request.getDigest();
             long offset = request.getOffset();
+            int maxBytes = request.getMaxBytes() == 0 ? ModelStore.CHUNK_BYTES : request.getMaxBytes();
             if (sizeBytes.isEmpty()) {
                 policy.onMiss(digest);
                 sendResponse(
@@ -157,17 +205,20 @@ public final class ModelServer {
                                 ? createResponse().setRetryAfterMillis(RETRY_MILLIS)
                                 : createResponse().setUnavailable(true));
             } else if (policy.tryAcquireBandwidth(
-                    connection.getPeerName(), ModelStore.getChunkSize(sizeBytes.getAsLong(), offset))) {
+                    connection.getPeerName(), ModelStore.getChunkSize(sizeBytes.getAsLong(), offset, maxBytes))) {
                 BlockingCall.submit(
                         worker,
                         eventLoop,
-                        () -> store.readChunk(digest, offset),
+                        () -> store.readChunk(digest, offset, maxBytes),
                         data -> sendResponse(createResponse()
                                 .setSizeBytes(sizeBytes.getAsLong())
                                 .setData(data)),
                         this::onReadFailure);
-            } else {
+            } else if (request.getMaxBytes() == 0) {
                 sendResponse(createResponse().setRetryAfterMillis(RETRY_MILLIS));
+            } else {
+                eventLoop.schedule(Duration.ofMillis(THROTTLE_MILLIS), this::enqueueSession);
+                finishActiveRequest();
             }
         }
 
@@ -177,11 +228,14 @@ public final class ModelServer {
         }
 
         private ModelChunk.Builder createResponse() {
-            return ModelChunk.newBuilder().setDigest(request.getDigest()).setOffset(request.getOffset());
+            return ModelChunk.newBuilder()
+                    .setDigest(request.getDigest())
+                    .setOffset(request.getOffset())
+                    .setMaxRequestCount(MAX_REQUESTS_PER_CONNECTION)
+                    .setDelayMillis((int) (eventLoop.getTimeMillis() - arrivalMillis));
         }
 
         private void sendResponse(ModelChunk.Builder response) {
-            unanswered = false;
             sending = true;
             connection.send(response.build());
             if (connection.isOpen() && !connection.isWritable()) {
@@ -194,8 +248,9 @@ public final class ModelServer {
         private void finishSending() {
             if (sending) {
                 sending = false;
-                activeRequestCount--;
-                serveWaitingSessions();
+                answering = false;
+                finishActiveRequest();
+                startNextRequest();
             }
         }
 
@@ -203,6 +258,7 @@ public final class ModelServer {
         public void onWritable() {
             closeTimer.setDelay(IDLE_TIMEOUT.toMillis());
             finishSending();
+            startNextRequest();
         }
 
         @Override

@@ -1,34 +1,35 @@
 package dev.koru.transfer;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A directory of model files, each named by its digest. A file gets that name only after it is verified and fsynced.
  * Methods block and are thread-safe. They throw {@link IllegalArgumentException} for a malformed digest.
  */
 public final class ModelStore {
-    /** The unit of reads, writes and transfers. */
+    /** The largest unit of reads, writes and transfers. */
     public static final int CHUNK_BYTES = 256 * 1024;
 
     /** Downloads leave this much space for the state that shares the disk. */
     private static final long RESERVED_BYTES = 32L << 20;
 
+    private static final Logger LOG = LoggerFactory.getLogger(ModelStore.class);
     private static final String DOWNLOAD_SUFFIX = ".download";
     private static final String IMPORT_SUFFIX = ".import";
 
     private final Disk disk;
+    private final FileVerifier verifier = new FileVerifier();
     private final AtomicLong importCount = new AtomicLong();
 
     private ModelStore(Disk disk) {
@@ -47,7 +48,7 @@ public final class ModelStore {
         return new ModelStore(disk);
     }
 
-    public boolean contains(String digest) {
+    public boolean contains(String digest) throws IOException {
         return disk.exists(checkDigest(digest));
     }
 
@@ -61,11 +62,19 @@ public final class ModelStore {
         }
     }
 
+    /** Returns up to {@code maxBytes} intact bytes. Deletes a damaged model, and throws {@link DigestMismatchException}. */
+    public ByteString readChunk(String digest, long offset, int maxBytes) throws IOException {
+        try (DiskFile file = openModel(digest)) {
+            return verifier.readVerifiedBytes(file, digest, offset, maxBytes);
+        } catch (DigestMismatchException e) {
+            deleteDamagedModel(digest, e);
+            throw e;
+        }
+    }
+
     /** Returns up to {@link #CHUNK_BYTES} bytes, or none if {@code offset} is at or past the end. */
     public ByteString readChunk(String digest, long offset) throws IOException {
-        try (DiskFile file = openModel(digest)) {
-            return readChunk(file, offset);
-        }
+        return readChunk(digest, offset, CHUNK_BYTES);
     }
 
     /**
@@ -96,16 +105,17 @@ public final class ModelStore {
             return false;
         }
         try (DiskFile file = openModel(digest)) {
-            if (computeDigest(file).equals(digest)) {
-                return true;
-            }
+            verifier.verifyFile(file, digest);
+            return true;
+        } catch (DigestMismatchException e) {
+            deleteDamagedModel(digest, e);
+            return false;
         }
-        deleteFile(digest);
-        return false;
     }
 
     /** Deletes every model and partial download whose digest is not in {@code digests}. */
     public void retainModels(Collection<String> digests) throws IOException {
+        verifier.retainChecksums(digests);
         for (String name : disk.listNames()) {
             String digest = name.replace(DOWNLOAD_SUFFIX, "");
             if (ModelDigests.isValid(digest) && !digests.contains(digest)) {
@@ -135,8 +145,8 @@ public final class ModelStore {
         commitFile(checkDigest(digest) + DOWNLOAD_SUFFIX, digest);
     }
 
-    static int getChunkSize(long sizeBytes, long offset) {
-        return (int) Math.max(0, Math.min(CHUNK_BYTES, sizeBytes - offset));
+    static int getChunkSize(long sizeBytes, long offset, int maxBytes) {
+        return (int) Math.max(0, Math.min(maxBytes, sizeBytes - offset));
     }
 
     static String checkDigest(String digest) {
@@ -148,12 +158,12 @@ public final class ModelStore {
 
     private void commitFile(String name, String digest) throws IOException {
         try (DiskFile file = disk.openFile(name)) {
-            String actualDigest = computeDigest(file);
-            if (!actualDigest.equals(digest)) {
-                disk.delete(name);
-                throw new DigestMismatchException(digest, actualDigest);
-            }
+            verifier.authenticateFile(file, digest);
             file.sync();
+        } catch (IOException e) {
+            // After a failed fsync, a second one can succeed without writing the data.
+            disk.delete(name);
+            throw e;
         }
         synchronized (this) {
             disk.rename(name, digest);
@@ -173,19 +183,12 @@ public final class ModelStore {
         disk.delete(name);
     }
 
-    private static String computeDigest(DiskFile file) throws IOException {
-        MessageDigest hasher = ModelDigests.createHasher();
-        for (long offset = 0; offset < file.getSize(); offset += CHUNK_BYTES) {
-            hasher.update(readChunk(file, offset).asReadOnlyByteBuffer());
+    private void deleteDamagedModel(String digest, DigestMismatchException damage) {
+        LOG.warn("Deleting a stored model: {}", damage.getMessage());
+        try {
+            deleteFile(digest);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete model {}: {}", digest, e.toString());
         }
-        return HexFormat.of().formatHex(hasher.digest());
-    }
-
-    private static ByteString readChunk(DiskFile file, long offset) throws IOException {
-        byte[] data = new byte[getChunkSize(file.getSize(), offset)];
-        if (data.length > 0) {
-            file.read(offset, ByteBuffer.wrap(data));
-        }
-        return UnsafeByteOperations.unsafeWrap(data);
     }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,23 +26,32 @@ public final class SiteCache implements ModelServer.Policy {
 
     private final EventLoop eventLoop;
     private final ModelSource source;
+    private final ReadAuthorizer authorizer;
     private final Set<String> recentDigests = new LinkedHashSet<>();
     private final Map<String, Fetch> fetches = new HashMap<>();
 
     public SiteCache(ModelDownloader.Context context) {
         eventLoop = context.eventLoop();
         source = new DownloadingModelSource(context);
+        authorizer = new ReadAuthorizer(context);
     }
 
-    /** Admits every robot of the cluster, and records the use of {@code digest}. */
     @Override
-    public boolean isAuthorized(String peerName, String digest) {
+    public void authorizeRead(String peerName, String digest, Consumer<Boolean> onDecision) {
+        authorizer.authorizeRead(peerName, digest, authorized -> {
+            if (authorized) {
+                recordUse(digest);
+            }
+            onDecision.accept(authorized);
+        });
+    }
+
+    private void recordUse(String digest) {
         recentDigests.remove(digest);
         recentDigests.add(digest);
         if (recentDigests.size() > MAX_MODELS) {
             evictModel(recentDigests.iterator().next());
         }
-        return true;
     }
 
     @Override
@@ -80,7 +90,7 @@ public final class SiteCache implements ModelServer.Policy {
         }
 
         @Override
-        public void onProgress() {
+        public void onProgress(long receivedBytes, long sizeBytes) {
             progressMillis = eventLoop.getTimeMillis();
         }
 

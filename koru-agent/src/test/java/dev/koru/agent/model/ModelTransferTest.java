@@ -2,10 +2,15 @@ package dev.koru.agent.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.google.protobuf.ByteString;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelChunk;
+import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.Disk;
+import dev.koru.runtime.DiskFile;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.SimulatedMachine;
@@ -17,10 +22,12 @@ import dev.koru.transfer.ModelServices;
 import dev.koru.transfer.ModelStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,10 +40,11 @@ class ModelTransferTest {
 
     private final Simulation simulation = new Simulation(3);
     private final SimulatedMachine robot = simulation.addMachine("robot");
-    private final byte[] content = new byte[CHUNK_COUNT * ModelStore.CHUNK_BYTES - 5];
+    private byte[] content = new byte[CHUNK_COUNT * ModelStore.CHUNK_BYTES - 5];
     private String digest;
-    private int servedChunkCount;
-    private int chunkLimit = Integer.MAX_VALUE;
+    private int servedBytes;
+    private int maxServedBytes = Integer.MAX_VALUE;
+    private String revokedName = "";
     private int rejectionCount;
 
     @BeforeEach
@@ -48,28 +56,93 @@ class ModelTransferTest {
     @Test
     void resumesAfterARestart() throws IOException {
         startOrigin("origin");
-        chunkLimit = 5;
+        maxServedBytes = 5 * ModelStore.CHUNK_BYTES;
         CompletableFuture<Boolean> rateLimitedDownload = startDownload(robot, content.length, "origin");
         simulation.runFor(Duration.ofSeconds(100));
         assertThat(rateLimitedDownload).isNotDone();
-        chunkLimit = CHUNK_COUNT;
+        maxServedBytes = content.length;
         assertStored(robot, startDownload(robot, content.length, "origin"));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 3, 8, 9, 10, 11})
-    void recoversFromPowerLossAtAnyWrite(int operationCount) throws IOException {
+    @Test
+    void recoversFromPowerLossAtAnyWrite() throws IOException {
         startOrigin("origin");
-        startDownload(robot, content.length, "origin");
-        robot.getDisk().losePowerAfter(operationCount);
-        simulation.runUntil(() -> !robot.isRunning(), TIMEOUT);
-        assertStored(robot, startDownload(robot, content.length, "origin"));
+        boolean interrupted = true;
+        for (int operationCount = 0; interrupted; operationCount++) {
+            robot.getDisk().wipe();
+            CompletableFuture<Boolean> download = startDownload(robot, content.length, "origin");
+            robot.getDisk().losePowerAfter(operationCount);
+            simulation.runUntil(() -> !robot.isRunning() || download.isDone(), TIMEOUT);
+            interrupted = !download.isDone();
+
+            assertStored(robot, interrupted ? startDownload(robot, content.length, "origin") : download);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cacheReplacesADamagedCopyInsteadOfServingIt(boolean restarted) throws IOException {
+        startOrigin("origin");
+        SimulatedMachine cache = simulation.addMachine("cache");
+        startCache(cache, "origin");
+        assertStored(robot, startDownload(robot, content.length, "cache"));
+        robot.getDisk().wipe();
+        cache.getDisk().corruptFile(digest::equals);
+        if (restarted) {
+            startCache(cache, "origin");
+        }
+
+        assertStored(robot, startDownload(robot, content.length, "cache"));
+        assertThat(rejectionCount).isZero();
+    }
+
+    @Test
+    void siteCacheRefusesARevokedRobot() throws IOException {
+        startOrigin("origin");
+        startCache(simulation.addMachine("cache"), "origin");
+        assertStored(robot, startDownload(robot, content.length, "cache"));
+        robot.getDisk().wipe();
+        revokedName = robot.getName();
+        simulation.runFor(Duration.ofSeconds(30));
+
+        startDownload(robot, content.length, "cache");
+        simulation.runFor(TIMEOUT);
+
+        assertThat(robot.getDisk().getUsedBytes()).isZero();
+    }
+
+    @Test
+    void needsFarFewerRoundTripsThanChunks() throws IOException {
+        content = new byte[160 * ModelStore.CHUNK_BYTES];
+        createModel();
+        startOrigin("origin");
+        simulation.getNetwork().setLatency(Duration.ofMillis(100));
+
+        assertThat(simulation.awaitResult(startDownload(robot, content.length, "origin"), Duration.ofSeconds(8)))
+                .isTrue();
     }
 
     @Test
     void skipsFrozenServerAndTamperedCopy() throws IOException {
         startOrigin("frozen").pause();
-        startOrigin("tampered").getDisk().corruptFile(digest::equals);
+        ModelDownloader.Context tampered = createContext(simulation.addMachine("tampered"));
+        tampered.network()
+                .listen(
+                        tampered.service(),
+                        List.of(tampered.eventLoop()),
+                        connection -> new ConnectionListener<ModelChunkRequest>() {
+                            @Override
+                            public void onMessage(ModelChunkRequest request) {
+                                connection.send(ModelChunk.newBuilder()
+                                        .setDigest(digest)
+                                        .setSizeBytes(1)
+                                        .setData(ByteString.copyFromUtf8("x"))
+                                        .build());
+                            }
+
+                            @Override
+                            public void onClose(String reason) {}
+                        });
         startOrigin("origin");
         assertStored(robot, startDownload(robot, content.length, "absent", "frozen", "tampered", "origin"));
         assertThat(rejectionCount).isEqualTo(1);
@@ -140,19 +213,20 @@ class ModelTransferTest {
     @Test
     void siteCacheDownloadsOnceForAllRobots() throws IOException {
         startOrigin("origin");
-        startCache("origin");
+        startCache(simulation.addMachine("cache"), "origin");
         List<CompletableFuture<Boolean>> downloads = new ArrayList<>();
         for (int index = 0; index < 80; index++) {
             downloads.add(startDownload(simulation.addMachine("robot" + index), content.length, "cache", "origin"));
         }
         downloads.forEach(download -> simulation.awaitResult(download, TIMEOUT));
-        assertThat(servedChunkCount).isEqualTo(CHUNK_COUNT);
+        assertThat(servedBytes).isEqualTo(content.length);
     }
 
     @Test
     void bypassesSiteCacheThatMakesNoProgress() throws IOException {
         startOrigin("origin");
-        startCache("absent");
+        startServer(createContext(simulation.addMachine("empty")), new ModelServer.Policy() {});
+        startCache(simulation.addMachine("cache"), "empty");
         assertStored(robot, startDownload(robot, content.length, "cache", "origin"));
     }
 
@@ -163,16 +237,21 @@ class ModelTransferTest {
         startServer(context, new ModelServer.Policy() {
             @Override
             public boolean tryAcquireBandwidth(String peerName, int byteCount) {
-                boolean acquired = servedChunkCount < chunkLimit;
-                servedChunkCount += acquired ? 1 : 0;
+                boolean acquired = servedBytes + byteCount <= maxServedBytes;
+                servedBytes += acquired ? byteCount : 0;
                 return acquired;
+            }
+
+            @Override
+            public boolean isAuthorized(String peerName, String digest) {
+                return !peerName.equals(revokedName);
             }
         });
         return machine;
     }
 
-    private void startCache(String originName) throws IOException {
-        ModelDownloader.Context context = createContext(simulation.addMachine("cache"), originName);
+    private void startCache(SimulatedMachine machine, String originName) throws IOException {
+        ModelDownloader.Context context = createContext(machine, originName);
         startServer(context, new SiteCache(context));
     }
 
@@ -219,5 +298,37 @@ class ModelTransferTest {
                 environment.createEventLoop("models"),
                 environment.createWorker("disk"),
                 environment.createRandom());
+    }
+
+    @Test
+    void discardsADownloadWhoseSyncFailed() throws IOException {
+        startOrigin("origin");
+        ModelDownloader.Context context = createContext(robot, "origin");
+        Disk disk = failFirstFileSync(Disk.class, robot.getDisk().getRoot(), new AtomicBoolean());
+        CompletableFuture<Boolean> stored = new CompletableFuture<>();
+
+        new ModelDownloader(new ModelDownloader.Context(
+                        ModelStore.open(disk),
+                        context.network(),
+                        context.service(),
+                        context.servers(),
+                        context.eventLoop(),
+                        context.worker(),
+                        context.random()))
+                .startDownload(digest, content.length, () -> stored.complete(true));
+
+        assertStored(robot, stored);
+        assertThat(servedBytes).isEqualTo(2 * content.length);
+    }
+
+    private static <T> T failFirstFileSync(Class<T> type, Object delegate, AtomicBoolean failed) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
+                    if (type == DiskFile.class && method.getName().equals("sync") && !failed.getAndSet(true)) {
+                        throw new IOException("Input/output error");
+                    }
+                    Object result = method.invoke(delegate, arguments);
+                    return result instanceof DiskFile ? failFirstFileSync(DiskFile.class, result, failed) : result;
+                }));
     }
 }

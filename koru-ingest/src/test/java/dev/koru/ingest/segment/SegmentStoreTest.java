@@ -56,7 +56,7 @@ class SegmentStoreTest {
     }
 
     @Test
-    void discardsPeerCopyThatArrivesAfterDeletion() {
+    void discardsPeerCopyThatArrivesAfterDeletion() throws IOException {
         peerCopy = new CompletableFuture<>();
         sealSegment(0);
         simulation.awaitResult(store.deleteAll(), Duration.ofSeconds(1));

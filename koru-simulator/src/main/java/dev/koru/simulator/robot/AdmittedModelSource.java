@@ -6,6 +6,7 @@ import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelStore;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,7 +16,7 @@ record AdmittedModelSource(ModelSource source, ModelStore store, EventLoop event
         implements ModelSource {
     @Override
     public Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener) {
-        if (store.contains(manifest.getDigest())) {
+        if (isStored(manifest)) {
             return source.fetchModel(manifest, listener);
         }
         CompletableFuture<Cancellable> download = new CompletableFuture<>();
@@ -33,5 +34,14 @@ record AdmittedModelSource(ModelSource source, ModelStore store, EventLoop event
     @Override
     public void retainModels(List<String> digests) {
         source.retainModels(digests);
+    }
+
+    private boolean isStored(ModelManifest manifest) {
+        try {
+            return store.contains(manifest.getDigest());
+        } catch (IOException e) {
+            // The download repeats the check, and handles the failure.
+            return false;
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.koru.tools.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.koru.netty.FreePorts;
 import dev.koru.protocol.ModelDigests;
@@ -173,7 +174,7 @@ class AgentIT {
     }
 
     @Test
-    void refusesAModelThatWasAlteredOnTheGateways() throws Exception {
+    void gatewaysReplaceAModelThatWasAlteredOnTheirDisks() throws Exception {
         startRollout("signed", "genuine weights", "tampered");
         String digest = ModelDigests.computeDigest("genuine weights".getBytes(StandardCharsets.UTF_8));
         List<Path> cachedFiles = Stream.of("node-1", "node-2", "node-3")
@@ -185,16 +186,8 @@ class AgentIT {
 
         startAgent("tampered", HOOKS);
 
-        waitForText("tampered.log", "Cannot store model " + digest);
-        waitForText("tampered/active", GOOD_MODEL);
-        assertThat(runKoru("agent status --directory tampered")).contains("model_rejected");
-        assertThat(directory.resolve("tampered/models/" + digest)).doesNotExist();
-        assertThat(readFile("tampered.log")).doesNotContain("Running model: " + digest);
-
-        for (Path file : cachedFiles) {
-            Files.delete(file);
-        }
         waitForText("tampered/active", "genuine weights");
+        assertThat(readFile("tampered.log")).doesNotContain("Cannot store model");
     }
 
     private Process startAgent(String name, String extraConfig) throws Exception {
