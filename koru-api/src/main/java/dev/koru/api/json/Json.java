@@ -1,5 +1,6 @@
 package dev.koru.api.json;
 
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -26,7 +27,7 @@ public final class Json {
 
     /** Builds a mapper of any data format with these conventions. */
     public static ObjectMapper configure(MapperBuilder<?, ?> builder) {
-        return builder.addModule(new JavaTimeModule())
+        return builder.addModule(new JavaTimeModule().addDeserializer(Instant.class, new StrictInstantDeserializer()))
                 .annotationIntrospector(new RequiredFields())
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .configure(EnumFeature.WRITE_ENUMS_TO_LOWERCASE, true)

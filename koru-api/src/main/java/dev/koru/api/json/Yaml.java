@@ -33,7 +33,7 @@ public final class Yaml {
      */
     public static <T> T read(Path file, Class<T> type) throws IOException {
         try {
-            T value = MAPPER.readValue(readText(file), type);
+            T value = MAPPER.readValue(YamlExpander.expandDocument(readText(file)), type);
             if (value == null) {
                 throw ApiException.invalid(file + ": the document is empty");
             }

@@ -1,35 +1,98 @@
 package dev.koru.api.rollout;
 
+import dev.koru.api.ApiException;
+import dev.koru.api.Validation;
 import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeParseException;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
- * A recurring period of local time in which no cohort of the sites receives a candidate. It never blocks a rollback.
+ * A period of local time in which no cohort of the sites receives a candidate. It never blocks a rollback.
+ *
+ * <p>With two times of day, the window recurs. With two dates, each with an optional time of day, it occurs once. If a
+ * clock change repeats a local time, the window starts at the first occurrence and ends at the second.
  *
  * @param sites all sites if empty
- * @param days days on which the window starts; every day if empty
- * @param end exclusive; a value that is not after {@code start} falls on the next day
+ * @param days days on which a recurring window starts; every day if empty
+ * @param end a time of day is exclusive, and falls on the next day unless it is after {@code start}; a date without a
+ *     time includes that day
  */
-public record FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> days, LocalTime start, LocalTime end) {
-    public boolean isActive(String site, Instant time) {
-        if (!sites.isEmpty() && !sites.contains(site)) {
-            return false;
+public record FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> days, String start, String end) {
+    public FreezeWindow {
+        Validation.require(hasDate(start) == hasDate(end), "start and end must both be times of day, or both be dates");
+        try {
+            if (hasDate(start)) {
+                Validation.require(days.isEmpty(), "days applies only to a window without dates");
+                Validation.require(
+                        parseDateTime(start, 0).isBefore(parseDateTime(end, 1)),
+                        "end " + end + " must be after start " + start);
+            } else {
+                start = LocalTime.parse(start).toString();
+                end = LocalTime.parse(end).toString();
+            }
+        } catch (DateTimeParseException e) {
+            throw ApiException.invalid("start and end must have the form 08:00, 2027-12-20 or 2027-12-20T08:00, but one is "
+                    + Validation.quote(e.getParsedString()));
         }
-        ZonedDateTime local = time.atZone(timeZone);
-        boolean startedToday =
-                startsOn(local.getDayOfWeek()) && !local.toLocalTime().isBefore(start);
-        boolean beforeEnd = local.toLocalTime().isBefore(end);
-        if (end.isAfter(start)) {
-            return startedToday && beforeEnd;
-        }
-        return startedToday || (beforeEnd && startsOn(local.getDayOfWeek().minus(1)));
     }
 
-    private boolean startsOn(DayOfWeek day) {
-        return days.isEmpty() || days.contains(day);
+    public boolean isActive(String site, Instant time) {
+        return coversSite(site) && isActiveAt(time);
+    }
+
+    public boolean coversSite(String site) {
+        return sites.isEmpty() || sites.contains(site);
+    }
+
+    public boolean isActiveAt(Instant time) {
+        if (hasDate(start)) {
+            return isBetween(time, parseDateTime(start, 0), parseDateTime(end, 1));
+        }
+        LocalTime startTime = LocalTime.parse(start);
+        LocalTime endTime = LocalTime.parse(end);
+        LocalDate today = LocalDate.ofInstant(time, timeZone);
+        // A clock change at midnight can move the local date in either direction.
+        return today.minusDays(2)
+                .datesUntil(today.plusDays(2))
+                .filter(date -> days.isEmpty() || days.contains(date.getDayOfWeek()))
+                .anyMatch(date -> isBetween(
+                        time, date.atTime(startTime), date.plusDays(endTime.isAfter(startTime) ? 0 : 1).atTime(endTime)));
+    }
+
+    /** Returns the end of the window as a phrase that can follow "until". */
+    public String describeEnd() {
+        return (end.contains(":") ? "" : "the end of ") + end + " (" + timeZone + ")";
+    }
+
+    private boolean isBetween(Instant time, LocalDateTime from, LocalDateTime to) {
+        return !time.isBefore(toInstant(from, ZonedDateTime::withEarlierOffsetAtOverlap))
+                && time.isBefore(toInstant(to, ZonedDateTime::withLaterOffsetAtOverlap));
+    }
+
+    /** A local time that a clock change skips is reached at the moment of the change. */
+    private Instant toInstant(LocalDateTime local, UnaryOperator<ZonedDateTime> overlapResolver) {
+        ZoneOffsetTransition transition = timeZone.getRules().getTransition(local);
+        return transition != null && transition.isGap()
+                ? transition.getInstant()
+                : overlapResolver.apply(local.atZone(timeZone)).toInstant();
+    }
+
+    private static boolean hasDate(String bound) {
+        return bound.contains("-");
+    }
+
+    /** A date without a time of day stands for the midnight {@code dayOffset} days after its start. */
+    private static LocalDateTime parseDateTime(String bound, int dayOffset) {
+        return bound.contains(":")
+                ? LocalDateTime.parse(bound.replace(' ', 'T'))
+                : LocalDate.parse(bound).plusDays(dayOffset).atStartOfDay();
     }
 }

@@ -1,5 +1,6 @@
 package dev.koru.api.rollout;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.DayOfWeek;
@@ -19,10 +20,28 @@ class FreezeWindowTest {
                 "08:00, 12:00, 2027-01-08T07:00:00Z, true", "08:00, 12:00, 2027-01-09T07:00:00Z, false",
         "00:00, 00:00, 2027-01-08T22:59:59Z, true", "00:00, 00:00, 2027-01-08T23:00:00Z, false"
     })
-    void followsLocalTimeFromItsStartDay(LocalTime start, LocalTime end, Instant time, boolean expected) {
+    void followsLocalTimeFromItsStartDay(String start, String end, Instant time, boolean expected) {
         FreezeWindow window =
                 new FreezeWindow(List.of("Bonn"), ZoneId.of("Europe/Berlin"), List.of(DayOfWeek.FRIDAY), start, end);
         assertThat(window.isActive("Bonn", time)).isEqualTo(expected);
         assertThat(window.isActive("Lyon", time)).isFalse();
+    }
+
+    /** Berlin repeats 02:00 to 03:00 at 01:00 UTC on 2027-10-31, and skips that hour at 01:00 UTC on 2027-03-28. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            22:00,            02:30,            2027-10-30T20:00:00Z, 2027-10-31T01:30:00Z
+            02:30,            06:00,            2027-10-31T00:30:00Z, 2027-10-31T05:00:00Z
+            02:30,            06:00,            2027-03-28T01:00:00Z, 2027-03-28T04:00:00Z
+            22:00:00,         02:30:00,         2027-03-27T21:00:00Z, 2027-03-28T01:00:00Z
+            2027-12-20,       2028-01-06,       2027-12-19T23:00:00Z, 2028-01-06T23:00:00Z
+            2027-12-24,       2027-12-24,       2027-12-23T23:00:00Z, 2027-12-24T23:00:00Z
+            2027-11-25T22:00, 2027-11-30 06:00, 2027-11-25T21:00:00Z, 2027-11-30T05:00:00Z
+            """)
+    void isActiveWithoutInterruption(String start, String end, Instant expectedStart, Instant expectedEnd) {
+        FreezeWindow window = new FreezeWindow(List.of(), ZoneId.of("Europe/Berlin"), List.of(), start, end);
+
+        assertThat(Stream.iterate(expectedStart, expectedEnd::isAfter, time -> time.plusSeconds(60))).allMatch(window::isActiveAt);
+        assertThat(List.of(expectedStart.minusSeconds(1), expectedEnd)).noneMatch(window::isActiveAt);
     }
 }

@@ -56,7 +56,7 @@ class RolloutSpecTest {
                   - {time_zone: Europe/Berlin, days: [friday], start: 22:00, end: 06:00}
                 """);
         assertThat(spec.selector().sites()).containsExactly("NO", "010");
-        assertThat(spec.freezeWindows().get(0).start()).isEqualTo(LocalTime.of(22, 0));
+        assertThat(spec.freezeWindows().get(0).start()).isEqualTo("22:00");
         assertThat(Json.MAPPER.readValue(Json.encode(spec), RolloutSpec.class)).isEqualTo(spec);
     }
 
@@ -75,6 +75,9 @@ class RolloutSpecTest {
             freeze_windows: [{start: 08:00}]      | freeze_windows[0].time_zone: a value is required
             freeze_windows: [{time_zone: Mars}]   | expected a time zone such as Europe/Berlin, but found 'Mars'
             selector: {sites: [a                  | line 3
+            freeze_windows: [{time_zone: UTC, start: 2027-12-20, end: 06:00}]      | both be times of day, or both be dates
+            freeze_windows: [{time_zone: UTC, start: 2027-12-20, end: 2027-01-06}] | must be after start
+            freeze_windows: [{time_zone: UTC, start: 2027-12-20T08:00Z, end: 2028-01-06}] | but one is '2027-12-20T08:00Z'
             """)
     void namesTheCauseOfAnError(String line, String expectedMessage) {
         assertThatThrownBy(() -> readSpec(MINIMAL + line))

@@ -14,12 +14,10 @@ public final class FreezeWindows {
     /** Returns why {@code cohortIds} must not receive the candidate at {@code time}, or empty if they may. */
     public static Optional<String> findFreeze(RolloutSpec spec, FleetTable table, BitSet cohortIds, Instant time) {
         return spec.freezeWindows().stream()
-                .flatMap(window -> cohortIds.stream()
+                .filter(window -> window.isActiveAt(time)).flatMap(window -> cohortIds.stream()
                         .mapToObj(cohortId -> Cohorts.getSite(table, cohortId).getName())
-                        .distinct()
-                        .filter(site -> window.isActive(site, time))
-                        .map(site -> "Site %s is in a freeze window until %s (%s)."
-                                .formatted(site, window.end(), window.timeZone())))
+                        .filter(window::coversSite)
+.map(site -> "Site %s is in a freeze window until %s.".formatted(site, window.describeEnd())))
                 .findFirst();
     }
 }

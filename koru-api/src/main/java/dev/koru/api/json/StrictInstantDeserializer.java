@@ -1,0 +1,25 @@
+package dev.koru.api.json;
+
+import com.fasterxml.jackson.databind.DeserializationContext;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
+
+/** Reads ISO 8601 times only. Jackson's own deserializer reads {@code 20270131} as seconds since 1970. */
+final class StrictInstantDeserializer extends FromStringDeserializer<Instant> {
+    private static final long serialVersionUID = 1L;
+
+    StrictInstantDeserializer() {
+        super(Instant.class);
+    }
+
+    @Override
+    protected Instant _deserialize(String text, DeserializationContext context) {
+        try {
+            return OffsetDateTime.parse(text).toInstant();
+        } catch (DateTimeParseException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.koru.api.json;
+
+import dev.koru.api.ApiException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class YamlTest {
+    @TempDir
+    Path directory;
+
+    record Hook(List<String> command, int timeoutSeconds, boolean enabled, @Nullable Instant expiresAt) {}
+
+    record Hooks(List<Hook> hooks) {}
+
+    @Test
+    void expandsAliasesAndMergeKeys() throws IOException {
+        assertThat(readHooks("""
+                        - &first {command: [&ctl /usr/bin/ctl, load], timeout_seconds: 1_000, enabled: yes, expires_at: }
+                        - <<: *first
+                          command: [*ctl, stop]
+                        - *first
+                        """))
+                .containsExactly(
+                        new Hook(List.of("/usr/bin/ctl", "load"), 1000, true, null),
+                        new Hook(List.of("/usr/bin/ctl", "stop"), 1000, true, null),
+                        new Hook(List.of("/usr/bin/ctl", "load"), 1000, true, null));
+    }
+
+    @Test
+    void neverReadsDigitsAsOctal() throws IOException {
+        assertThat(readHooks("- {command: [chmod, 0600, 1.10, '*', 22:00, 2027-01-01], timeout_seconds: 0600}"))
+                .containsExactly(new Hook(List.of("chmod", "0600", "1.10", "*", "22:00", "2027-01-01"), 600, false, null));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            - command: [*ctl]                          | undefined alias ctl
+            - command: &loop [*loop]                   | the aliases are recursive
+            - {timeout_seconds: 01, timeout_seconds: 2} | Duplicate field
+            - expires_at: 20270131                     | expires_at: expected a time
+            """)
+    void namesTheCauseOfAnError(String items, String expectedMessage) {
+        assertThatThrownBy(() -> readHooks(items)).isInstanceOf(ApiException.class).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void refusesExponentialExpansion() {
+        String items = IntStream.range(0, 40)
+                .mapToObj(level -> "- &a%d [*a%d, *a%d]\n".formatted(level + 1, level, level))
+                .collect(Collectors.joining("", "- &a0 x\n", ""));
+
+        assertThatThrownBy(() -> readHooks(items)).hasMessageContaining("expand to more than");
+    }
+
+    private List<Hook> readHooks(String items) throws IOException {
+        return Yaml.read(Files.writeString(directory.resolve("hooks.yaml"), "hooks:\n" + items), Hooks.class).hooks();
+    }
+}
