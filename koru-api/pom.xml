@@ -12,6 +12,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.koru</groupId>
+      <artifactId>koru-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

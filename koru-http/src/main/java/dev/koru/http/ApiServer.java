@@ -2,14 +2,19 @@ package dev.koru.http;
 
 import dev.koru.api.ControllerApi;
 import dev.koru.api.client.HttpsTransport;
+import dev.koru.api.client.ServerTrust;
+import dev.koru.api.endpoint.Endpoint;
 import dev.koru.http.route.ApiRoutes;
 import dev.koru.http.route.ErrorResponses;
 import dev.koru.http.route.HealthRoutes;
 import dev.koru.http.webhook.WebhookDispatcher;
+import dev.koru.runtime.ProxySettings;
 import dev.koru.security.Credentials;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
@@ -20,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * and the dashboard, and delivers webhooks. Requests run on the server's own threads.
  */
 public final class ApiServer implements AutoCloseable {
-    private static final int MAX_THREAD_COUNT = 96;
+    /** Threads for accepting, TLS handshakes and parsing, which never block on a client. */
+    private static final int IO_THREAD_COUNT = 24;
+
     private static final int MIN_THREAD_COUNT = 4;
 
     private final Javalin javalin;
@@ -48,17 +55,20 @@ public final class ApiServer implements AutoCloseable {
         Supplier<String> metrics =
                 controller == null ? registry::scrape : new RolloutMetrics(controller, registry)::scrapeMetrics;
         Javalin javalin = Javalin.start(config -> {
-            configureServer(config, new TlsConnectorFactory(host, port, credentials.identity()));
+            ConnectionEvictor evictor = new ConnectionEvictor();
+            configureServer(config, new TlsConnectorFactory(host, port, credentials.identity(), evictor));
             ErrorResponses.register(config.routes);
             HealthRoutes.register(config.routes, metrics, readiness);
+            List<Endpoint<?, ?>> endpoints = List.of();
             if (controller != null) {
                 config.staticFiles.add("/dashboard");
-                ApiRoutes.register(
-                        config.routes,
-                        controller,
-                        new HttpsTransport(credentials.trustRoots().node()),
-                        registry);
+                // Nodes reach each other directly, whichever proxy the environment names for webhooks.
+                HttpsTransport leaderTransport = new HttpsTransport(
+                        ServerTrust.of(credentials.trustRoots().node()).ignoringDates(), new ProxySettings(Map.of()));
+                endpoints = ApiRoutes.register(config.routes, controller, leaderTransport, registry);
             }
+            RequestLanes lanes = new RequestLanes(endpoints);
+            config.jetty.modifyServer(server -> server.insertHandler(lanes.wrapHandler(evictor)));
         });
         return new ApiServer(javalin, controller == null ? null : WebhookDispatcher.start(controller, registry));
     }
@@ -67,7 +77,8 @@ public final class ApiServer implements AutoCloseable {
         config.startup.showJavalinBanner = false;
         config.startup.showOldJavalinVersionWarning = false;
         config.startup.startupWatcherEnabled = false;
-        QueuedThreadPool threadPool = new QueuedThreadPool(MAX_THREAD_COUNT, MIN_THREAD_COUNT);
+        QueuedThreadPool threadPool =
+                new QueuedThreadPool(RequestLanes.countThreads() + IO_THREAD_COUNT, MIN_THREAD_COUNT);
         threadPool.setName("http");
         config.jetty.threadPool = threadPool;
         config.jetty.addConnector(connectorFactory::createConnector);

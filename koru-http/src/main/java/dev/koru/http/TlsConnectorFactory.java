@@ -8,7 +8,6 @@ import java.security.cert.Certificate;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -16,9 +15,8 @@ import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** Creates the Jetty connector that serves HTTP/1.1 over TLS with a node's certificate. */
-record TlsConnectorFactory(String host, int port, Identity identity) {
-    /** Further connections wait in the accept queue. This also bounds the queue of the request thread pool. */
-    private static final int MAX_CONNECTION_COUNT = 2000;
+record TlsConnectorFactory(String host, int port, Identity identity, ConnectionEvictor evictor) {
+    private static final int ACCEPT_QUEUE_SIZE = 1024;
 
     private static final long IDLE_TIMEOUT_MILLIS = 30_000;
 
@@ -28,12 +26,13 @@ record TlsConnectorFactory(String host, int port, Identity identity) {
         SslContextFactory.Server tls = new SslContextFactory.Server();
         tls.setKeyStore(createKeyStore());
         tls.setKeyStorePassword("");
-        ServerConnector connector = new ServerConnector(
-                server, 1, 1, new SslConnectionFactory(tls, "http/1.1"), new HttpConnectionFactory(configuration));
+        HttpConnectionFactory http = new HttpConnectionFactory(configuration);
+        http.addEventListener(evictor);
+        ServerConnector connector = new ServerConnector(server, 1, 1, new SslConnectionFactory(tls, "http/1.1"), http);
         connector.setHost(host);
         connector.setPort(port);
         connector.setIdleTimeout(IDLE_TIMEOUT_MILLIS);
-        server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, connector));
+        connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
         return connector;
     }
 

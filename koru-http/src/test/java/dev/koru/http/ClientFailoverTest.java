@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.api.MutationContext;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.AccessEndpoints;
@@ -14,6 +15,8 @@ import dev.koru.security.ClusterAuthority;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,13 +49,51 @@ class ClientFailoverTest {
     }
 
     @Test
-    void followsTheLeaderToAnUnlistedEndpoint() {
+    void remembersAListedLeader() {
+        first.setFailure(METHOD, ApiException.notLeader(second.getUrl()));
+        revokeRobot(client.withIdempotencyKey("key-1"));
+
+        revokeRobot(client.withIdempotencyKey("key-2"));
+
+        assertThat(first.getMutations())
+                .extracting(MutationContext::idempotencyKey)
+                .doesNotContain("key-2");
+        assertThat(second.getMutations())
+                .extracting(MutationContext::idempotencyKey)
+                .containsExactly("key-1", "key-2");
+    }
+
+    @Test
+    void reachesAnUnlistedLeaderThroughTheListedEndpoint() {
         first.setFailure(METHOD, ApiException.notLeader(second.getUrl()));
         KoruClient singleEndpointClient = StubNode.connect("admin", first.getUrl());
+
         revokeRobot(singleEndpointClient);
         revokeRobot(singleEndpointClient);
-        assertThat(first.getMutations()).hasSize(1);
+
         assertThat(second.getMutations()).hasSize(2).doesNotHaveDuplicates();
+        assertThat(first.getMutations()).hasSize(3).containsAll(second.getMutations());
+    }
+
+    @Test
+    void triesTheNextControllerWhileTheFirstHasNotAnswered() {
+        CompletableFuture<Robot> blockedResponse = new CompletableFuture<>();
+        first.setAnswer(METHOD, arguments -> blockedResponse.join());
+        second.setAnswer(METHOD, arguments -> {
+            blockedResponse.completeOnTimeout(ROBOT, 100, TimeUnit.MILLISECONDS);
+            throw ApiException.conflict("refused");
+        });
+
+        // The first response arrives only after the second request, and prevails over that request's refusal.
+        assertThat(revokeRobot(client)).isEqualTo(ROBOT);
+    }
+
+    @Test
+    void identityNeedsTheConfirmationOfAMajority() throws Exception {
+        first.setFailure("AccessApi.confirmToken", ApiException.notLeader(second.getUrl()));
+        second.setFailure("AccessApi.confirmToken", ApiException.unauthenticated());
+
+        assertThat(first.send("GET", "/v1/identity", "viewer", "").statusCode()).isEqualTo(401);
     }
 
     @Test

@@ -7,8 +7,8 @@ import dev.koru.api.Stamp;
 import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenSecrets;
-import dev.koru.api.client.HttpsTransport;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.client.ServerTrust;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.json.Json;
 import dev.koru.security.ClusterAuthority;
@@ -31,17 +31,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import javax.net.ssl.SSLContext;
 
 /** A real {@link ApiServer} in front of a scripted controller. The secret of each role's token is the role's name. */
 public final class StubNode implements AutoCloseable {
     static final ClusterAuthority AUTHORITY = ClusterAuthority.create();
     static final String REVOKED_TOKEN = "revoked";
     static final String EXPIRED_TOKEN = "expired";
+    static final SSLContext TLS =
+            ServerTrust.of(AUTHORITY.getTrustRoots().node()).createTlsContext();
     private static final String HOST = "127.0.0.1";
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .sslContext(
-                    HttpsTransport.createTlsContext(AUTHORITY.getTrustRoots().node()))
-            .build();
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().sslContext(TLS).build();
 
     private final Map<String, Function<Object[], Object>> answers = new ConcurrentHashMap<>();
     private final List<MutationContext> mutations = new CopyOnWriteArrayList<>();
@@ -63,6 +64,7 @@ public final class StubNode implements AutoCloseable {
                 TokenSecrets.computeDigest(EXPIRED_TOKEN),
                 new TokenInfo("expired", Role.ADMIN, Instant.EPOCH, "test", Instant.EPOCH.plusSeconds(1), false));
         setAnswer("AccessApi.findToken", arguments -> Optional.ofNullable(tokens.get((String) arguments[0])));
+        setAnswer("AccessApi.confirmToken", arguments -> tokens.get(TokenSecrets.computeDigest((String) arguments[0])));
         setAnswer(
                 "ClusterApi.getStatus",
                 arguments -> new ClusterStatus(

@@ -103,6 +103,23 @@ class UploadTest {
                 .isEqualTo(new FleetSummary(1, 1, 1));
     }
 
+    @Test
+    void followerStreamsAnUploadToTheLeader() {
+        new Random(2).nextBytes(content);
+        node.setAnswer("ModelApi.openUpload", arguments -> upload);
+        try (StubNode follower = new StubNode()) {
+            follower.setFailure("AccessApi.confirmToken", ApiException.notLeader(node.getUrl()));
+
+            StubNode.connect("operator", follower.getUrl())
+                    .upload(
+                            ModelEndpoints.REGISTER_MODEL,
+                            createRegistration(content.length),
+                            RequestBody.ofBytes(content));
+        }
+
+        assertThat(upload.received.toByteArray()).isEqualTo(content);
+    }
+
     private ModelInfo uploadModel(int sizeBytes) {
         return client.upload(
                 ModelEndpoints.REGISTER_MODEL, createRegistration(sizeBytes), RequestBody.ofBytes(content));

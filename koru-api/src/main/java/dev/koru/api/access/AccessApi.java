@@ -14,6 +14,9 @@ public interface AccessApi {
      */
     CompletableFuture<Optional<TokenInfo>> findToken(String secretSha256);
 
+    /** Describes a token once a majority has confirmed that it is not revoked. */
+    CompletableFuture<TokenInfo> confirmToken(String name);
+
     CompletableFuture<TokenInfo> createToken(MutationContext context, TokenRequest request);
 
     /** Revokes a token. The last admin token without an expiry cannot be revoked. */

@@ -9,7 +9,11 @@ public enum Role {
     /** Has every permission. */
     ADMIN,
     /** Enrolls robots and nothing else, so that provisioning scripts need no admin token. */
-    ENROLLER;
+    ENROLLER,
+    /** Reads the audit log and nothing else. */
+    AUDITOR,
+    /** Downloads backups and nothing else. */
+    BACKUP;
 
     public boolean includes(Role required) {
         return this == required || this == ADMIN || (this == OPERATOR && required == VIEWER);

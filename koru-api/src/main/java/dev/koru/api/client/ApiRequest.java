@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * An encoded request that can be sent any number of times.
  *
  * @param target path and query string
+ * @param allowsForwarding whether a follower may pass the request to the leader
  * @param <R> response type
  */
 public record ApiRequest<R>(
@@ -22,7 +23,8 @@ public record ApiRequest<R>(
         String target,
         @Nullable RequestBody body,
         @Nullable String token,
-        String idempotencyKey) {
+        String idempotencyKey,
+        boolean allowsForwarding) {
     /** Encodes {@code parameters}; {@code upload} is the body of an upload endpoint. */
     public static <Q, R> ApiRequest<R> encode(
             Endpoint<Q, R> endpoint,
@@ -30,15 +32,24 @@ public record ApiRequest<R>(
             @Nullable RequestBody upload,
             @Nullable String token,
             String idempotencyKey) {
-        if (!endpoint.kind().hasJsonBody()) {
-            return new ApiRequest<>(endpoint, endpoint.path() + formatQuery(parameters), upload, token, idempotencyKey);
-        }
+        // A direct connection to the leader tells more failures from unknown outcomes. A revert takes any path.
+        boolean allowsForwarding = endpoint.kind() == Endpoint.Kind.REVERT;
+        boolean hasJsonBody = endpoint.kind().hasJsonBody();
         return new ApiRequest<>(
-                endpoint, endpoint.path(), RequestBody.ofBytes(Json.encode(parameters)), token, idempotencyKey);
+                endpoint,
+                endpoint.path() + (hasJsonBody ? "" : formatQuery(parameters)),
+                hasJsonBody ? RequestBody.ofBytes(Json.encode(parameters)) : upload,
+                token,
+                idempotencyKey,
+                allowsForwarding);
     }
 
     public ApiRequest {
         endpoint.kind().checkBodySize(body == null ? 0 : body.sizeBytes());
+    }
+
+    ApiRequest<R> withForwarding() {
+        return new ApiRequest<>(endpoint, target, body, token, idempotencyKey, true);
     }
 
     private static String formatQuery(Object parameters) {

@@ -1,30 +1,24 @@
 package dev.koru.api.client;
 
 import dev.koru.api.ApiException;
-import dev.koru.api.ErrorCode;
 import dev.koru.api.Validation;
+import dev.koru.api.endpoint.Endpoint;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Deque;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a request to each controller in turn, following leader hints, until one answers or the retry timeout passes.
- * Blocking and thread-safe.
+ * Repeats rounds of attempts on every address of every endpoint, until one answers or the retry timeout passes. Blocking
+ * and thread-safe.
  *
- * <p>Once an attempt has an unknown outcome, every later failure of that request is reported as unknown too: the
- * earlier attempt may still be saved.
+ * <p>It connects to the configured endpoints only. If the leader is not among them, as behind a load balancer, it has
+ * followers forward its requests.
  */
 final class FailoverTransport {
-    /** Short, so that a frozen node delays a rollback little. It doubles with each round over the controllers. */
+    /** It doubles with each round. */
     private static final Duration INITIAL_READ_TIMEOUT = Duration.ofSeconds(4);
 
     private static final Duration SLOW_READ_TIMEOUT = Duration.ofMinutes(11);
@@ -33,7 +27,8 @@ final class FailoverTransport {
 
     private final HttpsTransport transport;
     private final List<URI> servers;
-    private volatile URI preferredServer;
+    private volatile @Nullable Destination preferredDestination;
+    private volatile boolean hasUnlistedLeader;
 
     FailoverTransport(HttpsTransport transport, List<URI> servers) {
         Validation.require(!servers.isEmpty(), "at least one endpoint is required");
@@ -44,90 +39,63 @@ final class FailoverTransport {
         }
         this.transport = transport;
         this.servers = List.copyOf(servers);
-        this.preferredServer = servers.get(0);
     }
 
-    void setPreferredServer(URI server) {
-        preferredServer = server;
-    }
-
-    /** Tries every controller at least once, even if {@code retryTimeout} is zero. */
+    /** Tries every destination at least once, even if {@code retryTimeout} is zero. */
     <R> R send(ApiRequest<R> request, Duration retryTimeout) {
+        AttemptFailures failures = new AttemptFailures(request);
+        try {
+            return repeatRounds(request, retryTimeout, failures);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw failures.createUnknownOutcome("the call was interrupted");
+        }
+    }
+
+    private <R> R repeatRounds(ApiRequest<R> request, Duration retryTimeout, AttemptFailures failures)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
-        Map<URI, ApiException> failures = new LinkedHashMap<>();
-        Duration readTimeout = request.endpoint().kind().isSlow() ? SLOW_READ_TIMEOUT : INITIAL_READ_TIMEOUT;
+        Endpoint.Kind kind = request.endpoint().kind();
+        Duration readTimeout = kind.isSlow() ? SLOW_READ_TIMEOUT : INITIAL_READ_TIMEOUT;
         while (true) {
-            Optional<R> response = tryServers(request, readTimeout, failures);
-            if (response.isPresent()) {
-                return response.get();
+            Optional<AttemptRace.Winner<R>> winner = new AttemptRace<>(
+                            servers, preferredDestination, kind, createSender(request, readTimeout), failures)
+                    .findWinner();
+            preferredDestination = winner.map(AttemptRace.Winner::destination).orElse(null);
+            if (winner.isPresent()) {
+                return winner.get().response();
             }
             if (System.nanoTime() - startNanos >= retryTimeout.toNanos()) {
-                throw summarizeFailures(request, failures.values());
+                throw failures.summarizeFailures();
             }
             if (readTimeout.compareTo(MAX_READ_TIMEOUT) < 0) {
                 readTimeout = readTimeout.multipliedBy(2);
             }
-            try {
-                Thread.sleep(ROUND_DELAY_MILLIS);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw summarizeFailures(request, failures.values());
-            }
+            Thread.sleep(ROUND_DELAY_MILLIS);
         }
     }
 
-    private <R> Optional<R> tryServers(ApiRequest<R> request, Duration readTimeout, Map<URI, ApiException> failures) {
-        Deque<URI> candidates = new ArrayDeque<>(servers);
-        candidates.addFirst(preferredServer);
-        Set<URI> attempted = new HashSet<>();
-        while (!candidates.isEmpty()) {
-            URI server = candidates.removeFirst();
-            if (!attempted.add(server)) {
-                continue;
+    private <R> AttemptRace.Sender<R> createSender(ApiRequest<R> request, Duration readTimeout) {
+        return new AttemptRace.Sender<>() {
+            @Override
+            public List<Destination> resolveDestinations(URI server) {
+                return transport.resolveDestinations(server);
             }
-            try {
-                R response = transport.send(server, request, readTimeout);
-                preferredServer = server;
-                return Optional.of(response);
-            } catch (ApiException failure) {
-                if (!failure.code().isRetryable()) {
-                    throw hasUnknownOutcome(request, failures.values())
-                            ? createUnknownOutcome(request, "a retry failed: " + failure.getMessage())
-                            : failure;
+
+            @Override
+            public R sendRequest(Destination destination, BooleanSupplier sendPermission) {
+                if (!hasUnlistedLeader) {
+                    try {
+                        return transport.send(destination, request, readTimeout, sendPermission);
+                    } catch (ApiException failure) {
+                        if (failure.leaderUrl() == null || servers.contains(failure.leaderUrl())) {
+                            throw failure;
+                        }
+                        hasUnlistedLeader = true;
+                    }
                 }
-                failures.merge(
-                        server, failure, (earlier, later) -> earlier.code().isRefusal() ? later : earlier);
-                if (failure.leaderUrl() != null) {
-                    candidates.addFirst(failure.leaderUrl());
-                }
+                return transport.send(destination, request.withForwarding(), readTimeout, sendPermission);
             }
-        }
-        return Optional.empty();
-    }
-
-    private static boolean hasUnknownOutcome(ApiRequest<?> request, Collection<ApiException> failures) {
-        return !request.endpoint().kind().isRead()
-                && failures.stream().anyMatch(failure -> !failure.code().isRefusal());
-    }
-
-    private static ApiException summarizeFailures(ApiRequest<?> request, Collection<ApiException> failures) {
-        String causes =
-                failures.stream().map(ApiException::getMessage).distinct().collect(Collectors.joining("; "));
-        if (hasUnknownOutcome(request, failures)) {
-            return createUnknownOutcome(request, causes);
-        }
-        if (failures.stream().allMatch(failure -> failure.code() == ErrorCode.UNAVAILABLE)) {
-            return new ApiException(ErrorCode.UNAVAILABLE, causes);
-        }
-        return new ApiException(
-                ErrorCode.NO_MAJORITY,
-                "refused, nothing changed: no leader with a majority accepted the request (" + causes + ")");
-    }
-
-    private static ApiException createUnknownOutcome(ApiRequest<?> request, String cause) {
-        return new ApiException(
-                ErrorCode.OUTCOME_UNKNOWN,
-                "the outcome is unknown (" + cause + "); check the state, or repeat the request with idempotency key "
-                        + request.idempotencyKey());
+        };
     }
 }

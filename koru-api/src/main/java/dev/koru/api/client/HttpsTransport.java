@@ -7,20 +7,27 @@ import dev.koru.api.ErrorResponse;
 import dev.koru.api.endpoint.ApiHeaders;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.json.Json;
+import dev.koru.runtime.ProxySettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.URI;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,38 +39,51 @@ import org.jspecify.annotations.Nullable;
 public final class HttpsTransport {
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
-    private final SSLSocketFactory socketFactory;
+    private final SSLSocketFactory tls;
+    private final EnvironmentProxySelector proxies;
+    private final Map<Destination, DestinationSocketFactory> socketFactories = new ConcurrentHashMap<>();
 
-    /** Creates a transport that accepts only servers with a certificate from {@code caCertificate}. */
-    public HttpsTransport(X509Certificate caCertificate) {
-        socketFactory = createTlsContext(caCertificate).getSocketFactory();
+    public HttpsTransport(ServerTrust trust, ProxySettings proxySettings) {
+        tls = trust.createTlsContext().getSocketFactory();
+        proxies = new EnvironmentProxySelector(proxySettings);
     }
 
-    public static SSLContext createTlsContext(X509Certificate caCertificate) {
+    /** Returns one destination for each address of {@code server}, or throws {@link ApiException}. */
+    List<Destination> resolveDestinations(URI server) {
+        if (proxies.findProxy(server).isPresent()) {
+            return List.of(new Destination(server, null));
+        }
         try {
-            KeyStore trustStore = KeyStore.getInstance("PKCS12");
-            trustStore.load(null, null);
-            trustStore.setCertificateEntry("ca", caCertificate);
-            TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-            trustManagers.init(trustStore);
-            SSLContext context = SSLContext.getInstance("TLSv1.3");
-            context.init(null, trustManagers.getTrustManagers(), null);
-            return context;
-        } catch (GeneralSecurityException | IOException e) {
-            throw new IllegalStateException("cannot create a TLS context", e);
+            return Stream.of(InetAddress.getAllByName(server.getHost()))
+                    .map(address -> new Destination(server, address))
+                    .toList();
+        } catch (UnknownHostException e) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE, "cannot resolve the host of " + server + ": " + e.getMessage());
         }
     }
 
     /** Returns the decoded response, or throws {@link ApiException}. */
     public <R> R send(URI server, ApiRequest<R> request, Duration readTimeout) {
+        return send(new Destination(server, null), request, readTimeout, () -> true);
+    }
+
+    /** Connects, and then sends the request only if {@code sendPermission} returns true. */
+    <R> R send(Destination destination, ApiRequest<R> request, Duration readTimeout, BooleanSupplier sendPermission) {
         HttpsURLConnection connection;
         try {
-            connection = connect(server, request, readTimeout);
+            connection = connectWithEitherCertificate(destination, request, readTimeout);
         } catch (IOException e) {
-            String hint = e.getCause() instanceof CertificateException
-                    ? "; the CA certificate must be this cluster's node-ca.crt, and the URL must name the node's configured host"
-                    : "";
-            throw new ApiException(ErrorCode.UNAVAILABLE, "cannot connect to " + server + ": " + e.getMessage() + hint);
+            String route = proxies.findProxy(destination.server())
+                    .map(proxy -> " through the proxy " + proxy)
+                    .orElse("");
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot connect to " + destination + route + ": " + describeConnectFailure(e));
+        }
+        if (!sendPermission.getAsBoolean()) {
+            connection.disconnect();
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the request to " + destination + " was cancelled");
         }
         try {
             writeBody(connection, request.body());
@@ -71,26 +91,71 @@ public final class HttpsTransport {
         } catch (IOException e) {
             connection.disconnect();
             ErrorCode code = request.endpoint().kind().isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN;
-            throw new ApiException(code, "no valid response from " + server + ": " + e.getMessage());
+            throw new ApiException(code, "no valid response from " + destination + ": " + e.getMessage());
         }
     }
 
-    private HttpsURLConnection connect(URI server, ApiRequest<?> request, Duration readTimeout) throws IOException {
-        HttpsURLConnection connection =
-                (HttpsURLConnection) server.resolve(request.target()).toURL().openConnection();
+    private static String describeConnectFailure(IOException failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateExpiredException || cause instanceof CertificateNotYetValidException) {
+                return "the server's certificate (" + cause.getMessage() + ") is not valid at this machine's time, "
+                        + Instant.now();
+            }
+        }
+        return failure.getMessage()
+                + (failure.getCause() instanceof CertificateException
+                        ? "; the CA certificate must be this cluster's node-ca.crt or the issuer of its API certificate, and the URL must name a host that the certificate covers"
+                        : "");
+    }
+
+    /** A node that presents a company certificate also has one from the cluster's CA, which this client may trust. */
+    private HttpsURLConnection connectWithEitherCertificate(
+            Destination destination, ApiRequest<?> request, Duration readTimeout) throws IOException {
+        DestinationSocketFactory factory =
+                socketFactories.computeIfAbsent(destination, key -> new DestinationSocketFactory(tls, key));
+        try {
+            return connect(destination.server(), factory, request, readTimeout);
+        } catch (SSLHandshakeException failure) {
+            if (!(failure.getCause() instanceof CertificateException)) {
+                throw failure;
+            }
+            try {
+                factory.setRequestsNodeCertificate(true);
+                return connect(destination.server(), factory, request, readTimeout);
+            } catch (IOException secondFailure) {
+                factory.setRequestsNodeCertificate(false);
+                failure.addSuppressed(secondFailure);
+                throw failure;
+            }
+        }
+    }
+
+    private HttpsURLConnection connect(
+            URI server, SSLSocketFactory socketFactory, ApiRequest<?> request, Duration readTimeout)
+            throws IOException {
+        HttpsURLConnection connection = (HttpsURLConnection) server.resolve(request.target())
+                .toURL()
+                .openConnection(proxies.select(server).get(0));
+        connection.setAuthenticator(proxies.getAuthenticator());
         connection.setSSLSocketFactory(socketFactory);
         connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
         connection.setReadTimeout(Math.toIntExact(readTimeout.toMillis()));
         connection.setInstanceFollowRedirects(false);
         connection.setRequestMethod(request.endpoint().kind().getMethod());
-        connection.setRequestProperty(ApiHeaders.NO_FORWARD, "true");
+        if (!request.allowsForwarding()) {
+            connection.setRequestProperty(ApiHeaders.NO_FORWARD, "true");
+        }
         connection.setRequestProperty(ApiHeaders.IDEMPOTENCY_KEY, request.idempotencyKey());
         if (request.token() != null) {
             connection.setRequestProperty("Authorization", "Bearer " + request.token());
         }
         if (request.body() != null) {
             connection.setDoOutput(true);
-            connection.setFixedLengthStreamingMode(request.body().sizeBytes());
+            if (request.body().sizeBytes() == RequestBody.UNKNOWN_SIZE) {
+                connection.setChunkedStreamingMode(0);
+            } else {
+                connection.setFixedLengthStreamingMode(request.body().sizeBytes());
+            }
             connection.setRequestProperty(
                     "Content-Type", request.endpoint().kind().getBodyContentType());
         }
@@ -133,8 +198,9 @@ public final class HttpsTransport {
             connection.disconnect();
             return ApiException.unauthenticated();
         }
-        try (InputStream input = connection.getErrorStream()) {
-            if (input == null) {
+        boolean isErrorStatus = connection.getResponseCode() >= HttpURLConnection.HTTP_BAD_REQUEST;
+        try (InputStream input = isErrorStatus ? connection.getErrorStream() : connection.getInputStream()) {
+            if (input == null || !String.valueOf(connection.getContentType()).startsWith("application/json")) {
                 throw new IOException("HTTP status " + connection.getResponseCode());
             }
             return Json.MAPPER.readValue(input, ErrorResponse.class).toException();

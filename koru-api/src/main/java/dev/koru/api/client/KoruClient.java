@@ -1,9 +1,10 @@
 package dev.koru.api.client;
 
 import dev.koru.api.Validation;
-import dev.koru.api.cluster.ClusterStatus;
+import dev.koru.api.endpoint.AccessEndpoints;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.endpoint.NoParameters;
+import dev.koru.runtime.ProxySettings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -38,13 +39,17 @@ public final class KoruClient {
         this.retryTimeout = retryTimeout;
     }
 
-    /** Creates a client. No connection is opened before the first call. */
     public static KoruClient connect(List<URI> endpoints, X509Certificate caCertificate, @Nullable String token) {
+        return connect(endpoints, ServerTrust.of(caCertificate), token);
+    }
+
+    /** Creates a client that uses the environment's proxy. No connection is opened before the first call. */
+    public static KoruClient connect(List<URI> endpoints, ServerTrust trust, @Nullable String token) {
         Validation.require(
                 token == null || token.matches("\\p{Graph}+"),
                 "the token must be one word of printable ASCII characters");
         return new KoruClient(
-                new FailoverTransport(new HttpsTransport(caCertificate), endpoints),
+                new FailoverTransport(new HttpsTransport(trust, ProxySettings.readEnvironment()), endpoints),
                 token,
                 null,
                 DEFAULT_RETRY_TIMEOUT);
@@ -53,7 +58,7 @@ public final class KoruClient {
     public static KoruClient connect(ClientProfile profile) throws IOException {
         return connect(
                 profile.endpoints(),
-                ClientProfile.readCertificate(Path.of(profile.caCertificateFile())),
+                ServerTrust.read(Path.of(profile.caCertificateFile())),
                 ClientProfile.readToken(Path.of(profile.tokenFile())));
     }
 
@@ -85,11 +90,7 @@ public final class KoruClient {
         ApiRequest<R> request = ApiRequest.encode(endpoint, parameters, content, token, key);
         if (endpoint.kind().isSlow()) {
             // A slow request has a long timeout, and may have a large body: find a responsive leader first.
-            ClusterStatus cluster = cluster().getClusterStatus();
-            if (!cluster.comesFromLeader()) {
-                cluster.findLeaderUrl().ifPresent(transport::setPreferredServer);
-                cluster().getClusterStatus();
-            }
+            call(AccessEndpoints.GET_IDENTITY);
         }
         return transport.send(request, retryTimeout);
     }

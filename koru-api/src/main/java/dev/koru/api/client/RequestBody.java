@@ -9,6 +9,8 @@ import java.nio.file.Path;
 
 /** The body of a request. Each attempt opens {@code source} again. */
 public record RequestBody(long sizeBytes, Source source) {
+    public static final long UNKNOWN_SIZE = -1;
+
     /** Opens the content from its start. */
     @FunctionalInterface
     public interface Source {

@@ -12,6 +12,7 @@ import dev.koru.api.access.Enrollment;
 import dev.koru.api.access.EnrollmentRequest;
 import dev.koru.api.access.RenewalRequest;
 import dev.koru.api.access.RobotRevocation;
+import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.fleet.Robot;
@@ -33,7 +34,7 @@ public final class AccessEndpoints {
     public static final Endpoint<RobotRevocation, Robot> REVOKE_ROBOT =
             Endpoint.of(ACTION, "/robots/revoke", ADMIN, RobotRevocation.class, Robot.class, "Revoke a robot");
     public static final Endpoint<AuditQuery, ItemList<AuditEntry>> LIST_AUDIT_ENTRIES =
-            Endpoint.ofList(READ, "/audit", ADMIN, AuditQuery.class, AuditEntry.class, "Read the audit log");
+            Endpoint.ofList(READ, "/audit", Role.AUDITOR, AuditQuery.class, AuditEntry.class, "Read the audit log");
 
     private AccessEndpoints() {}
 }

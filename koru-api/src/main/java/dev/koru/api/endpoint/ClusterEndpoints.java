@@ -7,6 +7,7 @@ import static dev.koru.api.endpoint.Endpoint.Kind.READ;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_ACTION;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
 
+import dev.koru.api.access.Role;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.cluster.Settings;
@@ -38,7 +39,7 @@ public final class ClusterEndpoints {
     public static final Endpoint<Settings, Settings> CHANGE_SETTINGS =
             Endpoint.of(ACTION, "/settings", ADMIN, Settings.class, Settings.class, "Change cluster settings");
     public static final Endpoint<NoParameters, byte[]> CREATE_BACKUP =
-            Endpoint.of(SLOW_READ, "/backup", ADMIN, NoParameters.class, byte[].class, "Download a backup");
+            Endpoint.of(SLOW_READ, "/backup", Role.BACKUP, NoParameters.class, byte[].class, "Download a backup");
 
     private ClusterEndpoints() {}
 }

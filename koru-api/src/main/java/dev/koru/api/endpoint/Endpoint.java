@@ -117,6 +117,11 @@ public record Endpoint<Q, R>(
         return responseClass == byte[].class ? "application/octet-stream" : "application/json";
     }
 
+    /** Returns whether a token with {@code tokenRole} may call this endpoint. Every token may describe itself. */
+    public boolean admitsRole(Role tokenRole) {
+        return role == null || tokenRole.includes(role) || equals(AccessEndpoints.GET_IDENTITY);
+    }
+
     public boolean hasNameParameter() {
         return path.contains("{name}");
     }

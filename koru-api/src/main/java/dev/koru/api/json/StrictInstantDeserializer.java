@@ -1,10 +1,10 @@
 package dev.koru.api.json;
 
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 
 /** Reads ISO 8601 times only. Jackson's own deserializer reads {@code 20270131} as seconds since 1970. */
 final class StrictInstantDeserializer extends FromStringDeserializer<Instant> {

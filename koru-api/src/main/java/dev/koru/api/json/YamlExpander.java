@@ -53,19 +53,23 @@ final class YamlExpander {
     private Node copyNode(Node node, int depth) {
         expandedLength += NODE_OVERHEAD_LENGTH;
         if (depth > MAX_DEPTH || expandedLength > MAX_EXPANDED_LENGTH) {
-            throw new YAMLException("the aliases are recursive, or expand to more than " + MAX_EXPANDED_LENGTH + " characters");
+            throw new YAMLException(
+                    "the aliases are recursive, or expand to more than " + MAX_EXPANDED_LENGTH + " characters");
         }
         if (node instanceof SequenceNode sequence) {
             return new SequenceNode(
                     Tag.SEQ,
-                    sequence.getValue().stream().map(item -> copyNode(item, depth + 1)).toList(),
+                    sequence.getValue().stream()
+                            .map(item -> copyNode(item, depth + 1))
+                            .toList(),
                     DumperOptions.FlowStyle.BLOCK);
         }
         if (node instanceof MappingNode mapping) {
             return new MappingNode(
                     Tag.MAP,
                     mapping.getValue().stream()
-                            .map(field -> new NodeTuple(copyNode(field.getKeyNode(), depth + 1), copyNode(field.getValueNode(), depth + 1)))
+                            .map(field -> new NodeTuple(
+                                    copyNode(field.getKeyNode(), depth + 1), copyNode(field.getValueNode(), depth + 1)))
                             .toList(),
                     DumperOptions.FlowStyle.BLOCK);
         }

@@ -39,9 +39,15 @@ public record FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> 
                 end = LocalTime.parse(end).toString();
             }
         } catch (DateTimeParseException e) {
-            throw ApiException.invalid("start and end must have the form 08:00, 2027-12-20 or 2027-12-20T08:00, but one is "
-                    + Validation.quote(e.getParsedString()));
+            throw ApiException.invalid(
+                    "start and end must have the form 08:00, 2027-12-20 or 2027-12-20T08:00, but one is "
+                            + Validation.quote(e.getParsedString()));
         }
+    }
+
+    /** Creates a recurring window. */
+    public FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> days, LocalTime start, LocalTime end) {
+        this(sites, timeZone, days, start.toString(), end.toString());
     }
 
     public boolean isActive(String site, Instant time) {
@@ -64,7 +70,9 @@ public record FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> 
                 .datesUntil(today.plusDays(2))
                 .filter(date -> days.isEmpty() || days.contains(date.getDayOfWeek()))
                 .anyMatch(date -> isBetween(
-                        time, date.atTime(startTime), date.plusDays(endTime.isAfter(startTime) ? 0 : 1).atTime(endTime)));
+                        time,
+                        date.atTime(startTime),
+                        date.plusDays(endTime.isAfter(startTime) ? 0 : 1).atTime(endTime)));
     }
 
     /** Returns the end of the window as a phrase that can follow "until". */

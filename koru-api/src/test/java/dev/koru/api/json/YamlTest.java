@@ -1,5 +1,8 @@
 package dev.koru.api.json;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.koru.api.ApiException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,14 +16,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class YamlTest {
     @TempDir
     Path directory;
 
-    record Hook(List<String> command, int timeoutSeconds, boolean enabled, @Nullable Instant expiresAt) {}
+    record Hook(
+            List<String> command,
+            int timeoutSeconds,
+            boolean enabled,
+            @Nullable Instant expiresAt) {}
 
     record Hooks(List<Hook> hooks) {}
 
@@ -41,7 +46,8 @@ class YamlTest {
     @Test
     void neverReadsDigitsAsOctal() throws IOException {
         assertThat(readHooks("- {command: [chmod, 0600, 1.10, '*', 22:00, 2027-01-01], timeout_seconds: 0600}"))
-                .containsExactly(new Hook(List.of("chmod", "0600", "1.10", "*", "22:00", "2027-01-01"), 600, false, null));
+                .containsExactly(
+                        new Hook(List.of("chmod", "0600", "1.10", "*", "22:00", "2027-01-01"), 600, false, null));
     }
 
     @ParameterizedTest
@@ -52,7 +58,9 @@ class YamlTest {
             - expires_at: 20270131                     | expires_at: expected a time
             """)
     void namesTheCauseOfAnError(String items, String expectedMessage) {
-        assertThatThrownBy(() -> readHooks(items)).isInstanceOf(ApiException.class).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> readHooks(items))
+                .isInstanceOf(ApiException.class)
+                .hasMessageContaining(expectedMessage);
     }
 
     @Test
@@ -65,6 +73,7 @@ class YamlTest {
     }
 
     private List<Hook> readHooks(String items) throws IOException {
-        return Yaml.read(Files.writeString(directory.resolve("hooks.yaml"), "hooks:\n" + items), Hooks.class).hooks();
+        return Yaml.read(Files.writeString(directory.resolve("hooks.yaml"), "hooks:\n" + items), Hooks.class)
+                .hooks();
     }
 }

@@ -1,13 +1,12 @@
 package dev.koru.api.rollout;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.DayOfWeek;
 import java.time.Instant;
-import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,7 +40,8 @@ class FreezeWindowTest {
     void isActiveWithoutInterruption(String start, String end, Instant expectedStart, Instant expectedEnd) {
         FreezeWindow window = new FreezeWindow(List.of(), ZoneId.of("Europe/Berlin"), List.of(), start, end);
 
-        assertThat(Stream.iterate(expectedStart, expectedEnd::isAfter, time -> time.plusSeconds(60))).allMatch(window::isActiveAt);
+        assertThat(Stream.iterate(expectedStart, expectedEnd::isAfter, time -> time.plusSeconds(60)))
+                .allMatch(window::isActiveAt);
         assertThat(List.of(expectedStart.minusSeconds(1), expectedEnd)).noneMatch(window::isActiveAt);
     }
 }

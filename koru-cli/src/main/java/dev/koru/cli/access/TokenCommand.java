@@ -34,7 +34,7 @@ public final class TokenCommand {
                 names = "--role",
                 paramLabel = "ROLE",
                 required = true,
-                description = "viewer, operator, admin or enroller.")
+                description = "viewer, operator, admin, enroller, auditor or backup.")
         Role role;
 
         @Option(names = "--valid-days", paramLabel = "N", description = "Expire after N days (default: no expiry).")

@@ -3,6 +3,7 @@ package dev.koru.cli.common;
 import dev.koru.api.Validation;
 import dev.koru.api.client.ClientProfile;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.client.ServerTrust;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -62,7 +63,7 @@ public final class ConnectionOptions {
     public KoruClient connect() throws IOException {
         KoruClient client = KoruClient.connect(
                         getEndpoints(),
-                        ClientProfile.readCertificate(
+                        ServerTrust.read(
                                 caCertificateFile != null
                                         ? caCertificateFile
                                         : Path.of(getProfile().caCertificateFile())),

@@ -77,6 +77,15 @@ public final class AccessService implements AccessApi {
     }
 
     @Override
+    public CompletableFuture<TokenInfo> confirmToken(String name) {
+        return requests.readState()
+                .thenApply(state -> selectTokens(
+                                state.getTokensList(), token -> token.getName().equals(name) && !token.getRevoked())
+                        .findFirst()
+                        .orElseThrow(ApiException::unauthenticated));
+    }
+
+    @Override
     public CompletableFuture<TokenInfo> createToken(MutationContext context, TokenRequest request) {
         TokenRecord.Builder token = TokenRecord.newBuilder()
                 .setName(request.name())

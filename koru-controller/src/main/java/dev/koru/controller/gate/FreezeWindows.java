@@ -14,10 +14,11 @@ public final class FreezeWindows {
     /** Returns why {@code cohortIds} must not receive the candidate at {@code time}, or empty if they may. */
     public static Optional<String> findFreeze(RolloutSpec spec, FleetTable table, BitSet cohortIds, Instant time) {
         return spec.freezeWindows().stream()
-                .filter(window -> window.isActiveAt(time)).flatMap(window -> cohortIds.stream()
+                .filter(window -> window.isActiveAt(time))
+                .flatMap(window -> cohortIds.stream()
                         .mapToObj(cohortId -> Cohorts.getSite(table, cohortId).getName())
                         .filter(window::coversSite)
-.map(site -> "Site %s is in a freeze window until %s.".formatted(site, window.describeEnd())))
+                        .map(site -> "Site %s is in a freeze window until %s.".formatted(site, window.describeEnd())))
                 .findFirst();
     }
 }

@@ -2,14 +2,15 @@ package dev.koru.http.route;
 
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.endpoint.AccessEndpoints;
-import java.util.concurrent.CompletableFuture;
 
 /** Connects the {@link AccessEndpoints} to the {@link AccessApi}. */
 final class AccessRoutes {
     private AccessRoutes() {}
 
     static void bindEndpoints(EndpointRouter router, AccessApi access) {
-        router.bind(AccessEndpoints.GET_IDENTITY, call -> CompletableFuture.completedFuture(call.requireCaller()));
+        router.bind(
+                AccessEndpoints.GET_IDENTITY,
+                call -> access.confirmToken(call.requireCaller().name()));
         router.bindList(AccessEndpoints.LIST_TOKENS, call -> access.listTokens());
         router.bind(AccessEndpoints.CREATE_TOKEN, call -> access.createToken(call.context(), call.request()));
         router.bind(AccessEndpoints.REVOKE_TOKEN, call -> access.revokeToken(call.context(), call.name()));

@@ -2,17 +2,19 @@ package dev.koru.http.route;
 
 import dev.koru.api.ControllerApi;
 import dev.koru.api.client.HttpsTransport;
+import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.json.Json;
 import dev.koru.http.openapi.OpenApiDocument;
 import io.javalin.config.RoutesConfig;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 
 /** Connects the endpoints of every resource to the {@link ControllerApi}. */
 public final class ApiRoutes {
     private ApiRoutes() {}
 
-    /** Registers the API. A follower forwards requests, except uploads, through {@code leaderTransport}. */
-    public static void register(
+    /** Registers the API and returns its endpoints. A follower forwards requests through {@code leaderTransport}. */
+    public static List<Endpoint<?, ?>> register(
             RoutesConfig routes, ControllerApi controller, HttpsTransport leaderTransport, MeterRegistry registry) {
         EndpointRouter router =
                 new EndpointRouter(routes, new Authorizer(controller.access()), leaderTransport, registry);
@@ -28,5 +30,6 @@ public final class ApiRoutes {
                 "/openapi.json",
                 context -> context.contentType("application/json")
                         .result(Json.encode(OpenApiDocument.generate(router.listEndpoints()))));
+        return router.listEndpoints();
     }
 }

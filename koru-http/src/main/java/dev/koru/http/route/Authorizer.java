@@ -6,6 +6,7 @@ import dev.koru.api.access.AccessApi;
 import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenSecrets;
+import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.json.Json;
 import dev.koru.http.ControllerCalls;
 import io.javalin.http.Context;
@@ -27,8 +28,9 @@ record Authorizer(AccessApi access) {
                 .orElseThrow(ApiException::unauthenticated);
     }
 
-    static void requireRole(TokenInfo token, Role requiredRole) {
-        if (!token.role().includes(requiredRole)) {
+    static void requireRole(TokenInfo token, Endpoint<?, ?> endpoint) {
+        Role requiredRole = endpoint.role();
+        if (requiredRole != null && !endpoint.admitsRole(token.role())) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN,
                     "token " + token.name() + " has the role " + Json.formatEnum(token.role())

@@ -2,15 +2,18 @@ package dev.koru.http.route;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.koru.api.ApiException;
+import dev.koru.api.CountingInputStream;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.client.ApiRequest;
 import dev.koru.api.client.HttpsTransport;
+import dev.koru.api.client.RequestBody;
 import dev.koru.api.endpoint.ApiHeaders;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.endpoint.ItemList;
 import dev.koru.api.json.Json;
 import dev.koru.http.ControllerCalls;
+import dev.koru.http.RequestLanes;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
@@ -28,7 +31,7 @@ import java.util.concurrent.Semaphore;
 
 /** Binds endpoints to handlers. Every request passes through the same authorization, limits and encoding. */
 final class EndpointRouter {
-    /** Further slow requests are refused, so that threads remain for rollbacks and status reads. */
+    /** Further slow requests are refused, so that threads remain for short ones. */
     private static final int MAX_SLOW_REQUEST_COUNT = 8;
 
     private final RoutesConfig routes;
@@ -85,28 +88,46 @@ final class EndpointRouter {
         InputStream body = RequestDecoder.openBody(context, endpoint.kind());
         TokenInfo caller = null;
         ApiCall<Q> call = null;
+        boolean hasReadUpload = false;
         try {
             if (endpoint.role() != null) {
                 caller = authorizer.authenticateCaller(context);
-                Authorizer.requireRole(caller, endpoint.role());
+                Authorizer.requireRole(caller, endpoint);
             }
             call = RequestDecoder.decodeCall(context, endpoint, caller, body);
+            if (caller != null && endpoint.kind().isUpload()) {
+                // A body can be read only once, so a follower must learn that it has to forward before it reads.
+                ControllerCalls.awaitResult(authorizer.access().confirmToken(caller.name()));
+                hasReadUpload = true;
+            }
             return executeCall(endpoint, handler, call);
         } catch (ApiException e) {
-            if (e.leaderUrl() != null && !endpoint.kind().isUpload() && context.header(ApiHeaders.NO_FORWARD) == null) {
-                // A follower that does not know the token leaves authentication to the leader.
-                return forwardCall(
-                        context,
-                        endpoint,
-                        call != null ? call : RequestDecoder.decodeCall(context, endpoint, null, body),
-                        e.leaderUrl());
+            if (e.leaderUrl() != null && !hasReadUpload && context.header(ApiHeaders.NO_FORWARD) == null) {
+                if (call == null) {
+                    // A follower that does not know the token leaves authentication to the leader.
+                    call = RequestDecoder.decodeCall(
+                            context,
+                            endpoint,
+                            null,
+                            endpoint.kind() == Endpoint.Kind.REVERT ? limitToBufferedPart(body, e) : body);
+                }
+                return forwardCall(context, endpoint, call, e.leaderUrl());
             }
-            if (caller != null) {
+            if (caller != null && endpoint.kind() != Endpoint.Kind.REVERT) {
                 // A client that is still uploading would see a connection reset instead of this error.
                 body.transferTo(OutputStream.nullOutputStream());
             }
             throw e;
         }
+    }
+
+    /** Throws {@code failure} instead of blocking, so that a client without a token cannot occupy a revert's thread. */
+    private static InputStream limitToBufferedPart(InputStream body, ApiException failure) {
+        return new CountingInputStream(body, sizeBytes -> {
+            if (sizeBytes > RequestLanes.BUFFERED_BODY_BYTES) {
+                throw failure;
+            }
+        });
     }
 
     private <Q, R> R executeCall(Endpoint<Q, R> endpoint, Handler<Q, R> handler, ApiCall<Q> call) throws IOException {
@@ -129,7 +150,9 @@ final class EndpointRouter {
                 ApiRequest.encode(
                         target.withRawResponse(),
                         call.request(),
-                        null,
+                        endpoint.kind().isUpload()
+                                ? new RequestBody(context.req().getContentLengthLong(), call::body)
+                                : null,
                         Authorizer.findSecret(context),
                         call.idempotencyKey()),
                 getTimeout(endpoint));

@@ -1,0 +1,61 @@
+package dev.koru.api.client;
+
+import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The failed attempts of one request. Once an attempt has an unknown outcome, every later failure is reported as
+ * unknown too: the earlier attempt may still be saved.
+ */
+final class AttemptFailures {
+    private final ApiRequest<?> request;
+    private final Map<Destination, ApiException> failures = new LinkedHashMap<>();
+
+    AttemptFailures(ApiRequest<?> request) {
+        this.request = request;
+    }
+
+    void addFailure(Destination destination, ApiException failure) {
+        failures.merge(destination, failure, (earlier, later) -> earlier.code().isRefusal() ? later : earlier);
+    }
+
+    /** Returns the result of a request whose last attempt failed with {@code failure}, which is not retryable. */
+    ApiException concludeWith(ApiException failure) {
+        return failure.code().isRefusal() && hasUnknownOutcome()
+                ? createUnknownOutcome("a retry failed: " + failure.getMessage())
+                : failure;
+    }
+
+    /** Returns the result of a request whose attempts were all retryable. */
+    ApiException summarizeFailures() {
+        String causes = failures.values().stream()
+                .map(ApiException::getMessage)
+                .distinct()
+                .collect(Collectors.joining("; "));
+        if (hasUnknownOutcome()) {
+            return createUnknownOutcome(causes);
+        }
+        if (failures.values().stream().allMatch(failure -> failure.code() == ErrorCode.UNAVAILABLE)) {
+            return new ApiException(ErrorCode.UNAVAILABLE, causes);
+        }
+        return new ApiException(
+                ErrorCode.NO_MAJORITY,
+                "refused, nothing changed: no leader with a majority accepted the request (" + causes + ")");
+    }
+
+    ApiException createUnknownOutcome(String cause) {
+        return new ApiException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the outcome is unknown (" + cause + "); check the state, or repeat the request with idempotency key "
+                        + request.idempotencyKey());
+    }
+
+    private boolean hasUnknownOutcome() {
+        return !request.endpoint().kind().isRead()
+                && failures.values().stream()
+                        .anyMatch(failure -> !failure.code().isRefusal());
+    }
+}

@@ -1,0 +1,81 @@
+package dev.koru.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.koru.api.MutationContext;
+import dev.koru.api.client.KoruClient;
+import dev.koru.api.endpoint.RolloutEndpoints;
+import dev.koru.api.json.Json;
+import dev.koru.api.rollout.RollbackRequest;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A rollback reaches the controller, whatever other clients leave open. */
+class RollbackIsolationTest {
+    private final StubNode node = new StubNode();
+    private final List<Socket> sockets = new ArrayList<>();
+
+    @AfterEach
+    void closeConnections() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        node.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            /v1/robots/renew,        none,     1
+            /v1/robots/renew,        none,     20000
+            /v1/plans,               viewer,   20000
+            /v1/rollouts/a/rollback, viewer,   20000
+            /v1/rollouts/a/rollback, operator, 1
+            """)
+    void stalledRequestsDoNotBlockARollback(String path, String token, int sentBodyBytes) throws IOException {
+        String request =
+                "POST %s HTTP/1.1\r\nHost: koru\r\nAuthorization: Bearer %s\r\nContent-Length: 100000\r\n\r\n%s"
+                        .formatted(path, token, " ".repeat(sentBodyBytes));
+        for (int index = 0; index < 150; index++) {
+            Socket socket = StubNode.TLS
+                    .getSocketFactory()
+                    .createSocket(node.getUrl().getHost(), node.getUrl().getPort());
+            sockets.add(socket);
+            socket.setTcpNoDelay(true);
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+        }
+
+        assertRollbackArrives();
+    }
+
+    @Test
+    void idleConnectionsAreEvictedForARollback() throws IOException {
+        for (int index = 0; index < ConnectionEvictor.MAX_IDLE_CONNECTION_COUNT + 200; index++) {
+            sockets.add(new Socket(node.getUrl().getHost(), node.getUrl().getPort()));
+        }
+
+        assertRollbackArrives();
+        sockets.get(0).setSoTimeout(10_000);
+        assertThatCode(sockets.get(0).getInputStream()::readAllBytes)
+                .as("end of the oldest connection")
+                .doesNotThrowAnyException();
+    }
+
+    private void assertRollbackArrives() {
+        KoruClient client = StubNode.connect("admin", node.getUrl());
+
+        assertThatThrownBy(() -> client.call(
+                        RolloutEndpoints.ROLL_BACK.forName("picker"),
+                        Json.MAPPER.readValue("{}", RollbackRequest.class)))
+                .hasMessage("no answer is scripted");
+        assertThat(node.getMutations()).extracting(MutationContext::actor).containsExactly("admin");
+    }
+}

@@ -1,0 +1,116 @@
+package dev.koru.runtime;
+
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.PasswordAuthentication;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP proxies that {@code https_proxy}, {@code http_proxy}, {@code all_proxy} and {@code no_proxy} select. */
+public final class ProxySettings {
+    private static final int DEFAULT_PORT = 80;
+    private static final Pattern IP_ADDRESS = Pattern.compile("\\d{1,3}(\\.\\d{1,3}){3}|[0-9a-f:.]*:[0-9a-f:.]*");
+
+    private final Map<String, String> variables;
+
+    /**
+     * A proxy that supports {@code CONNECT}.
+     *
+     * @param credentials for basic authentication; absent if the proxy's URL has none
+     */
+    public record HttpProxy(String host, int port, @Nullable PasswordAuthentication credentials) {
+        @Override
+        public String toString() {
+            return host + ":" + port;
+        }
+    }
+
+    public ProxySettings(Map<String, String> variables) {
+        this.variables = variables;
+    }
+
+    public static ProxySettings readEnvironment() {
+        return new ProxySettings(System.getenv());
+    }
+
+    /**
+     * Returns the proxy for a destination, or empty for a direct connection.
+     *
+     * @param scheme {@code http}, or {@code https} for any TLS connection
+     * @throws IllegalArgumentException if the selected variable is not the URL of an HTTP proxy
+     */
+    public Optional<HttpProxy> findProxy(String scheme, String host, int port) {
+        String name = readVariable(scheme + "_proxy").isEmpty() ? "all_proxy" : scheme + "_proxy";
+        String normalizedHost = normalizeHost(host);
+        boolean isDirect = readVariable(name).isEmpty()
+                || Pattern.compile("[,\\s]+")
+                        .splitAsStream(normalizeHost(readVariable("no_proxy")))
+                        .anyMatch(exclusion -> isExcluded(normalizedHost, port, exclusion));
+        return isDirect ? Optional.empty() : Optional.of(parseProxy(name));
+    }
+
+    /** The lowercase name has precedence, as in curl. */
+    private String readVariable(String name) {
+        return variables
+                .getOrDefault(name, variables.getOrDefault(name.toUpperCase(Locale.ROOT), ""))
+                .strip();
+    }
+
+    private HttpProxy parseProxy(String name) {
+        String value = readVariable(name);
+        // The value can contain a password, so the message omits it.
+        String message = "the environment variable " + name + " must have the form http://[USER:PASSWORD@]HOST:PORT";
+        URI url;
+        try {
+            url = new URI(value.contains("://") ? value : "http://" + value);
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(message + ": " + e.getReason());
+        }
+        if (!"http".equalsIgnoreCase(url.getScheme()) || url.getHost() == null) {
+            throw new IllegalArgumentException(message);
+        }
+        PasswordAuthentication credentials = null;
+        if (url.getUserInfo() != null) {
+            String[] fields = url.getUserInfo().split(":", 2);
+            credentials = new PasswordAuthentication(fields[0], (fields.length > 1 ? fields[1] : "").toCharArray());
+        }
+        return new HttpProxy(
+                normalizeHost(url.getHost()), url.getPort() < 0 ? DEFAULT_PORT : url.getPort(), credentials);
+    }
+
+    private static String normalizeHost(String host) {
+        return host.toLowerCase(Locale.ROOT).replace("[", "").replace("]", "");
+    }
+
+    private static boolean isExcluded(String host, int port, String exclusion) {
+        if (exclusion.contains("/")) {
+            String[] fields = exclusion.split("/", 2);
+            return isInSubnet(host, fields[0], fields[1]);
+        }
+        String suffix = "." + exclusion.replaceFirst("^\\*?\\.", "");
+        return exclusion.equals("*") || ("." + host).endsWith(suffix) || ("." + host + ":" + port).endsWith(suffix);
+    }
+
+    private static boolean isInSubnet(String host, String network, String prefixLength) {
+        if (!IP_ADDRESS.matcher(host).matches() || !IP_ADDRESS.matcher(network).matches()) {
+            return false;
+        }
+        try {
+            byte[] hostBytes = InetAddress.getAllByName(host)[0].getAddress();
+            byte[] networkBytes = InetAddress.getAllByName(network)[0].getAddress();
+            return hostBytes.length == networkBytes.length
+                    && new BigInteger(1, hostBytes)
+                                    .xor(new BigInteger(1, networkBytes))
+                                    .bitLength()
+                            <= Byte.SIZE * hostBytes.length - Integer.parseInt(prefixLength);
+        } catch (UnknownHostException | NumberFormatException malformedExclusion) {
+            return false;
+        }
+    }
+}
