@@ -1,5 +1,8 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.report.MetricSummaryReader;
+import dev.koru.protocol.report.MetricNames;
+
 import static dev.koru.protocol.report.HealthReport.checkRange;
 
 import dev.koru.protocol.report.BlockTotals;
@@ -16,8 +19,10 @@ final class FrameValidator {
     private static final long MAX_SEQUENCE = 1L << 48;
     private static final int MAX_GAP_REPORTS = 1 << 30;
     private static final long MAX_AGE_MILLIS = 1L << 48;
-    /** Larger than any valid summary or status, and than a block without its reports. Bounds unknown fields. */
+    /** Larger than a valid summary or block without its variable-length fields. Bounds unknown fields. */
     private static final int MAX_HEADER_BYTES = 128;
+
+    private static final int MAX_STATUS_BYTES = 2 * MAX_HEADER_BYTES + RobotLimits.MAX_CAUSE_BYTES + RobotLimits.MAX_AGENT_VERSION_BYTES;
 
     private FrameValidator() {}
 
@@ -26,11 +31,7 @@ final class FrameValidator {
         frame.getSummariesList().forEach(FrameValidator::validateSummary);
 
         if (frame.hasStatus()) {
-            checkRange("status size", frame.getStatus().getSerializedSize(), MAX_HEADER_BYTES);
-            if (frame.getStatus().getCondition() == RobotStatus.Condition.UNRECOGNIZED) {
-                throw new IllegalArgumentException(
-                        "condition " + frame.getStatus().getConditionValue() + " is unknown");
-            }
+            validateStatus(frame.getStatus());
         }
         List<BlockTotals> totals = new ArrayList<>(frame.getBlocksCount());
         for (ReportBlock block : frame.getBlocksList()) {
@@ -39,8 +40,19 @@ final class FrameValidator {
         return totals;
     }
 
+    /** Accepts unknown conditions, which a later agent can send. */
+    private static void validateStatus(RobotStatus status) {
+        checkRange("status size", status.getSerializedSize(), MAX_STATUS_BYTES);
+        checkRange("cause size", status.getCauseBytes().size(), RobotLimits.MAX_CAUSE_BYTES);
+        checkRange("agent_version size", status.getAgentVersionBytes().size(), RobotLimits.MAX_AGENT_VERSION_BYTES);
+    }
+
     private static void validateSummary(Summary summary) {
-        checkRange("summary size", summary.getSerializedSize(), MAX_HEADER_BYTES);
+        byte[] metrics = summary.getMetrics().toByteArray();
+        checkRange("summary size", summary.getSerializedSize() - summary.getMetricNames().size() - metrics.length, MAX_HEADER_BYTES);
+        MetricSummaryReader.validateMetrics(metrics, 0, metrics.length, MetricNames.countNames(summary.getMetricNames()));
+        checkRange("first_report_sequence", summary.getFirstReportSequence(), MAX_SEQUENCE);
+        checkRange("report_count", summary.getReportCount(), Integer.MAX_VALUE);
         checkSequence(summary.getSequence());
         checkRange("age_millis", summary.getAgeMillis(), Integer.MAX_VALUE);
         checkRange("interval_millis", summary.getIntervalMillis(), RobotLimits.MAX_INTERVAL_MILLIS);
@@ -55,7 +67,7 @@ final class FrameValidator {
     private static BlockTotals validateBlock(ReportBlock block) {
         checkRange(
                 "block header size",
-                block.getSerializedSize() - block.getReports().size(),
+                block.getSerializedSize() - block.getReports().size() - block.getMetricNames().size(),
                 MAX_HEADER_BYTES);
         checkSequence(block.getFirstSequence());
         checkRange("site_id", block.getSiteId(), Integer.MAX_VALUE);

@@ -1,5 +1,7 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.report.FrameDecoder;
+
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
@@ -34,6 +36,7 @@ final class RobotSession {
     private final Shard shard;
     private final ReportForwarder forwarder;
     private FleetView.Placement placement;
+private FrameDecoder decoder;
     private DesiredState sentState = DesiredState.getDefaultInstance();
     private long canaryRolloutId;
     /** The robot's highest stamp, while this gateway is behind it. */
@@ -53,7 +56,8 @@ final class RobotSession {
         this.placement = placement;
         this.standby = hello.getStandby();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
-        this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
+        this.decoder = new FrameDecoder(pauseCutoffMillis);
+this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
     }
 
     String getRobotName() {
@@ -96,6 +100,7 @@ final class RobotSession {
 
     /** Answers the first Hello, or the one that makes a standby session active. */
     void acceptHello(Hello hello, long nowMillis) {
+decoder = new FrameDecoder(nowMillis);
         sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;
         if (standby && !hello.getStandby()) {
@@ -108,7 +113,10 @@ final class RobotSession {
         sendDirective();
     }
 
-    void acceptFrame(ReportFrame frame, List<BlockTotals> blockTotals, long nowMillis) {
+    /** Throws {@link IllegalArgumentException} if {@code received} is invalid. */
+    void acceptFrame(ReportFrame received, long nowMillis) {
+        ReportFrame frame = decoder.decodeFrame(received, nowMillis);
+        List<BlockTotals> blockTotals = FrameValidator.validateFrame(frame);
         if (isAbandoned()) {
             // The frame waited in the socket, so its ages are too low. The robot resends it.
             connection.close();
@@ -163,7 +171,7 @@ final class RobotSession {
         Acknowledgement.Builder acknowledgement = forwarder
                 .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
-                .setLeaseRolloutId(canaryRolloutId)
+                .setLeaseRolloutId(canaryRolloutId).setSessionMillis(decoder.getSessionMillis(nowMillis))
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
                 .setDegraded(isDegraded(nowMillis));
         GatewayMessage message =

@@ -1,5 +1,7 @@
 package dev.koru.agent.report;
 
+import dev.koru.protocol.report.MetricNames;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.report.HealthReport;
@@ -23,7 +25,7 @@ final class BlockBuilder {
     }
 
     void addReport(HealthReport report, long reportEndMillis) {
-        ReportCodec.append(report, encodedReports);
+        ReportCodec.append(report, MetricNames.EMPTY, encodedReports);
         reportCount++;
         durationMillis += report.intervalMillis();
         endMillis = reportEndMillis;

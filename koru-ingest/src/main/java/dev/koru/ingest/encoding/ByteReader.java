@@ -13,6 +13,15 @@ public final class ByteReader {
         this.bytes = bytes;
     }
 
+    /** Reads the result of {@link ByteWriter#compressContent}. An absent field is an empty column. */
+    public static ByteReader fromCompressed(ByteString column) {
+        return new ByteReader(column.isEmpty() ? new byte[0] : Compression.decompress(column));
+    }
+
+    public int readByte() {
+        return bytes[position++] & 0xFF;
+    }
+
     public long readVarint() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
@@ -47,10 +56,7 @@ public final class ByteReader {
         return UnsafeByteOperations.unsafeWrap(bytes, position - length, length);
     }
 
-    public void copyBytes(int length, ByteWriter target) {
-        target.writeBytes(bytes, position, length);
-        position += length;
-    }
+    
 
     public boolean hasRemaining() {
         return position < bytes.length;

@@ -31,6 +31,11 @@ public final class ByteWriter {
         bytes[size++] = (byte) remaining;
     }
 
+    public void writeByte(int value) {
+        reserveBytes(1);
+        bytes[size++] = (byte) value;
+    }
+
     public void writeFixedInt(int value) {
         reserveBytes(Integer.BYTES);
         setFixedInt(size, value);

@@ -1,5 +1,8 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.ingest.state.EntryParser;
+import dev.koru.protocol.FeatureLevels;
+
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.ReplicatedLog;
 import dev.koru.ingest.proto.PartitionEntry;
@@ -20,7 +23,8 @@ final class PartitionLog {
     private final ReplicatedLog<ApplyResult> group;
     private final LogClock clock;
     private final ProposalWindow window;
-    private long lastProposalMillis;
+    private final EntryParser validator = new EntryParser();
+private long lastProposalMillis;
     private boolean leader;
 
     PartitionLog(ReplicaContext context, PartitionStateMachine stateMachine) {
@@ -101,13 +105,26 @@ final class PartitionLog {
                 .build();
     }
 
-    private CompletableFuture<ApplyResult> stampAndPropose(PartitionEntry.Builder entry) {
+    /** The future fails with {@link IllegalArgumentException}, and nothing is proposed, if {@code entry} is invalid. */
+private CompletableFuture<ApplyResult> stampAndPropose(PartitionEntry.Builder entry) {
         lastProposalMillis = context.eventLoop().getTimeMillis();
         Instant wallTime = context.services().context().environment().getWallTime();
-        return group.propose(entry.setFormatVersion(PartitionStateMachine.ENTRY_FORMAT_VERSION)
+        PartitionEntry stamped = entry.setFeatureLevel(getFeatureLevel())
                 .setClockMillis(getClockMillis())
                 .setEpochMillis(wallTime.toEpochMilli())
-                .build()
-                .toByteString());
+                .build();
+        try {
+            validator.validateEntry(stamped);
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        return group.propose(stamped.toByteString());
+    }
+
+    /** The first entry after the controllers have raised their level raises that of the partition. */
+    private int getFeatureLevel() {
+        return Math.max(
+                getState().getFeatureLevel(),
+                context.services().controllers().findView().map(view -> FeatureLevels.getCommittedLevel(view.settings())).orElse(FeatureLevels.FIRST));
     }
 }

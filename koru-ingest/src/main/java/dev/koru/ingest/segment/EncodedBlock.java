@@ -1,5 +1,8 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.ReportCursor;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 
@@ -15,9 +18,9 @@ public record EncodedBlock(
         this(firstSequence, reportCount, ageMillis, reports.toByteArray(), 0, reports.size());
     }
 
-    public ByteString getReports() {
-        return UnsafeByteOperations.unsafeWrap(bytes, offset, sizeBytes);
-    }
+    public ReportCursor openCursor() {
+return new ReportCursor(bytes, offset, sizeBytes, MetricNames.MAX_COUNT);
+}
 
     public long getLastSequence() {
         return firstSequence + reportCount - 1;

@@ -1,5 +1,7 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.protocol.report.MetricNames;
+
 import dev.koru.ingest.encoding.ByteWriter;
 import dev.koru.ingest.proto.SegmentRows;
 
@@ -10,11 +12,8 @@ import dev.koru.ingest.proto.SegmentRows;
  * offset and age, and the encoded reports. The stream table can be inherited, so a stream can have no rows.
  */
 public final class OpenSegment {
-    private final ByteWriter streams;
-    private final ByteWriter streamKeys;
-    private final ByteWriter rows;
-    private final long firstStreamNumber;
-    private int streamCount;
+    private final StreamTable streams;
+private final ByteWriter rows;
     private int rowCount;
     private long reportCount;
     private long baseEpochMillis;
@@ -22,25 +21,16 @@ public final class OpenSegment {
     private long maxArrivalEpochMillis = Long.MIN_VALUE;
 
     public OpenSegment() {
-        this(1);
+        this(new StreamTable(1), 0);
     }
 
-    private OpenSegment(long firstStreamNumber) {
-        this(firstStreamNumber, new ByteWriter(0), new ByteWriter(0), 0);
-    }
-
-    private OpenSegment(long firstStreamNumber, ByteWriter streams, ByteWriter streamKeys, int expectedBytes) {
-        this.firstStreamNumber = firstStreamNumber;
+    private OpenSegment(StreamTable streams, int expectedBytes) {
         this.streams = streams;
-        this.streamKeys = streamKeys;
         rows = new ByteWriter(expectedBytes);
     }
 
     public static OpenSegment fromRows(SegmentRows captured) {
-        OpenSegment segment = new OpenSegment(captured.getFirstStreamNumber());
-        segment.streams.writeBytes(captured.getStreams());
-        segment.streamKeys.writeBytes(captured.getStreamKeys());
-        segment.streamCount = captured.getStreamCount();
+        OpenSegment segment = new OpenSegment(StreamTable.fromRows(captured), 0);
         segment.rows.writeBytes(captured.getRows());
         segment.rowCount = captured.getRowCount();
         segment.reportCount = captured.getReportCount();
@@ -52,17 +42,14 @@ public final class OpenSegment {
 
     /** Returns an empty successor. With {@code keepsStreams} it inherits the stream table, unless that is too large. */
     public OpenSegment createSuccessor(boolean keepsStreams) {
-        if (!keepsStreams || streams.getSize() > rows.getSize() / 2) {
-            return new OpenSegment(firstStreamNumber + streamCount);
-        }
-        OpenSegment successor = new OpenSegment(firstStreamNumber, streams, streamKeys, getSizeBytes());
-        successor.streamCount = streamCount;
-        return successor;
+        return keepsStreams && streams.getSizeBytes() <= rows.getSize() / 2
+                ? new OpenSegment(streams, getSizeBytes())
+                : new OpenSegment(streams.createSuccessor(), 0);
     }
 
     /** Streams are numbered from 1 across all segments. Returns the number of the stream at index 0. */
     public long getFirstStreamNumber() {
-        return firstStreamNumber;
+        return streams.getFirstStreamNumber();
     }
 
     public boolean hasRows() {
@@ -71,10 +58,12 @@ public final class OpenSegment {
 
     /** Returns the index of the new stream. The file orders streams by {@code robotId}, so that their names compress. */
     public int addStream(int robotId, ReportStream stream) {
-        stream.writeTo(streams);
-        streamKeys.writeFixedInt(robotId);
-        streamKeys.writeFixedInt(streams.getSize());
-        return streamCount++;
+        return streams.addStream(robotId, stream);
+    }
+
+    /** Returns a number that identifies {@code names} among the streams of this segment. */
+    public int getNamesNumber(MetricNames names) {
+        return streams.getNamesNumber(names.encoded());
     }
 
     public void appendBlock(int streamIndex, EncodedBlock block, long arrivalEpochMillis, boolean late) {
@@ -96,18 +85,12 @@ public final class OpenSegment {
     }
 
     public int getSizeBytes() {
-        return streams.getSize() + rows.getSize();
+        return streams.getSizeBytes() + rows.getSize();
     }
 
     /** Returns the current content in constant time. */
     public SegmentRows captureRows() {
-        return SegmentRows.newBuilder()
-                .setStreams(streams.toByteString())
-                .setRows(rows.toByteString())
-                .setStreamKeys(streamKeys.toByteString())
-                .setStreamCount(streamCount)
-                .setFirstStreamNumber(firstStreamNumber)
-                .setRowCount(rowCount)
+        return streams.captureStreams().setRows(rows.toByteString()).setRowCount(rowCount)
                 .setReportCount(reportCount)
                 .setBaseEpochMillis(baseEpochMillis)
                 .setMinArrivalEpochMillis(minArrivalEpochMillis)

@@ -13,7 +13,9 @@ public record ReportFilter(
         Optional<Boolean> late,
         long fromEpochMillis,
         long toEpochMillis) {
-    public static ReportFilter fromQuery(ReportQuery query) {
+    public static final ReportFilter ALL = fromQuery(ReportQuery.getDefaultInstance());
+
+public static ReportFilter fromQuery(ReportQuery query) {
         return new ReportFilter(
                 Set.copyOf(query.getRobotNamesList()),
                 Set.copyOf(query.getSiteNamesList()),
@@ -29,9 +31,7 @@ public record ReportFilter(
                 && modelId.orElse(stream.modelId()) == stream.modelId();
     }
 
-    boolean matchesReport(StoredReport report) {
-        return late.orElse(report.getLate()) == report.getLate()
-                && report.getArrivalEpochMillis() >= fromEpochMillis
-                && report.getArrivalEpochMillis() < toEpochMillis;
+    boolean matchesRow(long arrivalEpochMillis, boolean isLate) {
+        return late.orElse(isLate) == isLate && arrivalEpochMillis >= fromEpochMillis && arrivalEpochMillis < toEpochMillis;
     }
 }

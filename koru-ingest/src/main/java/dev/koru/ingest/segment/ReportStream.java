@@ -1,25 +1,32 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.ingest.proto.SegmentColumns;
+import dev.koru.protocol.report.MetricNames;
+
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What consecutive reports of a robot have in common. It holds names, so a segment is readable without the inventory. */
-public record ReportStream(String robotName, String siteName, long bootId, long modelId) {
-    static List<ReportStream> readAll(byte[] encoded) {
-        ByteReader input = new ByteReader(encoded);
+public record ReportStream(String robotName, String siteName, long bootId, long modelId, MetricNames metricNames) {
+    static List<ReportStream> readAll(SegmentColumns columns) {
+        ByteReader input = ByteReader.fromCompressed(columns.getStreams());
+        ByteReader nameNumbers = ByteReader.fromCompressed(columns.getStreamNameNumbers());
+        List<MetricNames> nameLists = MetricNames.parseTable(columns.getMetricNamesList());
         List<ReportStream> streams = new ArrayList<>();
         while (input.hasRemaining()) {
             String robotName = input.readString();
             String siteName = input.readString();
             long modelId = input.readVarint();
-            streams.add(new ReportStream(robotName, siteName, input.readVarint(), modelId));
+            MetricNames names = nameLists.get(nameNumbers.hasRemaining() ? nameNumbers.readInt() : 0);
+            streams.add(new ReportStream(robotName, siteName, input.readVarint(), modelId, names));
         }
         return streams;
     }
 
-    void writeTo(ByteWriter output) {
+    /** Omits the metric names, which many streams share. */
+void writeTo(ByteWriter output) {
         output.writeString(robotName);
         output.writeString(siteName);
         output.writeVarint(modelId);

@@ -1,5 +1,7 @@
 package dev.koru.ingest.segment;
 
+import java.util.stream.LongStream;
+
 import dev.koru.ingest.proto.SegmentPeriod;
 import dev.koru.ingest.proto.SegmentRows;
 import java.time.Duration;
@@ -34,6 +36,8 @@ public record SegmentCatalog(List<SegmentPeriod> periods, long nextSegmentNumber
                         .setMinArrivalEpochMillis(Long.MAX_VALUE)
                         .setMaxArrivalEpochMillis(Long.MIN_VALUE);
         updated.add(period.setSegmentCount(period.getSegmentCount() + 1)
+                .addSegmentArrivalBounds(rows.getMinArrivalEpochMillis() - period.getLabelEpochMillis())
+                .addSegmentArrivalBounds(rows.getMaxArrivalEpochMillis() - period.getLabelEpochMillis())
                 .setReportCount(period.getReportCount() + rows.getReportCount())
                 .setMinArrivalEpochMillis(Math.min(period.getMinArrivalEpochMillis(), rows.getMinArrivalEpochMillis()))
                 .setMaxArrivalEpochMillis(Math.max(period.getMaxArrivalEpochMillis(), rows.getMaxArrivalEpochMillis()))
@@ -65,21 +69,34 @@ public record SegmentCatalog(List<SegmentPeriod> periods, long nextSegmentNumber
         return findNextSegment(number, Long.MIN_VALUE, Long.MAX_VALUE).filter(id -> id.number() == number);
     }
 
-    /** Returns the first segment from {@code minNumber} on whose period has arrivals in the given half-open interval. */
+    /** Returns the first segment from {@code minNumber} on that can have arrivals in the given half-open interval. */
     public Optional<SegmentId> findNextSegment(long minNumber, long fromEpochMillis, long toEpochMillis) {
         return periods.stream()
-                .filter(period -> period.getFirstSegmentNumber() + period.getSegmentCount() > minNumber)
+                .filter(period -> getEndNumber(period) > minNumber)
                 .filter(period -> period.getMaxArrivalEpochMillis() >= fromEpochMillis
                         && period.getMinArrivalEpochMillis() < toEpochMillis)
-                .findFirst()
-                .map(SegmentId::createFirstId)
-                .map(first -> first.withNumber(Math.max(first.number(), minNumber)));
+                .flatMap(period -> LongStream.range(Math.max(minNumber, period.getFirstSegmentNumber()), getEndNumber(period))
+                        .filter(number -> canHaveArrivals(period, number, fromEpochMillis, toEpochMillis))
+                        .limit(1)
+                        .mapToObj(SegmentId.createFirstId(period)::withNumber))
+                .findFirst();
     }
 
     /** A file that a forced recovery left outside the catalog expires together with the hour in which it was sealed. */
     boolean isExpired(SegmentId id) {
         return id.number() < getFirstSegmentNumber()
                 && (periods.isEmpty() || id.clockHour() < periods.get(0).getClockHour());
+    }
+
+    private static long getEndNumber(SegmentPeriod period) {
+        return period.getFirstSegmentNumber() + period.getSegmentCount();
+    }
+
+    private static boolean canHaveArrivals(SegmentPeriod period, long number, long fromEpochMillis, long toEpochMillis) {
+        int index = period.getSegmentArrivalBoundsCount() - 2 * (int) (getEndNumber(period) - number);
+        return index < 0
+                || (period.getLabelEpochMillis() + period.getSegmentArrivalBounds(index) < toEpochMillis
+                        && period.getLabelEpochMillis() + period.getSegmentArrivalBounds(index + 1) >= fromEpochMillis);
     }
 
     private static boolean endsBefore(SegmentPeriod period, long clockMillis) {

@@ -1,5 +1,7 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.protocol.report.MetricNames;
+
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.ByteWriter;
 import dev.koru.ingest.proto.SegmentColumns;
@@ -24,9 +26,12 @@ public final class SegmentEncoder {
     private final ByteWriter arrivals;
     private final ByteWriter ages;
     private final ByteWriter reports;
+private final ByteWriter streamNameNumbers = new ByteWriter(0);
+private final ReadingEncoder readings;
 
     private SegmentEncoder(SegmentRows source) {
-        int columnBytes = 3 * source.getRowCount();
+        readings = new ReadingEncoder(MetricNames.parseTable(source.getMetricNamesList()));
+int columnBytes = 3 * source.getRowCount();
         streamSizes = new ByteWriter(3 * source.getStreamCount());
         shapes = new ByteWriter(columnBytes);
         arrivals = new ByteWriter(columnBytes);
@@ -38,7 +43,8 @@ public final class SegmentEncoder {
         SegmentEncoder encoder = new SegmentEncoder(source);
         ByteBuffer rows = source.getRows().asReadOnlyByteBuffer().slice();
         int[] streamOffsets = computeStreamOffsets(rows, source.getStreamCount());
-        ByteReader groupedRows = new ByteReader(groupRows(rows, streamOffsets.clone()));
+        byte[] groupedRows = groupRows(rows, streamOffsets.clone());
+        IntBuffer nameNumbers = source.getStreamNameNumbers().asReadOnlyByteBuffer().asIntBuffer();
         IntBuffer keys = source.getStreamKeys().asReadOnlyByteBuffer().asIntBuffer();
         byte[] streams = source.getStreams().toByteArray();
         ByteWriter sortedStreams = new ByteWriter(streams.length);
@@ -49,10 +55,11 @@ public final class SegmentEncoder {
             }
             int startOffset = index == 0 ? 0 : keys.get(2 * index - 1);
             sortedStreams.writeBytes(streams, startOffset, keys.get(2 * index + 1) - startOffset);
-            groupedRows.setPosition(streamOffsets[index]);
-            encoder.encodeStream(groupedRows, streamOffsets[index + 1]);
+            encoder.encodeStream(groupedRows, streamOffsets[index], streamOffsets[index + 1], nameNumbers.get(index));
         }
-        return SegmentFormat.wrapColumns(SegmentColumns.newBuilder()
+        SegmentColumns.Builder columns = SegmentColumns.newBuilder();
+        encoder.readings.writeTo(columns);
+        return SegmentFormat.wrapColumns(columns.addAllMetricNames(source.getMetricNamesList()).setStreamNameNumbers(encoder.streamNameNumbers.compressContent())
                 .setBaseEpochMillis(source.getBaseEpochMillis())
                 .setStreams(sortedStreams.compressContent())
                 .setStreamSizes(encoder.streamSizes.compressContent())
@@ -98,7 +105,9 @@ public final class SegmentEncoder {
         return grouped;
     }
 
-    private void encodeStream(ByteReader rows, int endOffset) {
+    private void encodeStream(byte[] groupedRows, int startOffset, int endOffset, int namesNumber) {
+        ByteReader rows = new ByteReader(groupedRows);
+        rows.setPosition(startOffset);
         int reportsOffset = reports.getSize();
         int rowCount = 0;
         long expectedSequence = 0;
@@ -112,12 +121,14 @@ public final class SegmentEncoder {
             shapes.writeVarint(shape);
             arrivals.writeSignedVarint(arrival - expectedArrival);
             ages.writeVarint(rows.readVarint());
-            rows.copyBytes(rowEndOffset - rows.getPosition(), reports);
+            readings.splitReports(groupedRows, rows.getPosition(), rowEndOffset, namesNumber, reports);
+rows.setPosition(rowEndOffset);
             expectedSequence = sequence + BlockShape.getReportCount(shape);
             expectedArrival = arrival + EXPECTED_ARRIVAL_GAP_MILLIS;
             rowCount++;
         }
-        streamSizes.writeVarint(rowCount);
+        streamNameNumbers.writeVarint(namesNumber);
+streamSizes.writeVarint(rowCount);
         streamSizes.writeVarint(reports.getSize() - reportsOffset);
     }
 }

@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 /** The envelope of a segment file: a magic number, the format version, the body, and a CRC-32C of all three. */
 final class SegmentFormat {
     private static final int MAGIC = 0x4B534547;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int ENVELOPE_BYTES = HEADER_BYTES + Checksums.BYTES;
 
@@ -34,8 +34,8 @@ final class SegmentFormat {
             throw new IOException("the segment's checksum does not match its content");
         }
         int version = buffer.getInt();
-        if (version != VERSION) {
-            throw new IOException("the segment has format version " + version + ", expected " + VERSION);
+        if (version < 1 || version > VERSION) {
+            throw new IOException("the segment has format version " + version + ", expected 1 to " + VERSION);
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.koru.ingest.segment;
 
+import java.util.Arrays;
+import dev.koru.protocol.report.MetricNames;
 import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.Compression;
@@ -14,40 +16,46 @@ import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.Predicate;
 
-/** Iterates over the reports and gaps of a segment file. Every replica's copy yields the same order. Not thread-safe. */
+/**
+ * Iterates over the reports and gaps of a segment file that match a filter. Every replica's copy yields the same order.
+ * Not thread-safe.
+ */
 public final class SegmentReader implements Iterator<StoredReport> {
     private final long baseEpochMillis;
-    private final Predicate<ReportStream> streamFilter;
+    private final ReportFilter filter;
     private final Iterator<ReportStream> streams;
     private final ByteReader streamSizes;
     private final ByteReader shapes;
     private final ByteReader arrivals;
     private final ByteReader ages;
-    private final ByteReader reports;
+    private final ReportCursor reports;
+    private final ReadingDecoder readings;
     private final Deque<StoredReport> rowReports = new ArrayDeque<>();
-    private StoredReport streamTemplate = StoredReport.getDefaultInstance();
-    private ReportCursor streamReports = new ReportCursor(ByteString.EMPTY);
+    private ReportStream stream = new ReportStream("", "", 0, 0, MetricNames.EMPTY);
     private boolean streamSelected;
     private int remainingRowCount;
     private long expectedSequence;
     private long expectedArrivalMillis;
+    private long skipCount;
 
     /**
-     * Opens {@code file} and skips the streams that {@code streamFilter} rejects.
+     * Opens {@code file} after the first {@code skipCount} matches.
      *
      * @throws IOException if the file is corrupt or has an unknown format
      */
-    public SegmentReader(byte[] file, Predicate<ReportStream> streamFilter) throws IOException {
+    public SegmentReader(byte[] file, ReportFilter filter, long skipCount) throws IOException {
         SegmentColumns columns = SegmentFormat.unwrapColumns(file);
-        this.streamFilter = streamFilter;
+        this.filter = filter;
+        this.skipCount = skipCount;
         baseEpochMillis = columns.getBaseEpochMillis();
-        streams = ReportStream.readAll(Compression.decompress(columns.getStreams()))
-                .iterator();
-        streamSizes = openColumn(columns.getStreamSizes());
-        shapes = openColumn(columns.getShapes());
-        arrivals = openColumn(columns.getArrivals());
-        ages = openColumn(columns.getAges());
-        reports = openColumn(columns.getReports());
+        streams = ReportStream.readAll(columns).iterator();
+        streamSizes = ByteReader.fromCompressed(columns.getStreamSizes());
+        shapes = ByteReader.fromCompressed(columns.getShapes());
+        arrivals = ByteReader.fromCompressed(columns.getArrivals());
+        ages = ByteReader.fromCompressed(columns.getAges());
+        byte[] fixedFields = Compression.decompress(columns.getReports());
+        reports = new ReportCursor(fixedFields, 0, fixedFields.length, 0);
+        readings = new ReadingDecoder(columns);
     }
 
     @Override
@@ -56,7 +64,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
             if (remainingRowCount > 0) {
                 readRow();
             } else {
-                startStream(streams.next());
+                startStream();
             }
         }
         return !rowReports.isEmpty();
@@ -70,16 +78,12 @@ public final class SegmentReader implements Iterator<StoredReport> {
         return rowReports.removeFirst();
     }
 
-    private void startStream(ReportStream stream) {
-        streamSelected = streamFilter.test(stream);
-        streamTemplate = StoredReport.newBuilder()
-                .setRobotName(stream.robotName())
-                .setSiteName(stream.siteName())
-                .setBootId(stream.bootId())
-                .setModelId(stream.modelId())
-                .build();
+    private void startStream() {
+        stream = streams.next();
+        streamSelected = filter.matchesStream(stream);
         remainingRowCount = streamSizes.readInt();
-        streamReports = new ReportCursor(reports.readBytes(streamSizes.readInt()));
+        // The size of the stream's reports is of no use for skipping, because their readings are in other columns.
+        streamSizes.readInt();
         expectedSequence = 0;
         expectedArrivalMillis = baseEpochMillis;
     }
@@ -90,47 +94,69 @@ public final class SegmentReader implements Iterator<StoredReport> {
         long arrivalMillis = expectedArrivalMillis + arrivals.readSignedVarint();
         long endMillis = arrivalMillis - ages.readVarint();
         int reportCount = BlockShape.getReportCount(shape);
+        boolean isGap = BlockShape.isGap(shape);
         expectedSequence = sequence + reportCount;
         expectedArrivalMillis = arrivalMillis + SegmentEncoder.EXPECTED_ARRIVAL_GAP_MILLIS;
         remainingRowCount--;
-        if (!streamSelected) {
+        boolean selected = streamSelected && filter.matchesRow(arrivalMillis, BlockShape.isLate(shape));
+        int matchCount = !selected ? 0 : isGap ? 1 : reportCount;
+        if (matchCount <= skipCount) {
+            skipCount -= matchCount;
+            skipReports(isGap ? 0 : reportCount);
             return;
         }
-        StoredReport.Builder row = streamTemplate.toBuilder()
+        StoredReport row = StoredReport.newBuilder()
+                .setRobotName(stream.robotName())
+                .setSiteName(stream.siteName())
+                .setBootId(stream.bootId())
+                .setModelId(stream.modelId())
                 .setSequence(sequence)
                 .setArrivalEpochMillis(arrivalMillis)
                 .setEndEpochMillis(endMillis)
-                .setLate(BlockShape.isLate(shape));
-        if (BlockShape.isGap(shape)) {
-            rowReports.add(row.setGapReportCount(reportCount).build());
+                .setLate(BlockShape.isLate(shape))
+                .setGapReportCount(isGap ? reportCount : 0)
+                .build();
+        if (isGap) {
+            rowReports.add(row);
         } else {
             expandRow(row, reportCount);
+        }
+        for (; skipCount > 0; skipCount--) {
+            rowReports.removeFirst();
+        }
+    }
+
+    private void skipReports(int reportCount) {
+        for (int index = 0; index < reportCount; index++) {
+            reports.readFixedFields();
+            if (reports.hasReading()) {
+                readings.readReadings(stream.metricNames(), null);
+            }
         }
     }
 
     /** A row has the end time of its last report, so the earlier ones are dated backwards from it. */
-    private void expandRow(StoredReport.Builder row, int reportCount) {
-        HealthReport[] decoded = new HealthReport[reportCount];
-        for (int index = 0; index < reportCount; index++) {
-            decoded[index] = streamReports.readReport();
-        }
-        long firstSequence = row.getSequence();
+    private void expandRow(StoredReport row, int reportCount) {
+        StoredReport.Builder[] decoded = new StoredReport.Builder[reportCount];
+        Arrays.setAll(decoded, index -> readReport(row.toBuilder().setSequence(row.getSequence() + index)));
+        long endMillis = row.getEndEpochMillis();
         for (int index = reportCount - 1; index >= 0; index--) {
-            HealthReport report = decoded[index];
-            rowReports.addFirst(row.setSequence(firstSequence + index)
-                    .setIntervalMillis(report.intervalMillis())
-                    .setWorking(report.working())
-                    .setStuckCount(report.stuckCount())
-                    .setSafetyStopCount(report.safetyStopCount())
-                    .setTakeoverCount(report.takeoverCount())
-                    .setPickFailureCount(report.pickFailureCount())
-                    .setPickAttemptCount(report.pickAttemptCount())
-                    .build());
-            row.setEndEpochMillis(row.getEndEpochMillis() - report.intervalMillis());
+            rowReports.addFirst(decoded[index].setEndEpochMillis(endMillis).build());
+            endMillis -= decoded[index].getIntervalMillis();
         }
     }
 
-    private static ByteReader openColumn(ByteString column) {
-        return new ByteReader(Compression.decompress(column));
+    private StoredReport.Builder readReport(StoredReport.Builder stored) {
+        HealthReport report = reports.readFixedFields();
+        if (reports.hasReading()) {
+            readings.readReadings(stream.metricNames(), stored);
+        }
+        return stored.setIntervalMillis(report.intervalMillis())
+                .setWorking(report.working())
+                .setStuckCount(report.stuckCount())
+                .setSafetyStopCount(report.safetyStopCount())
+                .setTakeoverCount(report.takeoverCount())
+                .setPickFailureCount(report.pickFailureCount())
+                .setPickAttemptCount(report.pickAttemptCount());
     }
 }

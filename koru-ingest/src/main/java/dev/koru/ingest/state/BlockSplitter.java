@@ -46,12 +46,12 @@ final class BlockSplitter {
 
     /** Returns the age of each report, and fills {@code offsets} with the start of each and the end of the last. */
     private static long[] indexReports(EncodedBlock block, int[] offsets) {
-        ReportCursor cursor = new ReportCursor(block.getReports());
+        ReportCursor cursor = block.openCursor();
         long[] ages = new long[block.reportCount()];
         offsets[0] = block.offset();
         for (int index = 0; index < ages.length; index++) {
             ages[index] = cursor.readReport().intervalMillis();
-            offsets[index + 1] = block.offset() + cursor.getOffset();
+            offsets[index + 1] = cursor.getOffset();
         }
         long ageMillis = block.ageMillis();
         for (int index = ages.length - 1; index >= 0; index--) {

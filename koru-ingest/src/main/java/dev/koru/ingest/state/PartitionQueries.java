@@ -21,7 +21,11 @@ public final class PartitionQueries {
         return new RobotQueries(state);
     }
 
-    public long getClockMillis() {
+    public int getFeatureLevel() {
+return state.featureLevel;
+}
+
+public long getClockMillis() {
         return state.clockMillis;
     }
 

@@ -1,4 +1,6 @@
 package dev.koru.ingest.state;
+import dev.koru.protocol.wire.MonitoredRollout;
+import dev.koru.protocol.FeatureLevels;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -28,13 +30,14 @@ final class PartitionState {
     static final long MAX_DELAY_MILLIS = 2000;
 
     private static final long SILENCE_MASK_MILLIS = 20_000;
-    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+    
 
     final RobotTable robots;
     /** In the order of {@link ReportCounters}. */
     final long[] totals = new long[ReportCounters.FIELD_COUNT];
 
-    final GatewayWatermarks gateways;
+    final MetricTotals metricTotals;
+final GatewayWatermarks gateways;
     final PartitionMonitor monitor;
     PartitionConfiguration configuration;
     SegmentCatalog catalog;
@@ -42,17 +45,23 @@ final class PartitionState {
     long clockMillis;
     long term;
 
-    // The columns of the batch that is being applied. Their arrays are reused, and are not part of a snapshot.
-    final ColumnReader<SummaryColumn> summaryColumns = new ColumnReader<>(SummaryColumn.class);
-    final ColumnReader<ReportColumn> reportColumns = new ColumnReader<>(ReportColumn.class);
+    /** The highest level in the log, and at least the lowest that this release writes. */
+    int featureLevel;
+
+    /** The leader's wall clock in the entry that is being applied. */
+    long epochMillis;
 
     /** Keeps the compiler from removing the loads that prefetch robot state. It has no meaning. */
     long prefetchChecksum;
 
     private final BitSet siteIds = new BitSet();
+private final GatePlanCache plans;
 
     private PartitionState(
-            PartitionSnapshot snapshot, PartitionMonitor monitor, OpenSegment openSegment, RobotRows rows) {
+            PartitionSnapshot snapshot, PartitionMonitor monitor, OpenSegment openSegment, RobotRows rows, GatePlanCache plans) {
+        this.plans = plans;
+        featureLevel = Math.max(FeatureLevels.MIN_WRITTEN, snapshot.getFeatureLevel());
+        metricTotals = new MetricTotals(snapshot);
         robots = new RobotTable(rows);
         this.monitor = monitor;
         this.openSegment = openSegment;
@@ -63,23 +72,20 @@ final class PartitionState {
         term = snapshot.getTerm();
     }
 
-    static PartitionState createEmpty() {
+    static PartitionState createEmpty(GatePlanCache plans) {
         return new PartitionState(
-                PartitionSnapshot.getDefaultInstance(), new PartitionMonitor(), new OpenSegment(), new RobotRows(0));
+                PartitionSnapshot.getDefaultInstance(), new PartitionMonitor(), new OpenSegment(), new RobotRows(0), plans);
     }
 
-    static PartitionState readSnapshot(InputStream input) throws IOException {
+    static PartitionState readSnapshot(InputStream input, GatePlanCache plans) throws IOException {
         CodedInputStream messages = CodedInputStream.newInstance(input);
         PartitionSnapshot snapshot = PartitionSnapshot.parseFrom(messages.readByteArray());
-        if (snapshot.getFormatVersion() != SNAPSHOT_FORMAT_VERSION) {
-            throw new IOException("the partition snapshot has format version " + snapshot.getFormatVersion()
-                    + ", expected " + SNAPSHOT_FORMAT_VERSION);
-        }
+        EntryParser.checkFeatureLevel(snapshot.getFeatureLevel());
         PartitionState state = new PartitionState(
                 snapshot,
                 PartitionMonitor.fromSnapshot(snapshot.getMonitor().toByteArray()),
                 OpenSegment.fromRows(snapshot.getOpenSegment()),
-                RobotRows.readFrom(messages, snapshot.getRobotCount()));
+                RobotRows.readFrom(messages, snapshot.getRobotCount(), snapshot.getFeatureLevel()), plans);
         Arrays.setAll(state.totals, snapshot::getTotals);
         for (int index = 0; index < snapshot.getRobotCount(); index++) {
             RobotSnapshot saved = RobotSnapshot.parseFrom(messages.readByteArray());
@@ -95,7 +101,7 @@ final class PartitionState {
         List<RobotSnapshot> robotSnapshots = robots.captureRobots();
         RobotRows rows = robots.rows.copyRows(robotSnapshots.size());
         PartitionSnapshot.Builder builder = PartitionSnapshot.newBuilder()
-                .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
+                .setFeatureLevel(featureLevel)
                 .setClockMillis(clockMillis)
                 .setTerm(term)
                 .setConfiguration(configuration)
@@ -105,6 +111,7 @@ final class PartitionState {
                 .setRobotCount(robotSnapshots.size());
         Arrays.stream(totals).forEach(builder::addTotals);
         gateways.writeTo(builder);
+metricTotals.writeTo(builder);
         MessageLite monitorSnapshot = monitor.createSnapshot();
         return output -> {
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
@@ -133,7 +140,25 @@ final class PartitionState {
         return slots;
     }
 
-    void indexInventory(PartitionInventory inventory) {
+    ApplyResult applyConfiguration(PartitionConfiguration change) {
+        PartitionConfiguration previous = configuration;
+        PartitionConfiguration.Builder merged = change.toBuilder();
+        if (change.hasInventory()) {
+            indexInventory(change.getInventory());
+        } else {
+            merged.setInventory(previous.getInventory());
+        }
+        for (MonitoredRollout.Builder rollout : merged.getRolloutsBuilderList()) {
+            if (rollout.getGatePlan().isEmpty()) {
+                rollout.setGatePlan(new PartitionQueries(this).findRollout(rollout.getRolloutId()).orElseThrow().getGatePlan());
+            }
+        }
+        configuration = merged.build();
+        MonitorConfigurer.configureMonitor(monitor, plans, previous, configuration);
+        return ApplyResult.APPLIED;
+    }
+
+    private void indexInventory(PartitionInventory inventory) {
         robots.assignIds(inventory);
         siteIds.clear();
         for (int siteId = 0; siteId < inventory.getSiteNamesCount(); siteId++) {

@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Applies the entries of a partition's log. It runs on the partition's event loop, and reads no clock of its own. */
 public final class PartitionStateMachine implements StateMachine<ApplyResult> {
-    public static final int ENTRY_FORMAT_VERSION = 1;
+    
     /** The open segment is sealed at each multiple of this on the log clock, so that archives and stream tables stay current. */
     private static final long SEAL_PERIOD_MILLIS = Duration.ofMinutes(10).toMillis();
 
@@ -43,7 +43,8 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
 
     private final GatePlanCache plans;
     private final Listener listener;
-    private PartitionState state = PartitionState.createEmpty();
+    private final EntryParser parser = new EntryParser();
+private PartitionState state;
     private LogPosition position = new LogPosition(0, 0, 0);
 
     public PartitionStateMachine(SegmentSink segments, GatePlanCache plans, Listener listener) {
@@ -51,6 +52,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         this.segments = segments;
 
         this.listener = listener;
+state = PartitionState.createEmpty(plans);
     }
 
     /** Returns read access to the current state, valid until the current task ends. */
@@ -64,15 +66,13 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
 
     @Override
     public ApplyResult apply(LogPosition entryPosition, ByteString command) {
-        PartitionEntry entry = parseEntry(command);
+        PartitionEntry entry = EntryParser.parseEntry(command);
+        EntryParser.Change change = parser.parseChange(entry);
         position = entryPosition;
+        state.featureLevel = Math.max(state.featureLevel, entry.getFeatureLevel());
+        state.epochMillis = entry.getEpochMillis();
         advanceClock(Math.max(state.clockMillis, entry.getClockMillis()));
-        ApplyResult result;
-        try {
-            result = applyBody(entry);
-        } catch (InvalidProtocolBufferException e) {
-            result = ApplyResult.createEmpty("the batch is malformed: " + e.getMessage());
-        }
+        ApplyResult result = change.applyTo(state);
         if (state.openSegment.getSizeBytes() >= entry.getSealThresholdBytes()) {
             sealSegment(true);
         }
@@ -94,7 +94,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
 
     @Override
     public Runnable readSnapshot(LogPosition snapshotPosition, InputStream input) throws IOException {
-        PartitionState restored = PartitionState.readSnapshot(input);
+        PartitionState restored = PartitionState.readSnapshot(input, plans);
         return () -> {
             state = restored;
             position = snapshotPosition;
@@ -111,30 +111,6 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
     @Override
     public void onLeadershipLost() {
         listener.onLeadershipLost();
-    }
-
-    private ApplyResult applyBody(PartitionEntry entry) throws InvalidProtocolBufferException {
-        return switch (entry.getBodyCase()) {
-            case SUMMARY_BATCH ->
-                new SummaryApplier(
-                                state,
-                                entry.getSummaryBatch(),
-                                SummaryBatch.parseFrom(entry.getSummaryBatch().getBody()))
-                        .applyBatch();
-            case REPORT_BATCH ->
-                new ReportApplier(
-                                state,
-                                entry.getReportBatch(),
-                                parseWithoutCopying(
-                                        ReportBatch.parser(),
-                                        entry.getReportBatch().getBody()),
-                                entry.getEpochMillis())
-                        .applyBatch();
-            case CONFIGURATION ->
-                applyConfiguration(PartitionConfiguration.parseFrom(Compression.decompress(entry.getConfiguration())));
-            case HISTORY_IMPORT -> importHistory(Compression.decompress(entry.getHistoryImport()));
-            case BODY_NOT_SET -> ApplyResult.APPLIED;
-        };
     }
 
     private void advanceClock(long clockMillis) {
@@ -157,38 +133,6 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         }
     }
 
-    private ApplyResult applyConfiguration(PartitionConfiguration change) {
-        PartitionConfiguration previous = state.configuration;
-        PartitionConfiguration.Builder merged = change.toBuilder();
-        if (change.hasInventory()) {
-            state.indexInventory(change.getInventory());
-        } else {
-            merged.setInventory(previous.getInventory());
-        }
-        for (MonitoredRollout.Builder rollout : merged.getRolloutsBuilderList()) {
-            if (rollout.getGatePlan().isEmpty()) {
-                rollout.setGatePlan(getQueries()
-                        .findRollout(rollout.getRolloutId())
-                        .orElseThrow()
-                        .getGatePlan());
-            }
-        }
-        state.configuration = merged.build();
-        MonitorConfigurer.configureMonitor(state.monitor, plans, previous, state.configuration);
-        return ApplyResult.APPLIED;
-    }
-
-    private ApplyResult importHistory(byte[] encoded) {
-        FleetHistory history;
-        try {
-            history = FleetHistory.fromBytes(encoded);
-        } catch (IllegalArgumentException e) {
-            return ApplyResult.createEmpty("history_import is malformed: " + e.getMessage());
-        }
-        state.monitor.importHistory(history);
-        return ApplyResult.APPLIED;
-    }
-
     private void sealSegment(boolean keepsStreams) {
         OpenSegment sealed = state.openSegment;
         state.openSegment = sealed.createSuccessor(keepsStreams);
@@ -202,23 +146,5 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         segments.setCatalog(state.catalog);
     }
 
-    /** An entry that this version cannot read halts the replica, because skipping it would make replicas diverge. */
-    private static PartitionEntry parseEntry(ByteString command) {
-        try {
-            PartitionEntry entry = parseWithoutCopying(PartitionEntry.parser(), command);
-            if (entry.getFormatVersion() != ENTRY_FORMAT_VERSION) {
-                throw new IllegalStateException("the log entry has format version " + entry.getFormatVersion()
-                        + ", expected " + ENTRY_FORMAT_VERSION);
-            }
-            return entry;
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the log entry is malformed", e);
-        }
-    }
-
-    private static <T> T parseWithoutCopying(Parser<T> parser, ByteString bytes) throws InvalidProtocolBufferException {
-        CodedInputStream input = bytes.newCodedInput();
-        input.enableAliasing(true);
-        return parser.parseFrom(input);
-    }
+    
 }

@@ -1,5 +1,9 @@
 package dev.koru.ingest.state;
 
+import dev.koru.protocol.report.ReportCursor;
+import dev.koru.protocol.report.TagCache;
+import dev.koru.protocol.report.MetricNames;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.EncodedBlock;
@@ -31,18 +35,19 @@ final class ReportApplier {
 
     private final int[] slots;
     private final long batchAgeMillis;
-    private final long epochMillis;
+    private final List<MetricNames> metricNames;
+private final int[] namesNumbers;
+private final List<TagCache<MetricTotals.Series>> metricSeries;
 
-    ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, long epochMillis)
-            throws InvalidProtocolBufferException {
+    ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, BatchRows<ReportColumn> rows) {
         this.state = state;
         this.batch = batch;
-        this.epochMillis = epochMillis;
+        metricNames = rows.metricNames();
+        namesNumbers = metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
+        metricSeries = metricNames.stream().map(names -> new TagCache<>(names, key -> state.metricTotals.useSeries(key, state.epochMillis))).toList();
         robotRows = state.robots.rows;
-        reports = batch.getReports().toByteArray();
-
-        columns = state.reportColumns;
-        BatchColumns.unpackBatch(batch, columns);
+        reports = rows.payload();
+columns = rows.columns();
         slots = state.useSlots(envelope, columns.getRowCount(), row -> columns.getInt(row, ReportColumn.ROBOT_ID));
         batchAgeMillis = Integer.toUnsignedLong(envelope.getAgeMillis());
     }
@@ -154,9 +159,25 @@ final class ReportApplier {
             counters.reportCount = block.reportCount();
             counters.lateReportCount = late ? block.reportCount() : 0;
             counters.addTotals(totals);
+sumReadings(row, block);
         }
         addCounters(row, counters);
-        state.openSegment.appendBlock(findStreamIndex(row), block, epochMillis - getMillisSinceArrival(row), late);
+        state.openSegment.appendBlock(findStreamIndex(row), block, state.epochMillis - getMillisSinceArrival(row), late);
+    }
+
+    private void sumReadings(int row, EncodedBlock block) {
+        int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
+        if (namesIndex == 0) {
+            return;
+        }
+        int siteId = columns.getInt(row, ReportColumn.SITE_ID);
+        TagCache<MetricTotals.Series> series = metricSeries.get(namesIndex);
+        for (ReportCursor cursor = block.openCursor(); cursor.hasRemaining(); ) {
+            cursor.readFixedFields();
+            while (cursor.hasReading()) {
+                series.resolveTag(cursor.readReading()).addReading(siteId, cursor.getReadingValue());
+            }
+        }
     }
 
     private void addCounters(int row, ReportCounters counters) {
@@ -171,13 +192,15 @@ final class ReportApplier {
         long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
         int siteId = columns.getInt(row, ReportColumn.SITE_ID);
         long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
-        if (robotRows.get(slot, Field.STREAM_NUMBER) < firstStreamNumber
+        int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
+if (robotRows.get(slot, Field.STREAM_NUMBER) < firstStreamNumber || robotRows.get(slot, Field.STREAM_NAMES_NUMBER) != namesNumbers[namesIndex]
                 || robotRows.get(slot, Field.STREAM_BOOT_ID) != bootId
                 || robotRows.get(slot, Field.STREAM_SITE_ID) != siteId
                 || robotRows.get(slot, Field.STREAM_MODEL_ID) != modelId) {
             RobotState robot = state.robots.getRobot(slot);
             int streamIndex = state.openSegment.addStream(
-                    robot.id, new ReportStream(robot.name, state.getSiteName(siteId), bootId, modelId));
+                    robot.id, new ReportStream(robot.name, state.getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex)));
+robotRows.set(slot, Field.STREAM_NAMES_NUMBER, namesNumbers[namesIndex]);
             robotRows.set(slot, Field.STREAM_NUMBER, firstStreamNumber + streamIndex);
             robotRows.set(slot, Field.STREAM_BOOT_ID, bootId);
             robotRows.set(slot, Field.STREAM_SITE_ID, siteId);
@@ -228,6 +251,6 @@ final class ReportApplier {
     }
 
     private static BlockTotals sumBlock(EncodedBlock block) {
-        return BlockTotals.sumReports(block.getReports(), block.isGap() ? 0 : block.reportCount());
+        return BlockTotals.sumReports(block.openCursor(), block.isGap() ? 0 : block.reportCount());
     }
 }

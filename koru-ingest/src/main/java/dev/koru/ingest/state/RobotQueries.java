@@ -44,8 +44,9 @@ public final class RobotQueries {
 
     public PartitionTotals getTotals(TotalsQuery query) {
         HealthReport.checkRange("robot_limit", query.getRobotLimit(), MAX_PAGE_SIZE);
-        PartitionTotals.Builder totals =
-                PartitionTotals.newBuilder().setCounts(ReportCounters.toCounts(state.totals, 0));
+        HealthReport.checkRange("site_id", query.getSiteId(), Integer.MAX_VALUE - 2L);
+PartitionTotals.Builder totals =
+                PartitionTotals.newBuilder().setCounts(ReportCounters.toCounts(state.totals, 0)).addAllMetrics(state.metricTotals.listTotals(query));
         if (query.getRobotLimit() > 0) {
             fillPage(
                             selectRobots(query.getRobotIdsList()),

@@ -26,12 +26,11 @@ final class SummaryApplier {
     private long lateCount;
     private long duplicateCount;
 
-    SummaryApplier(PartitionState state, Batch envelope, SummaryBatch batch) throws InvalidProtocolBufferException {
+    SummaryApplier(PartitionState state, Batch envelope, SummaryBatch batch, BatchRows<SummaryColumn> rows) {
         this.state = state;
         this.batch = batch;
         robotRows = state.robots.rows;
-        columns = state.summaryColumns;
-        BatchColumns.unpackBatch(batch, columns);
+        columns = rows.columns();
         slots = state.useSlots(envelope, columns.getRowCount(), row -> columns.getInt(row, SummaryColumn.ROBOT_ID));
         sealMillis = state.clockMillis - Integer.toUnsignedLong(envelope.getAgeMillis());
         gatewayFault = !state.hasGeneration(envelope);
@@ -158,10 +157,7 @@ final class SummaryApplier {
                 getArrivalMillis(row) - Integer.toUnsignedLong(columns.getInt(row, SummaryColumn.AGE_MILLIS)),
                 columns.getInt(row, SummaryColumn.WORKING_MILLIS),
                 batch.getModelIds(columns.getInt(row, SummaryColumn.MODEL_INDEX)),
-                Integer.bitCount(flags & SummaryBatchWriter.TAKEOVER_FLAG),
-                Integer.bitCount(flags & SummaryBatchWriter.STUCK_FLAG),
-                Integer.bitCount(flags & SummaryBatchWriter.SAFETY_STOP_FLAG),
-                Integer.bitCount(flags & SummaryBatchWriter.PICK_FAILURE_FLAG),
+                columns.getInt(row, SummaryColumn.TAKEOVER_COUNT),columns.getInt(row, SummaryColumn.STUCK_COUNT),columns.getInt(row, SummaryColumn.SAFETY_STOP_COUNT),columns.getInt(row, SummaryColumn.PICK_FAILURE_COUNT),
                 columns.getInt(row, SummaryColumn.PICK_ATTEMPT_COUNT),
                 (flags & SummaryBatchWriter.CRASH_FLAG) != 0);
     }

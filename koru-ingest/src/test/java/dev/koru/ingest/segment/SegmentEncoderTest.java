@@ -1,5 +1,8 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.MetricReading;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,7 +32,7 @@ class SegmentEncoderTest {
     void restoresExtremeValuesInStreamOrder(@ForAll List<Long> values) throws IOException {
         OpenSegment segment = new OpenSegment();
         List<ReportStream> streams = IntStream.range(0, 4)
-                .mapToObj(index -> new ReportStream("róbot-" + index, "site", -index, Long.MIN_VALUE))
+                .mapToObj(index -> new ReportStream("róbot-" + index, "site", -index, Long.MIN_VALUE, MetricNames.EMPTY))
                 .toList();
         streams.forEach(stream -> segment.addStream(streams.indexOf(stream), stream));
         List<StoredReport> expected = new ArrayList<>();
@@ -61,7 +64,7 @@ class SegmentEncoderTest {
         }
         expected.sort(Comparator.comparing(StoredReport::getRobotName));
 
-        assertThat(new SegmentReader(SegmentEncoder.encodeSegment(segment.captureRows()), stream -> true))
+        assertThat(new SegmentReader(SegmentEncoder.encodeSegment(segment.captureRows()), ReportFilter.ALL, 0))
                 .toIterable()
                 .containsExactlyElementsOf(expected);
     }
@@ -73,8 +76,8 @@ class SegmentEncoderTest {
             byte[] corrupt = file.clone();
             corrupt[bit / 8] ^= (byte) (1 << (bit % 8));
             byte[] truncated = Arrays.copyOf(file, bit / 8);
-            assertThatThrownBy(() -> new SegmentReader(corrupt, stream -> true)).isInstanceOf(IOException.class);
-            assertThatThrownBy(() -> new SegmentReader(truncated, stream -> true))
+            assertThatThrownBy(() -> new SegmentReader(corrupt, ReportFilter.ALL, 0)).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> new SegmentReader(truncated, ReportFilter.ALL, 0))
                     .isInstanceOf(IOException.class);
         }
     }
@@ -88,16 +91,38 @@ class SegmentEncoderTest {
         assertThat((double) file.length / rows.getReportCount()).isLessThan(4);
     }
 
-    /** One report per robot and second, with random jitter in the arrival time, the age and the interval. */
+    @Test
+    void storesTwelveMetricsInThirteenBytes() {
+        SegmentRows rows = createJitteredRows(42_000, IngestOptions.DEFAULT.segmentBytes(), 8);
+
+        assertThat((double) SegmentEncoder.encodeSegment(rows).length / rows.getReportCount()).isLessThan(13);
+    }
+
     static SegmentRows createJitteredRows(int robotCount, int sizeBytes) {
+        return createJitteredRows(robotCount, sizeBytes, 0);
+    }
+
+    /** Lognormal values with sigma 0.3 and medians that cover a decade evenly. One in 100 is 5 to 50 times higher. */
+    private static List<MetricReading> drawValues(int valueCount, SplittableRandom random) {
+        return IntStream.range(0, valueCount)
+                .mapToObj(index -> MetricReading.ofValue(
+                        "latency_" + index,
+                        20 * Math.pow(10, (double) index / valueCount) * Math.exp(0.3 * random.nextGaussian())
+                                * (random.nextInt(100) == 0 ? 5 * Math.pow(10, random.nextDouble()) : 1)))
+                .toList();
+    }
+
+    /** One report per robot and second, with random jitter in the arrival time, the age and the interval. */
+    private static SegmentRows createJitteredRows(int robotCount, int sizeBytes, int valueCount) {
         SplittableRandom random = new SplittableRandom(5);
+        MetricNames names = MetricNames.EMPTY.withNamesOf(TestFleet.createReport(1).withReadings(drawValues(valueCount, random)));
         OpenSegment segment = new OpenSegment();
         List<Integer> robotIds =
                 new ArrayList<>(IntStream.range(0, robotCount).boxed().toList());
         Collections.shuffle(robotIds, new Random(5));
         robotIds.forEach(robot -> segment.addStream(
                 robot,
-                new ReportStream("robot-" + robot, "site-" + robot / 135, random.nextLong(), TestFleet.KNOWN_GOOD_ID)));
+                new ReportStream("robot-" + robot, "site-" + robot / 135, random.nextLong(), TestFleet.KNOWN_GOOD_ID, names)));
         for (int row = 0; segment.getSizeBytes() < sizeBytes; row++) {
             int robot = row % robotCount;
             HealthReport report = new HealthReport(
@@ -107,12 +132,12 @@ class SegmentEncoderTest {
                     0,
                     random.nextInt(3600) == 0 ? 1 : 0,
                     0,
-                    random.nextInt(6) == 0 ? 1 : 0);
+                    random.nextInt(6) == 0 ? 1 : 0, drawValues(valueCount, random));
             EncodedBlock block = new EncodedBlock(
                     100_000 + 31L * robotIds.get(robot) + row / robotCount,
                     1,
                     robotIds.get(robot) * 37L % 1000 + random.nextInt(5),
-                    ReportCodec.encode(List.of(report)));
+                    ReportCodec.encode(List.of(report), names));
             segment.appendBlock(robot, block, 1000L * row / robotCount + random.nextInt(50), false);
         }
         return segment.captureRows();

@@ -1,4 +1,7 @@
 package dev.koru.ingest.state;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.consensus.UnreadableDataException;
+import com.google.protobuf.UnknownFieldSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,7 +48,8 @@ class PartitionStateMachineTest {
     void storesExactlyWhatItCountsOfMutatedBatches(@ForAll long seed) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         TestPartition partition = new TestPartition();
-        for (int step = 1; step <= 1000; step++) {
+        EntryParser validator = new EntryParser();
+for (int step = 1; step <= 1000; step++) {
             PartitionEntry.Builder entry = createRandomEntry(random, step);
             Batch.Builder batch =
                     entry.hasReportBatch() ? entry.getReportBatchBuilder() : entry.getSummaryBatchBuilder();
@@ -53,6 +57,11 @@ class PartitionStateMachineTest {
             random.ints(random.nextInt(1, 4), 0, body.length).forEach(index -> body[index] = (byte) random.nextInt());
             batch.setBody(
                     ByteString.copyFrom(body, 0, random.nextInt(10) == 0 ? random.nextInt(body.length) : body.length));
+            try {
+                validator.validateEntry(entry.setFeatureLevel(FeatureLevels.MIN_WRITTEN).build());
+            } catch (IllegalArgumentException refusal) {
+                continue;
+            }
             partition.applyEntry(entry);
         }
         partition.restartFromSnapshot();
@@ -124,10 +133,19 @@ class PartitionStateMachineTest {
     }
 
     @Test
-    void refusesToSkipEntryOfUnknownFormat() {
-        assertThatThrownBy(() -> new TestPartition()
-                        .applyEntry(PartitionEntry.newBuilder().setFormatVersion(2)))
-                .hasMessageContaining("format version 2");
+    void haltsWithoutChangeOnAnEntryThatItCannotRead() throws IOException {
+        TestPartition partition = new TestPartition();
+        byte[] expected = partition.writeSnapshot();
+        partition.clockMillis += 1000;
+        UnknownFieldSet unknownBody = UnknownFieldSet.newBuilder().mergeLengthDelimitedField(99, ByteString.EMPTY).build();
+
+        assertThat(List.of(
+                        PartitionEntry.newBuilder().setFeatureLevel(FeatureLevels.MAX_SUPPORTED + 1),
+                        PartitionEntry.newBuilder().setUnknownFields(unknownBody),
+                        PartitionEntry.newBuilder().setReportBatch(Batch.getDefaultInstance()),
+                        PartitionEntry.newBuilder().setSummaryBatch(Batch.getDefaultInstance())))
+                .allSatisfy(entry -> assertThatThrownBy(() -> partition.applyEntry(entry)).isInstanceOf(UnreadableDataException.class));
+        assertThat(partition.writeSnapshot()).isEqualTo(expected);
     }
 
     private static PartitionEntry.Builder createRandomEntry(SplittableRandom random, int step) {

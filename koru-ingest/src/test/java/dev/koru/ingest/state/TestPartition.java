@@ -1,4 +1,6 @@
 package dev.koru.ingest.state;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.ingest.segment.ReportFilter;
 
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
@@ -68,7 +70,7 @@ final class TestPartition implements SegmentSink {
 
     ApplyResult applyEntry(PartitionEntry.Builder entry) {
         PartitionEntry stamped = PartitionEntry.newBuilder()
-                .setFormatVersion(PartitionStateMachine.ENTRY_FORMAT_VERSION)
+                .setFeatureLevel(FeatureLevels.MIN_WRITTEN)
                 .setSealThresholdBytes(4096)
                 .setClockMillis(clockMillis)
                 .setEpochMillis(1_000_000 + clockMillis)
@@ -103,7 +105,7 @@ final class TestPartition implements SegmentSink {
         applyEntry(PartitionEntry.newBuilder().setSealThresholdBytes(1));
         List<StoredReport> reports = new ArrayList<>();
         for (SegmentRows rows : segments) {
-            new SegmentReader(SegmentEncoder.encodeSegment(rows), stream -> true).forEachRemaining(reports::add);
+            new SegmentReader(SegmentEncoder.encodeSegment(rows), ReportFilter.ALL, 0).forEachRemaining(reports::add);
         }
         return reports;
     }

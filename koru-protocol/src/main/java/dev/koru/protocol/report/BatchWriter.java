@@ -1,5 +1,8 @@
 package dev.koru.protocol.report;
 
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
+
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -8,6 +11,10 @@ import java.util.Map;
 /** Builds the body of one batch, row by row. Not thread-safe. */
 public abstract class BatchWriter {
     private final Map<Long, Integer> modelIndexes = new LinkedHashMap<>();
+
+    private final Map<ByteString, Integer> nameIndexes = new LinkedHashMap<>();
+    private byte[] payload = new byte[0];
+    private int payloadBytes;
 
     BatchWriter() {}
 
@@ -23,5 +30,30 @@ public abstract class BatchWriter {
 
     final Collection<Long> getModelIds() {
         return modelIndexes.keySet();
+    }
+
+    final int getMetricNamesIndex(ByteString names) {
+        return names.isEmpty() ? 0 : nameIndexes.computeIfAbsent(names, absent -> nameIndexes.size() + 1);
+    }
+
+    final Collection<ByteString> getMetricNames() {
+        return nameIndexes.keySet();
+    }
+
+    /** Appends the variable-length part of a row. */
+    final void appendPayload(ByteString bytes) {
+        if (payloadBytes + bytes.size() > payload.length) {
+            payload = Arrays.copyOf(payload, 2 * (payloadBytes + bytes.size()));
+        }
+        bytes.copyTo(payload, payloadBytes);
+        payloadBytes += bytes.size();
+    }
+
+    final int getPayloadBytes() {
+        return payloadBytes;
+    }
+
+    final ByteString getPayload() {
+        return UnsafeByteOperations.unsafeWrap(payload, 0, payloadBytes);
     }
 }

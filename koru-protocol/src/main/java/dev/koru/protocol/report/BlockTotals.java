@@ -18,14 +18,16 @@ public record BlockTotals(
         int pickAttemptCount) {
 
     public static BlockTotals sumBlock(ReportBlock block) {
-        return sumReports(block.getReports(), block.getGap() ? 0 : block.getReportCount());
+        return sumReports(
+                new ReportCursor(block.getReports().toByteArray(), 0, block.getReports().size(), MetricNames.countNames(block.getMetricNames())),
+                block.getGap() ? 0 : block.getReportCount());
     }
 
-    /** Throws {@link IllegalArgumentException} unless {@code encoded} is exactly {@code reportCount} valid reports. */
-    public static BlockTotals sumReports(ByteString encoded, int reportCount) {
+    /** Throws {@link IllegalArgumentException} unless {@code cursor} has exactly {@code reportCount} valid reports. */
+    public static BlockTotals sumReports(ReportCursor cursor, int reportCount) {
         // Within this limit, no sum overflows.
         HealthReport.checkRange("report_count", reportCount, RobotLimits.MAX_REPORTS_PER_BLOCK);
-        ReportCursor cursor = new ReportCursor(encoded);
+        
         int decodedCount = 0;
         int spanMillis = 0;
         int workingMillis = 0;

@@ -25,14 +25,22 @@ public final class ColumnReader<C extends Enum<C>> {
 
     /** Replaces the rows with those of {@code packed}. */
     public void unpackColumns(PackedColumns packed) throws InvalidProtocolBufferException {
-        validateColumns(packed);
+        unpackColumns(packed, columns.length);
+    }
+
+    /** Reads a format that has only the first {@code columnCount} columns. The others become 0. */
+    public void unpackColumns(PackedColumns packed, int columnCount) throws InvalidProtocolBufferException {
+        validateColumns(packed, columnCount);
         rowCount = packed.getRowCount();
         if (rowCount >= words.length) {
             words = new long[2 * rowCount];
             Arrays.setAll(columns, index -> new long[words.length]);
         }
-        for (int index = 0; index < columns.length; index++) {
+        for (int index = 0; index < columnCount; index++) {
             unpackColumn(packed.getColumns(index), columns[index]);
+        }
+        for (int index = columnCount; index < columns.length; index++) {
+            Arrays.fill(columns[index], 0, rowCount, 0);
         }
     }
 
@@ -48,10 +56,10 @@ public final class ColumnReader<C extends Enum<C>> {
         return (int) getLong(row, column);
     }
 
-    private void validateColumns(PackedColumns packed) throws InvalidProtocolBufferException {
-        if (packed.getColumnsCount() != columns.length) {
+    private static void validateColumns(PackedColumns packed, int columnCount) throws InvalidProtocolBufferException {
+        if (packed.getColumnsCount() != columnCount) {
             throw new InvalidProtocolBufferException(
-                    "it has " + packed.getColumnsCount() + " columns, expected " + columns.length);
+                    "it has " + packed.getColumnsCount() + " columns, expected " + columnCount);
         }
         for (PackedColumns.Column column : packed.getColumnsList()) {
             int bitWidth = column.getBitWidth();

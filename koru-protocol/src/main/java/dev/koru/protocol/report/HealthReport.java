@@ -1,5 +1,7 @@
 package dev.koru.protocol.report;
 
+import java.util.List;
+
 /** What a robot's control process observed during one interval. */
 public record HealthReport(
         int intervalMillis,
@@ -8,14 +10,29 @@ public record HealthReport(
         int safetyStopCount,
         int takeoverCount,
         int pickFailureCount,
-        int pickAttemptCount) {
+        int pickAttemptCount,
+        List<MetricReading> readings) {
     public HealthReport {
+        readings = List.copyOf(readings);
+        checkRange("the number of readings", readings.size(), RobotLimits.MAX_READINGS_PER_REPORT);
+        if (readings.size() > MetricNames.MAX_COUNT) {
+            checkRange("the number of metric names", readings.stream().map(MetricReading::name).distinct().count(), MetricNames.MAX_COUNT);
+        }
         checkRange("interval_millis", intervalMillis, RobotLimits.MAX_INTERVAL_MILLIS);
         checkRange("stuck_count", stuckCount, RobotLimits.MAX_EVENT_COUNT);
         checkRange("safety_stop_count", safetyStopCount, RobotLimits.MAX_EVENT_COUNT);
         checkRange("takeover_count", takeoverCount, RobotLimits.MAX_EVENT_COUNT);
         checkRange("pick_failure_count", pickFailureCount, RobotLimits.MAX_EVENT_COUNT);
         checkRange("pick_attempt_count", pickAttemptCount, RobotLimits.MAX_EVENT_COUNT);
+    }
+
+    /** Creates a report without named metrics. */
+    public HealthReport(int intervalMillis, boolean working, int stuckCount, int safetyStopCount, int takeoverCount, int pickFailureCount, int pickAttemptCount) {
+        this(intervalMillis, working, stuckCount, safetyStopCount, takeoverCount, pickFailureCount, pickAttemptCount, List.of());
+    }
+
+    public HealthReport withReadings(List<MetricReading> newReadings) {
+        return new HealthReport(intervalMillis, working, stuckCount, safetyStopCount, takeoverCount, pickFailureCount, pickAttemptCount, newReadings);
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code value} is between 0 and {@code maximum}. */

@@ -16,8 +16,7 @@ public final class ReportBatchWriter extends BatchWriter {
     private static final int ROW_BYTES = 24;
 
     private final ColumnWriter<ReportColumn> columns = new ColumnWriter<>(ReportColumn.class);
-    private byte[] reports = new byte[0];
-    private int reportBytes;
+    
 
     /** Returns the expected {@code reports_checksum} of {@code batch}. */
     public static int computeChecksum(ReportBatchOrBuilder batch) {
@@ -32,12 +31,12 @@ public final class ReportBatchWriter extends BatchWriter {
     }
 
     public void addBlock(int robotId, long currentBootId, int waitMillis, ReportBlock block, BlockTotals totals) {
-        int sizeBytes = block.getReports().size();
+        
         columns.addRow()
                 .set(ReportColumn.ROBOT_ID, robotId)
                 .set(ReportColumn.EARLIER_BOOT, block.getBootId() == currentBootId ? 0 : 1)
                 .set(ReportColumn.WAIT_MILLIS, waitMillis)
-                .set(ReportColumn.SIZE_BYTES, sizeBytes)
+                .set(ReportColumn.SIZE_BYTES, block.getReports().size())
                 .set(ReportColumn.SITE_ID, block.getSiteId())
                 .set(ReportColumn.MODEL_INDEX, getModelIndex(block.getModelId()))
                 .set(ReportColumn.BOOT_ID, block.getBootId())
@@ -50,17 +49,15 @@ public final class ReportBatchWriter extends BatchWriter {
                 .set(ReportColumn.SAFETY_STOP_COUNT, totals.safetyStopCount())
                 .set(ReportColumn.TAKEOVER_COUNT, totals.takeoverCount())
                 .set(ReportColumn.PICK_FAILURE_COUNT, totals.pickFailureCount())
-                .set(ReportColumn.PICK_ATTEMPT_COUNT, totals.pickAttemptCount());
-        if (reportBytes + sizeBytes > reports.length) {
-            reports = Arrays.copyOf(reports, 2 * (reportBytes + sizeBytes));
-        }
-        block.getReports().copyTo(reports, reportBytes);
-        reportBytes += sizeBytes;
+                .set(ReportColumn.PICK_ATTEMPT_COUNT, totals.pickAttemptCount())
+                .set(ReportColumn.METRIC_NAMES_INDEX, getMetricNamesIndex(block.getMetricNames()))
+                .set(ReportColumn.SCORABLE, block.getScorable() ? 1 : 0);
+        appendPayload(block.getReports());
     }
 
     @Override
     public int estimateSizeBytes() {
-        return ROW_BYTES * columns.getRowCount() + reportBytes;
+        return ROW_BYTES * columns.getRowCount() + getPayloadBytes();
     }
 
     @Override
@@ -68,7 +65,7 @@ public final class ReportBatchWriter extends BatchWriter {
         ReportBatch.Builder batch = ReportBatch.newBuilder()
                 .setColumns(columns.packColumns())
                 .addAllModelIds(getModelIds())
-                .setReports(UnsafeByteOperations.unsafeWrap(reports, 0, reportBytes));
+                .addAllMetricNames(getMetricNames()).setReports(getPayload());
         return batch.setReportsChecksum(computeChecksum(batch)).build().toByteString();
     }
 }

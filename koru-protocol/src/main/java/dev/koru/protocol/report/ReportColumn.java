@@ -24,5 +24,8 @@ public enum ReportColumn {
     SAFETY_STOP_COUNT,
     TAKEOVER_COUNT,
     PICK_FAILURE_COUNT,
-    PICK_ATTEMPT_COUNT
+    PICK_ATTEMPT_COUNT,
+    /** This and the later columns are absent at feature level 1. */
+    METRIC_NAMES_INDEX,
+    SCORABLE
 }

@@ -23,10 +23,16 @@ public final class RobotLimits {
     /** The largest value of each count in a report or a summary. Summaries saturate at it. */
     public static final int MAX_EVENT_COUNT = 100_000;
 
+    /** The most counters and measured values in one report. */
+    public static final int MAX_READINGS_PER_REPORT = 512;
+
+    public static final int MAX_CAUSE_BYTES = 256;
+    public static final int MAX_AGENT_VERSION_BYTES = 64;
+
     /** A report that is older than this on arrival is flagged late. */
     public static final long LATE_AGE_MILLIS = 10_000;
 
-    /** Agents and gateways drop older summaries. The gate would ignore them, and the raw reports have the same data. */
+    /** Agents and gateways drop older summaries. The gate then reads the raw reports instead. */
     public static final long SUMMARY_EXPIRY_MILLIS = 15_000;
 
     private static final int BLOCK_OVERHEAD_BYTES = 256;

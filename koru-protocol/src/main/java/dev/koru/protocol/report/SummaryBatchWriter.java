@@ -5,14 +5,13 @@ import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.SummaryBatch;
 
-/** Builds a {@link SummaryBatch}. The gate counts a summary's events of one kind as one incident, so each is a flag. */
+/** Builds a {@link SummaryBatch}. */
 public final class SummaryBatchWriter extends BatchWriter {
-    public static final int TAKEOVER_FLAG = 1;
-    public static final int STUCK_FLAG = 2;
-    public static final int SAFETY_STOP_FLAG = 4;
-    public static final int PICK_FAILURE_FLAG = 8;
-    /** A crash or a self-revert. */
+    /** A crash or a self-revert. At feature level 1, the four lower bits stood for the four event count columns. */
     public static final int CRASH_FLAG = 16;
+
+    public static final int STOPPED_FLAG = 32;
+public static final int UNCLEAN_RESTART_FLAG = 64;
 
     private static final int ROW_BYTES = 24;
 
@@ -43,13 +42,13 @@ public final class SummaryBatchWriter extends BatchWriter {
 
     @Override
     public int estimateSizeBytes() {
-        return ROW_BYTES * (columns.getRowCount() + 2 * batch.getChangesCount());
+        return ROW_BYTES * (columns.getRowCount() + 2 * batch.getChangesCount()) + getPayloadBytes();
     }
 
     @Override
     public ByteString finishBatch() {
         return batch.setColumns(columns.packColumns())
-                .addAllModelIds(getModelIds())
+                .addAllModelIds(getModelIds()).addAllMetricNames(getMetricNames()).setMetrics(getPayload())
                 .build()
                 .toByteString();
     }
@@ -69,11 +68,16 @@ public final class SummaryBatchWriter extends BatchWriter {
                 .set(SummaryColumn.WORKING_MILLIS, summary.getWorkingMillis())
                 .set(SummaryColumn.PICK_ATTEMPT_COUNT, summary.getPickAttemptCount())
                 .set(
-                        SummaryColumn.EVENT_FLAGS,
-                        (summary.getTakeoverCount() > 0 ? TAKEOVER_FLAG : 0)
-                                | (summary.getStuckCount() > 0 ? STUCK_FLAG : 0)
-                                | (summary.getSafetyStopCount() > 0 ? SAFETY_STOP_FLAG : 0)
-                                | (summary.getPickFailureCount() > 0 ? PICK_FAILURE_FLAG : 0)
-                                | (summary.getCrashed() || summary.getSelfReverted() ? CRASH_FLAG : 0));
+                        SummaryColumn.FLAGS, (summary.getCrashed() || summary.getSelfReverted() ? CRASH_FLAG : 0) | (summary.getStopped() ? STOPPED_FLAG : 0) | (summary.getUncleanRestart() ? UNCLEAN_RESTART_FLAG : 0))
+                .set(SummaryColumn.INTERVAL_MILLIS, summary.getIntervalMillis())
+                .set(SummaryColumn.TAKEOVER_COUNT, summary.getTakeoverCount())
+                .set(SummaryColumn.STUCK_COUNT, summary.getStuckCount())
+                .set(SummaryColumn.SAFETY_STOP_COUNT, summary.getSafetyStopCount())
+                .set(SummaryColumn.PICK_FAILURE_COUNT, summary.getPickFailureCount())
+                .set(SummaryColumn.FIRST_REPORT_SEQUENCE, summary.getFirstReportSequence())
+                .set(SummaryColumn.REPORT_COUNT, summary.getReportCount())
+                .set(SummaryColumn.METRIC_NAMES_INDEX, getMetricNamesIndex(summary.getMetricNames()))
+                .set(SummaryColumn.METRICS_BYTES, summary.getMetrics().size());
+        appendPayload(summary.getMetrics());
     }
 }

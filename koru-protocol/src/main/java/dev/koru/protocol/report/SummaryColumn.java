@@ -12,6 +12,17 @@ public enum SummaryColumn {
     AGE_MILLIS,
     WORKING_MILLIS,
     PICK_ATTEMPT_COUNT,
-    /** One bit for each kind of event that occurred. {@link SummaryBatchWriter} defines the bits. */
-    EVENT_FLAGS
+    /** {@link SummaryBatchWriter} defines the bits. */
+    FLAGS,
+    /** This and the later columns are absent at feature level 1. */
+    INTERVAL_MILLIS,
+    TAKEOVER_COUNT,
+    STUCK_COUNT,
+    SAFETY_STOP_COUNT,
+    PICK_FAILURE_COUNT,
+    FIRST_REPORT_SEQUENCE,
+    REPORT_COUNT,
+    METRIC_NAMES_INDEX,
+    /** The row's share of the batch's metrics. */
+    METRICS_BYTES
 }

@@ -1,5 +1,7 @@
 package dev.koru.benchmark.ingest;
 
+import dev.koru.protocol.report.MetricNames;
+
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
@@ -138,6 +140,7 @@ final class Workload {
                             random.nextInt(400) == 0 ? 1 : 0,
                             0,
                             attemptCount),
+                    MetricNames.EMPTY,
                     encoded);
             pickAttemptCount += attemptCount;
         }

@@ -1,0 +1,50 @@
+package dev.koru.ingest.segment;
+
+import dev.koru.ingest.proto.SegmentColumns;
+import java.util.List;
+import dev.koru.ingest.encoding.ByteWriter;
+import dev.koru.protocol.report.ReportCursor;
+import dev.koru.protocol.report.MetricTag;
+import dev.koru.protocol.report.TagCache;
+import dev.koru.protocol.report.MetricNames;
+import java.util.LinkedHashMap;
+import dev.koru.protocol.report.MetricKey;
+import java.util.Map;
+
+/** Moves the readings of a segment's reports into one column per metric. Not thread-safe. */
+final class ReadingEncoder {
+    private final ByteWriter tags = new ByteWriter(0);
+    private final Map<MetricKey, ReadingColumn.Writer> columns = new LinkedHashMap<>();
+    private final List<TagCache<ReadingColumn.Writer>> columnsByNames;
+
+    ReadingEncoder(List<MetricNames> nameLists) {
+        columnsByNames = nameLists.stream()
+                .map(names -> new TagCache<>(names, key -> columns.computeIfAbsent(key, absent -> new ReadingColumn.Writer())))
+                .toList();
+    }
+
+    /** Keeps the readings of {@code reports}, and appends the rest to {@code fixedFields}. */
+    void splitReports(byte[] reports, int offset, int endOffset, int namesNumber, ByteWriter fixedFields) {
+        if (namesNumber == 0) {
+            fixedFields.writeBytes(reports, offset, endOffset - offset);
+            return;
+        }
+        TagCache<ReadingColumn.Writer> streamColumns = columnsByNames.get(namesNumber);
+        ReportCursor cursor = new ReportCursor(reports, offset, endOffset - offset, MetricNames.MAX_COUNT);
+        while (cursor.hasRemaining()) {
+            int startOffset = cursor.getOffset();
+            cursor.readFixedFields();
+            fixedFields.writeBytes(reports, startOffset, cursor.getOffset() - startOffset);
+            while (cursor.hasReading()) {
+                int tag = cursor.readReading();
+                tags.writeByte(cursor.hasReading() ? tag | MetricTag.HAS_NEXT : tag);
+                streamColumns.resolveTag(tag).addCode(cursor.getReadingCode());
+            }
+        }
+    }
+
+    void writeTo(SegmentColumns.Builder segment) {
+        segment.setReadingTags(tags.compressContent());
+        columns.forEach((key, column) -> segment.addReadings(column.encodeColumn().setName(key.name()).setCounter(key.isCounter())));
+    }
+}

@@ -1,0 +1,51 @@
+package dev.koru.protocol.report;
+
+import dev.koru.protocol.wire.ReportFrame;
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.wire.Summary;
+import dev.koru.protocol.wire.ReportBlock;
+
+/** The gateway's side of one connection, and the inverse of {@link FrameEncoder}. Not thread-safe. */
+public final class FrameDecoder {
+    private final long sessionStartMillis;
+    private ByteString names = ByteString.EMPTY;
+
+    public FrameDecoder(long nowMillis) {
+        sessionStartMillis = nowMillis;
+    }
+
+    public long getSessionMillis(long nowMillis) {
+        return nowMillis - sessionStartMillis;
+    }
+
+    /**
+     * Returns {@code frame} with the metric names of each summary and block, and with ages that end now.
+     *
+     * @throws IllegalArgumentException if metric names are malformed
+     */
+    public ReportFrame decodeFrame(ReportFrame frame, long nowMillis) {
+        long transitMillis = frame.hasSessionMillis() ? Math.max(0, getSessionMillis(nowMillis) - frame.getSessionMillis()) : 0;
+        HealthReport.checkRange("the time in transit", transitMillis, Integer.MAX_VALUE);
+        ReportFrame.Builder decoded = frame.toBuilder();
+        for (int index = 0; index < frame.getSummariesCount(); index++) {
+            Summary summary = frame.getSummaries(index);
+            decoded.setSummaries(index, summary.toBuilder()
+                    .setMetricNames(resolveNames(summary.getMetricNames()))
+                    .setAgeMillis((int) Math.min(Integer.MAX_VALUE, summary.getAgeMillis() + transitMillis)));
+        }
+        for (int index = 0; index < frame.getBlocksCount(); index++) {
+            ReportBlock block = frame.getBlocks(index);
+            decoded.setBlocks(index, block.toBuilder()
+                    .setMetricNames(resolveNames(block.getMetricNames()))
+                    .setAgeMillis(block.getAgeMillis() + transitMillis));
+        }
+        return decoded.build();
+    }
+
+    private ByteString resolveNames(ByteString received) {
+        if (!received.isEmpty()) {
+            names = MetricNames.parseNames(received).encoded();
+        }
+        return names;
+    }
+}

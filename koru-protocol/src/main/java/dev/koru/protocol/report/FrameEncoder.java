@@ -1,0 +1,46 @@
+package dev.koru.protocol.report;
+
+import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.ReportBlock;
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.wire.Summary;
+import dev.koru.protocol.wire.ReportFrame;
+
+/**
+ * The agent's side of one active connection: omits metric names that the gateway already has, and stamps each frame with
+ * the gateway's session clock. {@link FrameDecoder} is the inverse. Not thread-safe.
+ */
+public final class FrameEncoder {
+    private ByteString sentNames = ByteString.EMPTY;
+    private long sessionStartMillis;
+
+    public FrameEncoder(long nowMillis) {
+        sessionStartMillis = nowMillis;
+    }
+
+    public void onAcknowledgement(Acknowledgement acknowledgement, long nowMillis) {
+        sessionStartMillis = nowMillis - acknowledgement.getSessionMillis();
+    }
+
+    /** Returns {@code frame}, which must be the next one that is sent on the connection. */
+    public ReportFrame.Builder finishFrame(ReportFrame.Builder frame, long nowMillis) {
+        for (int index = 0; index < frame.getSummariesCount(); index++) {
+            Summary summary = frame.getSummaries(index);
+            if (!summary.getMetricNames().isEmpty() && !recordNames(summary.getMetricNames())) {
+                frame.setSummaries(index, summary.toBuilder().clearMetricNames());
+            }
+        }
+        for (int index = 0; index < frame.getBlocksCount(); index++) {
+            ReportBlock.Builder block = frame.getBlocks(index).toBuilder().setScorable(true);
+            frame.setBlocks(index, recordNames(block.getMetricNames()) ? block : block.clearMetricNames());
+        }
+        return frame.setSessionMillis(nowMillis - sessionStartMillis);
+    }
+
+    /** Returns true if {@code names} must be sent. Data without readings is valid under any names. */
+    private boolean recordNames(ByteString names) {
+        boolean changed = !names.isEmpty() && !names.equals(sentNames);
+        sentNames = changed ? names : sentNames;
+        return changed;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.koru.protocol.report;
+
+import java.util.random.RandomGenerator;
+import java.util.List;
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.wire.Summary;
+import java.util.ArrayList;
+
+/**
+ * Folds the readings of consecutive reports into {@code Summary.metrics}. A counter is its {@link MetricTag} and its sum.
+ * Measured values are the tag, their number, their maximum and, if there are others, one of those at random. For any
+ * function f, f(maximum) + (count - 1) f(sample) then estimates the sum of f without bias. Not thread-safe.
+ */
+public final class MetricSummaryWriter {
+    private static final int MAX_ENTRY_BYTES = 8;
+
+    private final RandomGenerator random;
+    private final List<Accumulator> accumulators = new ArrayList<>(0);
+    private MetricNames names = MetricNames.EMPTY;
+
+    public MetricSummaryWriter(RandomGenerator random) {
+        this.random = random;
+    }
+
+    /** If the names since the last drain exceed {@link MetricNames#MAX_COUNT}, only those of {@code report} remain. */
+    public void addReadings(HealthReport report) {
+        if (!names.hasNamesOf(report)) {
+            names = names.withNamesOf(report);
+            accumulators.removeIf(accumulator -> names.findIndex(accumulator.name) < 0);
+        }
+        for (MetricReading reading : report.readings()) {
+            findOrAddAccumulator(reading).addReading(reading.value());
+        }
+    }
+
+    /** Moves the readings since the last call into {@code summary}. */
+    public void drainInto(Summary.Builder summary) {
+        if (accumulators.isEmpty()) {
+            return;
+        }
+        ByteBuffer output = ByteBuffer.allocate(MAX_ENTRY_BYTES * accumulators.size());
+        accumulators.forEach(accumulator -> accumulator.writeTo(output));
+        accumulators.clear();
+        summary.setMetricNames(names.encoded()).setMetrics(ByteString.copyFrom(output.flip()));
+    }
+
+    private Accumulator findOrAddAccumulator(MetricReading reading) {
+        for (Accumulator accumulator : accumulators) {
+            if (accumulator.isCounter == reading.isCounter() && accumulator.name.equals(reading.name())) {
+                return accumulator;
+            }
+        }
+        Accumulator added = new Accumulator(reading.name(), reading.isCounter());
+        accumulators.add(added);
+        return added;
+    }
+
+    private final class Accumulator {
+        private final String name;
+        private final boolean isCounter;
+        private int count;
+        private double maximum = Double.NEGATIVE_INFINITY;
+        private double sample;
+
+        Accumulator(String name, boolean isCounter) {
+            this.name = name;
+            this.isCounter = isCounter;
+        }
+
+        void addReading(double value) {
+            if (!isCounter && count > 0 && random.nextInt(count) == 0) {
+                sample = Math.min(maximum, value);
+            }
+            maximum = Math.max(maximum, value);
+            count = Math.min(RobotLimits.MAX_EVENT_COUNT, count + (isCounter ? (int) value : 1));
+        }
+
+        void writeTo(ByteBuffer output) {
+            output.put((byte) MetricTag.createTag(names, name, isCounter));
+            FieldWriter.writeVarint(count, output);
+            if (!isCounter) {
+                FieldWriter.writeValue(maximum, output);
+            }
+            if (!isCounter && count > 1) {
+                FieldWriter.writeValue(sample, output);
+            }
+        }
+    }
+}

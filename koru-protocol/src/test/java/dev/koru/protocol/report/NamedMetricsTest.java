@@ -1,0 +1,131 @@
+package dev.koru.protocol.report;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.koru.protocol.wire.ReportBlock;
+import java.math.MathContext;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import java.math.BigDecimal;
+import dev.koru.protocol.wire.Acknowledgement;
+import java.util.List;
+import dev.koru.protocol.wire.ReportFrame;
+import java.util.HashMap;
+import java.util.stream.Stream;
+import dev.koru.protocol.wire.Summary;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.entry;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class NamedMetricsTest {
+    private static final HealthReport PLAIN_REPORT = new HealthReport(1000, true, 0, 0, 1, 0, 2);
+    private static final HealthReport REPORT = PLAIN_REPORT.withReadings(List.of(
+            MetricReading.ofValue("cycle_time", 4.2), MetricReading.ofCount("collision_count", 300), MetricReading.ofValue("cycle_time", -17)));
+    private static final MetricNames NAMES = MetricNames.EMPTY.withNamesOf(REPORT);
+
+    @Test
+    void restoresEveryValueOfThreeDigitsInOrder() {
+        for (int code = -ValueCodec.MAX_CODE + 1; code <= ValueCodec.MAX_CODE; code++) {
+            double value = ValueCodec.decodeValue(code);
+            assertThat(ValueCodec.encodeValue(value)).isEqualTo(code);
+            assertThat(value).isGreaterThan(ValueCodec.decodeValue(code - 1)).isEqualTo(new BigDecimal(value, new MathContext(3)).doubleValue());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4.2049,4.2", "999.6,1000", "-0.012351,-0.0124", "1e300,9.99e17", "1e-300,0"})
+    void roundsToTheNearestValue(double value, double expected) {
+        assertThat(ValueCodec.decodeValue(ValueCodec.encodeValue(value))).isEqualTo(expected);
+    }
+
+    @Test
+    void restoresReadingsBetweenPlainReports() {
+        List<HealthReport> reports = List.of(PLAIN_REPORT, REPORT, PLAIN_REPORT);
+        ReportCursor cursor = new ReportCursor(ReportCodec.encode(reports, NAMES));
+        MetricNames parsed = MetricNames.parseNames(NAMES.encoded());
+
+        assertThat(Stream.generate(() -> cursor.readReport(parsed)).limit(3)).isEqualTo(reports);
+        assertThat(cursor.hasRemaining()).isFalse();
+    }
+
+    @Test
+    void refusesABlockWhoseReadingsHaveNoName() {
+        assertThatIllegalArgumentException().isThrownBy(() -> BlockTotals.sumBlock(createBlock().clearMetricNames().build()));
+    }
+
+    @Test
+    void acceptsNewNamesAfterTheListWasFull() {
+        MetricSummaryWriter writer = new MetricSummaryWriter(new SplittableRandom(1));
+        for (int index = 0; index < MetricNames.MAX_COUNT; index++) {
+            writer.addReadings(PLAIN_REPORT.withReadings(List.of(MetricReading.ofCount("order_" + index, 1))));
+        }
+        writer.addReadings(REPORT);
+
+        assertThat(drainSums(writer)).containsOnly(entry("collision_count", 300.0), entry("cycle_time", 4.2 - 17));
+    }
+
+    @Test
+    void summaryEstimatesTheSumOfValuesWithoutBias() {
+        MetricSummaryWriter writer = new MetricSummaryWriter(new SplittableRandom(2));
+        double total = 0;
+        for (int trial = 0; trial < 20_000; trial++) {
+            for (double value : new double[] {1, 30, 2, 100, 7}) {
+                writer.addReadings(PLAIN_REPORT.withReadings(List.of(MetricReading.ofValue("latency", value))));
+            }
+            total += drainSums(writer).getOrDefault("latency", 0.0);
+        }
+
+        assertThat(total / 20_000).isCloseTo(140, within(1.0));
+    }
+
+    @Test
+    void sendsNamesOncePerConnection() {
+        FrameEncoder encoder = new FrameEncoder(0);
+        FrameDecoder decoder = new FrameDecoder(0);
+        decoder.decodeFrame(encoder.finishFrame(ReportFrame.newBuilder().addBlocks(createBlock()), 0).build(), 0);
+
+        ReportFrame second = encoder.finishFrame(ReportFrame.newBuilder().addBlocks(createBlock()), 0).build();
+
+        assertThat(second.getBlocks(0).getMetricNames()).isEmpty();
+        assertThat(decoder.decodeFrame(second, 0).getBlocks(0).getMetricNames()).isEqualTo(NAMES.encoded());
+    }
+
+    @Test
+    void addsTheTimeOnASlowUplinkToTheAges() {
+        FrameEncoder encoder = new FrameEncoder(500_000);
+        FrameDecoder decoder = new FrameDecoder(1000);
+        encoder.onAcknowledgement(Acknowledgement.newBuilder().setSessionMillis(decoder.getSessionMillis(9000)).build(), 507_000);
+        ReportFrame.Builder frame = ReportFrame.newBuilder().addSummaries(Summary.newBuilder().setAgeMillis(5)).addBlocks(createBlock().setAgeMillis(7));
+
+        ReportFrame decoded = decoder.decodeFrame(encoder.finishFrame(frame, 508_000).build(), 30_000);
+
+        assertThat(decoded.getSummaries(0).getAgeMillis()).isEqualTo(20_005);
+        assertThat(decoded.getBlocks(0).getAgeMillis()).isEqualTo(20_007);
+    }
+
+    private static ReportBlock.Builder createBlock() {
+        return ReportBlock.newBuilder().setReportCount(1).setReports(ReportCodec.encode(List.of(REPORT), NAMES)).setMetricNames(NAMES.encoded());
+    }
+
+    private static Map<String, Double> drainSums(MetricSummaryWriter writer) {
+        Summary.Builder summary = Summary.newBuilder();
+        writer.drainInto(summary);
+        List<String> names = MetricNames.parseNames(summary.getMetricNames()).names();
+        byte[] metrics = summary.getMetrics().toByteArray();
+        Map<String, Double> sums = new HashMap<>();
+        MetricSummaryReader.readMetrics(metrics, 0, metrics.length, names.size(), new MetricSummaryReader.Listener() {
+            @Override
+            public void onCounter(int nameIndex, int count) {
+                sums.put(names.get(nameIndex), (double) count);
+            }
+
+            @Override
+            public void onValues(int nameIndex, int count, double maximum, double sample) {
+                sums.put(names.get(nameIndex), maximum + (count - 1) * sample);
+            }
+        });
+        return sums;
+    }
+}
