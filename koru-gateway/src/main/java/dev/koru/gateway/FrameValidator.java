@@ -1,11 +1,10 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.report.MetricSummaryReader;
-import dev.koru.protocol.report.MetricNames;
-
 import static dev.koru.protocol.report.HealthReport.checkRange;
 
 import dev.koru.protocol.report.BlockTotals;
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.MetricSummaryReader;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
@@ -22,7 +21,8 @@ final class FrameValidator {
     /** Larger than a valid summary or block without its variable-length fields. Bounds unknown fields. */
     private static final int MAX_HEADER_BYTES = 128;
 
-    private static final int MAX_STATUS_BYTES = 2 * MAX_HEADER_BYTES + RobotLimits.MAX_CAUSE_BYTES + RobotLimits.MAX_AGENT_VERSION_BYTES;
+    private static final int MAX_STATUS_BYTES =
+            2 * MAX_HEADER_BYTES + RobotLimits.MAX_CAUSE_BYTES + RobotLimits.MAX_AGENT_VERSION_BYTES;
 
     private FrameValidator() {}
 
@@ -49,8 +49,12 @@ final class FrameValidator {
 
     private static void validateSummary(Summary summary) {
         byte[] metrics = summary.getMetrics().toByteArray();
-        checkRange("summary size", summary.getSerializedSize() - summary.getMetricNames().size() - metrics.length, MAX_HEADER_BYTES);
-        MetricSummaryReader.validateMetrics(metrics, 0, metrics.length, MetricNames.countNames(summary.getMetricNames()));
+        checkRange(
+                "summary size",
+                summary.getSerializedSize() - summary.getMetricNames().size() - metrics.length,
+                MAX_HEADER_BYTES);
+        MetricSummaryReader.validateMetrics(
+                metrics, 0, metrics.length, MetricNames.countNames(summary.getMetricNames()));
         checkRange("first_report_sequence", summary.getFirstReportSequence(), MAX_SEQUENCE);
         checkRange("report_count", summary.getReportCount(), Integer.MAX_VALUE);
         checkSequence(summary.getSequence());
@@ -67,7 +71,9 @@ final class FrameValidator {
     private static BlockTotals validateBlock(ReportBlock block) {
         checkRange(
                 "block header size",
-                block.getSerializedSize() - block.getReports().size() - block.getMetricNames().size(),
+                block.getSerializedSize()
+                        - block.getReports().size()
+                        - block.getMetricNames().size(),
                 MAX_HEADER_BYTES);
         checkSequence(block.getFirstSequence());
         checkRange("site_id", block.getSiteId(), Integer.MAX_VALUE);

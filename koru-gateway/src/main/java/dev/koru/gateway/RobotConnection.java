@@ -65,7 +65,7 @@ final class RobotConnection implements ConnectionListener<RobotMessage> {
         } else if (message.hasHello() && session.isStandby()) {
             session.acceptHello(message.getHello(), nowMillis);
         } else if (message.hasFrame()) {
-            session.acceptFrame(message.getFrame(),  nowMillis);
+            session.acceptFrame(message.getFrame(), nowMillis);
         } else if (ModelDigests.isValid(message.getGrantRequest().getDigest())) {
             shard.getGrantIssuer().addRequest(session, message.getGrantRequest());
         } else {

@@ -1,8 +1,7 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.report.FrameDecoder;
-
 import dev.koru.protocol.report.BlockTotals;
+import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.DesiredState;
@@ -36,7 +35,7 @@ final class RobotSession {
     private final Shard shard;
     private final ReportForwarder forwarder;
     private FleetView.Placement placement;
-private FrameDecoder decoder;
+    private FrameDecoder decoder;
     private DesiredState sentState = DesiredState.getDefaultInstance();
     private long canaryRolloutId;
     /** The robot's highest stamp, while this gateway is behind it. */
@@ -57,7 +56,7 @@ private FrameDecoder decoder;
         this.standby = hello.getStandby();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
         this.decoder = new FrameDecoder(pauseCutoffMillis);
-this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
+        this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
     }
 
     String getRobotName() {
@@ -100,7 +99,7 @@ this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
 
     /** Answers the first Hello, or the one that makes a standby session active. */
     void acceptHello(Hello hello, long nowMillis) {
-decoder = new FrameDecoder(nowMillis);
+        decoder = new FrameDecoder(nowMillis);
         sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;
         if (standby && !hello.getStandby()) {
@@ -171,7 +170,8 @@ decoder = new FrameDecoder(nowMillis);
         Acknowledgement.Builder acknowledgement = forwarder
                 .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
-                .setLeaseRolloutId(canaryRolloutId).setSessionMillis(decoder.getSessionMillis(nowMillis))
+                .setLeaseRolloutId(canaryRolloutId)
+                .setSessionMillis(decoder.getSessionMillis(nowMillis))
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
                 .setDegraded(isDegraded(nowMillis));
         GatewayMessage message =

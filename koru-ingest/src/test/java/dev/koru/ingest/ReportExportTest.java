@@ -16,9 +16,9 @@ class ReportExportTest {
     @Test
     void appliesEachFilter() throws IOException {
         IngestCluster cluster = new IngestCluster(2);
-        cluster.storeReports(
-                TestFleet.createReportFrame(0, 1, 1),
-                TestFleet.createReportFrame(1, 1, 2).setBootId(5));
+        ReportRow.Builder earlierBootFrame = TestFleet.createReportFrame(1, 1, 2);
+        earlierBootFrame.getBlockBuilder().setBootId(5);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 1), earlierBootFrame);
         cluster.simulation.runFor(Duration.ofSeconds(2));
         ReportRow.Builder candidateFrame = TestFleet.createReportFrame(10, 1, 4);
         candidateFrame.getBlockBuilder().setModelId(TestFleet.CANDIDATE_ID);

@@ -11,6 +11,8 @@ import dev.koru.gate.plan.StageSpec;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.report.SummaryBatchWriter;
@@ -22,6 +24,7 @@ import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -107,6 +110,14 @@ public final class TestFleet {
                         .setReports(ReportCodec.encode(LongStream.range(firstSequence, firstSequence + reportCount)
                                 .mapToObj(TestFleet::createReport)
                                 .toList())));
+    }
+
+    public static ReportRow.Builder createReadingFrame(int robotId, long sequence, List<MetricReading> readings) {
+        HealthReport report = createReport(sequence).withReadings(readings);
+        MetricNames names = MetricNames.EMPTY.withNamesOf(report);
+        ReportRow.Builder frame = createReportFrame(robotId, sequence, 1);
+        frame.getBlockBuilder().setMetricNames(names.encoded()).setReports(ReportCodec.encode(List.of(report), names));
+        return frame;
     }
 
     public static SummaryRow.Builder createSummaryFrame(int robotId, long sequence, int takeoverCount) {

@@ -1,10 +1,9 @@
 package dev.koru.agent.report;
 
-import dev.koru.protocol.report.MetricNames;
-
 import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.report.RobotLimits;
 import java.io.ByteArrayOutputStream;

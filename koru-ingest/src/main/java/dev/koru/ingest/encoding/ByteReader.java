@@ -56,8 +56,6 @@ public final class ByteReader {
         return UnsafeByteOperations.unsafeWrap(bytes, position - length, length);
     }
 
-    
-
     public boolean hasRemaining() {
         return position < bytes.length;
     }

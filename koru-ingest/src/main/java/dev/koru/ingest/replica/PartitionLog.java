@@ -1,14 +1,13 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.ingest.state.EntryParser;
-import dev.koru.protocol.FeatureLevels;
-
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.ReplicatedLog;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.state.ApplyResult;
+import dev.koru.ingest.state.EntryParser;
 import dev.koru.ingest.state.PartitionQueries;
 import dev.koru.ingest.state.PartitionStateMachine;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Batch;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +23,7 @@ final class PartitionLog {
     private final LogClock clock;
     private final ProposalWindow window;
     private final EntryParser validator = new EntryParser();
-private long lastProposalMillis;
+    private long lastProposalMillis;
     private boolean leader;
 
     PartitionLog(ReplicaContext context, PartitionStateMachine stateMachine) {
@@ -106,7 +105,7 @@ private long lastProposalMillis;
     }
 
     /** The future fails with {@link IllegalArgumentException}, and nothing is proposed, if {@code entry} is invalid. */
-private CompletableFuture<ApplyResult> stampAndPropose(PartitionEntry.Builder entry) {
+    private CompletableFuture<ApplyResult> stampAndPropose(PartitionEntry.Builder entry) {
         lastProposalMillis = context.eventLoop().getTimeMillis();
         Instant wallTime = context.services().context().environment().getWallTime();
         PartitionEntry stamped = entry.setFeatureLevel(getFeatureLevel())
@@ -125,6 +124,10 @@ private CompletableFuture<ApplyResult> stampAndPropose(PartitionEntry.Builder en
     private int getFeatureLevel() {
         return Math.max(
                 getState().getFeatureLevel(),
-                context.services().controllers().findView().map(view -> FeatureLevels.getCommittedLevel(view.settings())).orElse(FeatureLevels.FIRST));
+                context.services()
+                        .controllers()
+                        .findView()
+                        .map(view -> FeatureLevels.getCommittedLevel(view.settings()))
+                        .orElse(FeatureLevels.FIRST));
     }
 }

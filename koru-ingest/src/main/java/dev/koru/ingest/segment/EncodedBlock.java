@@ -1,10 +1,8 @@
 package dev.koru.ingest.segment;
 
+import com.google.protobuf.ByteString;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.ReportCursor;
-
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 
 /**
  * Consecutive reports, encoded in {@code sizeBytes} of {@code bytes} from {@code offset}. A gap has no bytes.
@@ -19,8 +17,8 @@ public record EncodedBlock(
     }
 
     public ReportCursor openCursor() {
-return new ReportCursor(bytes, offset, sizeBytes, MetricNames.MAX_COUNT);
-}
+        return new ReportCursor(bytes, offset, sizeBytes, MetricNames.MAX_COUNT);
+    }
 
     public long getLastSequence() {
         return firstSequence + reportCount - 1;

@@ -1,9 +1,8 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.protocol.report.MetricNames;
-
 import dev.koru.ingest.encoding.ByteWriter;
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.protocol.report.MetricNames;
 
 /**
  * The blocks that were stored since the last seal. They are durable through the log and its snapshots. Not thread-safe.
@@ -13,7 +12,7 @@ import dev.koru.ingest.proto.SegmentRows;
  */
 public final class OpenSegment {
     private final StreamTable streams;
-private final ByteWriter rows;
+    private final ByteWriter rows;
     private int rowCount;
     private long reportCount;
     private long baseEpochMillis;
@@ -84,13 +83,20 @@ private final ByteWriter rows;
         rows.setFixedInt(startOffset - Integer.BYTES, rows.getSize() - startOffset);
     }
 
-    public int getSizeBytes() {
+    /** Readings double the size of a row. A segment with them is twice as large, so a stream has as many rows to share its cost. */
+    public boolean isFull(int thresholdBytes) {
+        return getSizeBytes() >= (streams.hasMetricNames() ? 2L : 1L) * thresholdBytes;
+    }
+
+    private int getSizeBytes() {
         return streams.getSizeBytes() + rows.getSize();
     }
 
     /** Returns the current content in constant time. */
     public SegmentRows captureRows() {
-        return streams.captureStreams().setRows(rows.toByteString()).setRowCount(rowCount)
+        return streams.captureStreams()
+                .setRows(rows.toByteString())
+                .setRowCount(rowCount)
                 .setReportCount(reportCount)
                 .setBaseEpochMillis(baseEpochMillis)
                 .setMinArrivalEpochMillis(minArrivalEpochMillis)

@@ -1,10 +1,10 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.ingest.encoding.ByteReader;
+import dev.koru.ingest.encoding.ByteWriter;
 import dev.koru.ingest.proto.SegmentColumns;
 import java.util.Arrays;
-import dev.koru.ingest.encoding.ByteWriter;
 import java.util.stream.IntStream;
-import dev.koru.ingest.encoding.ByteReader;
 
 /**
  * The encoding of the counts or value codes of one metric in a segment. Each is stored as its difference from the median.
@@ -14,7 +14,7 @@ import dev.koru.ingest.encoding.ByteReader;
 final class ReadingColumn {
     private static final int SAMPLE_COUNT = 255;
     /** The interquartile range of the high parts has this many bits. */
-    private static final int HIGH_RANGE_BITS = 6;
+    private static final int HIGH_RANGE_BITS = 4;
 
     private ReadingColumn() {}
 
@@ -31,7 +31,10 @@ final class ReadingColumn {
         }
 
         SegmentColumns.Readings.Builder encodeColumn() {
-            int[] samples = IntStream.range(0, SAMPLE_COUNT).map(index -> codes[(int) ((long) index * count / SAMPLE_COUNT)]).sorted().toArray();
+            int[] samples = IntStream.range(0, SAMPLE_COUNT)
+                    .map(index -> codes[(int) ((long) index * count / SAMPLE_COUNT)])
+                    .sorted()
+                    .toArray();
             int center = samples[SAMPLE_COUNT / 2];
             int range = samples[3 * SAMPLE_COUNT / 4] - samples[SAMPLE_COUNT / 4];
             int lowBitCount = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(range) - HIGH_RANGE_BITS);

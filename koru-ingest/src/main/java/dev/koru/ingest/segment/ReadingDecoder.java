@@ -1,18 +1,18 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.ingest.proto.SegmentColumns;
-import dev.koru.protocol.report.MetricTag;
-import java.util.HashMap;
-import dev.koru.protocol.report.TagCache;
-import dev.koru.protocol.report.ReportCodec;
-import dev.koru.protocol.report.MetricNames;
-import dev.koru.protocol.wire.StoredReport;
-import java.util.Map;
 import dev.koru.ingest.encoding.ByteReader;
-import java.util.Objects;
+import dev.koru.ingest.proto.SegmentColumns;
 import dev.koru.protocol.report.MetricKey;
-import org.jspecify.annotations.Nullable;
+import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricReading;
+import dev.koru.protocol.report.MetricTag;
+import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.report.TagCache;
+import dev.koru.protocol.wire.StoredReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The inverse of {@link ReadingEncoder}. Call it for every report that has readings, in file order. Not thread-safe. */
 final class ReadingDecoder {
@@ -36,7 +36,10 @@ final class ReadingDecoder {
             int code = streamColumns.resolveTag(tag & ~MetricTag.HAS_NEXT).readCode();
             if (report != null) {
                 MetricReading reading = ReportCodec.decodeReading(names, tag, code);
-                report.addReadings(StoredReport.Reading.newBuilder().setName(reading.name()).setCounter(reading.isCounter()).setValue(reading.value()));
+                report.addReadings(StoredReport.Reading.newBuilder()
+                        .setName(reading.name())
+                        .setCounter(reading.isCounter())
+                        .setValue(reading.value()));
             }
         }
     }

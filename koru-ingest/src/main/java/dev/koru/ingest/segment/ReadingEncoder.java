@@ -1,14 +1,14 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.ingest.proto.SegmentColumns;
-import java.util.List;
 import dev.koru.ingest.encoding.ByteWriter;
-import dev.koru.protocol.report.ReportCursor;
-import dev.koru.protocol.report.MetricTag;
-import dev.koru.protocol.report.TagCache;
-import dev.koru.protocol.report.MetricNames;
-import java.util.LinkedHashMap;
+import dev.koru.ingest.proto.SegmentColumns;
 import dev.koru.protocol.report.MetricKey;
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.MetricTag;
+import dev.koru.protocol.report.ReportCursor;
+import dev.koru.protocol.report.TagCache;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Moves the readings of a segment's reports into one column per metric. Not thread-safe. */
@@ -19,7 +19,8 @@ final class ReadingEncoder {
 
     ReadingEncoder(List<MetricNames> nameLists) {
         columnsByNames = nameLists.stream()
-                .map(names -> new TagCache<>(names, key -> columns.computeIfAbsent(key, absent -> new ReadingColumn.Writer())))
+                .map(names -> new TagCache<>(
+                        names, key -> columns.computeIfAbsent(key, absent -> new ReadingColumn.Writer())))
                 .toList();
     }
 
@@ -45,6 +46,7 @@ final class ReadingEncoder {
 
     void writeTo(SegmentColumns.Builder segment) {
         segment.setReadingTags(tags.compressContent());
-        columns.forEach((key, column) -> segment.addReadings(column.encodeColumn().setName(key.name()).setCounter(key.isCounter())));
+        columns.forEach((key, column) ->
+                segment.addReadings(column.encodeColumn().setName(key.name()).setCounter(key.isCounter())));
     }
 }

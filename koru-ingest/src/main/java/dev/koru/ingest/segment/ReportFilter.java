@@ -1,7 +1,6 @@
 package dev.koru.ingest.segment;
 
 import dev.koru.protocol.wire.ReportQuery;
-import dev.koru.protocol.wire.StoredReport;
 import java.util.Optional;
 import java.util.Set;
 
@@ -15,7 +14,7 @@ public record ReportFilter(
         long toEpochMillis) {
     public static final ReportFilter ALL = fromQuery(ReportQuery.getDefaultInstance());
 
-public static ReportFilter fromQuery(ReportQuery query) {
+    public static ReportFilter fromQuery(ReportQuery query) {
         return new ReportFilter(
                 Set.copyOf(query.getRobotNamesList()),
                 Set.copyOf(query.getSiteNamesList()),
@@ -32,6 +31,8 @@ public static ReportFilter fromQuery(ReportQuery query) {
     }
 
     boolean matchesRow(long arrivalEpochMillis, boolean isLate) {
-        return late.orElse(isLate) == isLate && arrivalEpochMillis >= fromEpochMillis && arrivalEpochMillis < toEpochMillis;
+        return late.orElse(isLate) == isLate
+                && arrivalEpochMillis >= fromEpochMillis
+                && (arrivalEpochMillis < toEpochMillis || toEpochMillis == Long.MAX_VALUE);
     }
 }

@@ -1,10 +1,9 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.ingest.proto.SegmentColumns;
-import dev.koru.protocol.report.MetricNames;
-
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.ByteWriter;
+import dev.koru.ingest.proto.SegmentColumns;
+import dev.koru.protocol.report.MetricNames;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,7 +25,7 @@ public record ReportStream(String robotName, String siteName, long bootId, long 
     }
 
     /** Omits the metric names, which many streams share. */
-void writeTo(ByteWriter output) {
+    void writeTo(ByteWriter output) {
         output.writeString(robotName);
         output.writeString(siteName);
         output.writeVarint(modelId);

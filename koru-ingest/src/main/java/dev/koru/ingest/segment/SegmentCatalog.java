@@ -1,13 +1,12 @@
 package dev.koru.ingest.segment;
 
-import java.util.stream.LongStream;
-
 import dev.koru.ingest.proto.SegmentPeriod;
 import dev.koru.ingest.proto.SegmentRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** The segments that every replica should have. It has one element per retained hour, whatever the report rate. */
 public record SegmentCatalog(List<SegmentPeriod> periods, long nextSegmentNumber) {
@@ -35,9 +34,8 @@ public record SegmentCatalog(List<SegmentPeriod> periods, long nextSegmentNumber
                         .setLabelEpochMillis(rows.getMinArrivalEpochMillis())
                         .setMinArrivalEpochMillis(Long.MAX_VALUE)
                         .setMaxArrivalEpochMillis(Long.MIN_VALUE);
+        recordArrivals(period, rows, Duration.ofMillis(clockMillis).toMinutesPart());
         updated.add(period.setSegmentCount(period.getSegmentCount() + 1)
-                .addSegmentArrivalBounds(rows.getMinArrivalEpochMillis() - period.getLabelEpochMillis())
-                .addSegmentArrivalBounds(rows.getMaxArrivalEpochMillis() - period.getLabelEpochMillis())
                 .setReportCount(period.getReportCount() + rows.getReportCount())
                 .setMinArrivalEpochMillis(Math.min(period.getMinArrivalEpochMillis(), rows.getMinArrivalEpochMillis()))
                 .setMaxArrivalEpochMillis(Math.max(period.getMaxArrivalEpochMillis(), rows.getMaxArrivalEpochMillis()))
@@ -75,7 +73,8 @@ public record SegmentCatalog(List<SegmentPeriod> periods, long nextSegmentNumber
                 .filter(period -> getEndNumber(period) > minNumber)
                 .filter(period -> period.getMaxArrivalEpochMillis() >= fromEpochMillis
                         && period.getMinArrivalEpochMillis() < toEpochMillis)
-                .flatMap(period -> LongStream.range(Math.max(minNumber, period.getFirstSegmentNumber()), getEndNumber(period))
+                .flatMap(period -> LongStream.range(
+                                Math.max(minNumber, period.getFirstSegmentNumber()), getEndNumber(period))
                         .filter(number -> canHaveArrivals(period, number, fromEpochMillis, toEpochMillis))
                         .limit(1)
                         .mapToObj(SegmentId.createFirstId(period)::withNumber))
@@ -92,11 +91,32 @@ public record SegmentCatalog(List<SegmentPeriod> periods, long nextSegmentNumber
         return period.getFirstSegmentNumber() + period.getSegmentCount();
     }
 
-    private static boolean canHaveArrivals(SegmentPeriod period, long number, long fromEpochMillis, long toEpochMillis) {
-        int index = period.getSegmentArrivalBoundsCount() - 2 * (int) (getEndNumber(period) - number);
-        return index < 0
-                || (period.getLabelEpochMillis() + period.getSegmentArrivalBounds(index) < toEpochMillis
-                        && period.getLabelEpochMillis() + period.getSegmentArrivalBounds(index + 1) >= fromEpochMillis);
+    private static boolean canHaveArrivals(
+            SegmentPeriod period, long number, long fromEpochMillis, long toEpochMillis) {
+        boolean overlaps = true;
+        for (SegmentPeriod.Minute minute : period.getMinutesList()) {
+            if (period.getFirstSegmentNumber() + minute.getFirstSegmentIndex() <= number) {
+                overlaps = period.getLabelEpochMillis() + minute.getMinArrivalMillis() < toEpochMillis
+                        && period.getLabelEpochMillis() + minute.getMaxArrivalMillis() >= fromEpochMillis;
+            }
+        }
+        return overlaps;
+    }
+
+    private static void recordArrivals(SegmentPeriod.Builder period, SegmentRows rows, int minuteOfHour) {
+        if (period.getMinutesCount() == 0
+                || period.getMinutes(period.getMinutesCount() - 1).getMinuteOfHour() != minuteOfHour) {
+            period.addMinutesBuilder()
+                    .setMinuteOfHour(minuteOfHour)
+                    .setFirstSegmentIndex(period.getSegmentCount())
+                    .setMinArrivalMillis(Long.MAX_VALUE)
+                    .setMaxArrivalMillis(Long.MIN_VALUE);
+        }
+        SegmentPeriod.Minute.Builder minute = period.getMinutesBuilder(period.getMinutesCount() - 1);
+        minute.setMinArrivalMillis(Math.min(
+                        minute.getMinArrivalMillis(), rows.getMinArrivalEpochMillis() - period.getLabelEpochMillis()))
+                .setMaxArrivalMillis(Math.max(
+                        minute.getMaxArrivalMillis(), rows.getMaxArrivalEpochMillis() - period.getLabelEpochMillis()));
     }
 
     private static boolean endsBefore(SegmentPeriod period, long clockMillis) {

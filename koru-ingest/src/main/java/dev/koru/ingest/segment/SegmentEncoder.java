@@ -1,11 +1,10 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.protocol.report.MetricNames;
-
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.ByteWriter;
 import dev.koru.ingest.proto.SegmentColumns;
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.protocol.report.MetricNames;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.Arrays;
@@ -26,12 +25,12 @@ public final class SegmentEncoder {
     private final ByteWriter arrivals;
     private final ByteWriter ages;
     private final ByteWriter reports;
-private final ByteWriter streamNameNumbers = new ByteWriter(0);
-private final ReadingEncoder readings;
+    private final ByteWriter streamNameNumbers = new ByteWriter(0);
+    private final ReadingEncoder readings;
 
     private SegmentEncoder(SegmentRows source) {
         readings = new ReadingEncoder(MetricNames.parseTable(source.getMetricNamesList()));
-int columnBytes = 3 * source.getRowCount();
+        int columnBytes = 3 * source.getRowCount();
         streamSizes = new ByteWriter(3 * source.getStreamCount());
         shapes = new ByteWriter(columnBytes);
         arrivals = new ByteWriter(columnBytes);
@@ -44,7 +43,8 @@ int columnBytes = 3 * source.getRowCount();
         ByteBuffer rows = source.getRows().asReadOnlyByteBuffer().slice();
         int[] streamOffsets = computeStreamOffsets(rows, source.getStreamCount());
         byte[] groupedRows = groupRows(rows, streamOffsets.clone());
-        IntBuffer nameNumbers = source.getStreamNameNumbers().asReadOnlyByteBuffer().asIntBuffer();
+        IntBuffer nameNumbers =
+                source.getStreamNameNumbers().asReadOnlyByteBuffer().asIntBuffer();
         IntBuffer keys = source.getStreamKeys().asReadOnlyByteBuffer().asIntBuffer();
         byte[] streams = source.getStreams().toByteArray();
         ByteWriter sortedStreams = new ByteWriter(streams.length);
@@ -59,7 +59,8 @@ int columnBytes = 3 * source.getRowCount();
         }
         SegmentColumns.Builder columns = SegmentColumns.newBuilder();
         encoder.readings.writeTo(columns);
-        return SegmentFormat.wrapColumns(columns.addAllMetricNames(source.getMetricNamesList()).setStreamNameNumbers(encoder.streamNameNumbers.compressContent())
+        return SegmentFormat.wrapColumns(columns.addAllMetricNames(source.getMetricNamesList())
+                .setStreamNameNumbers(encoder.streamNameNumbers.compressContent())
                 .setBaseEpochMillis(source.getBaseEpochMillis())
                 .setStreams(sortedStreams.compressContent())
                 .setStreamSizes(encoder.streamSizes.compressContent())
@@ -122,13 +123,13 @@ int columnBytes = 3 * source.getRowCount();
             arrivals.writeSignedVarint(arrival - expectedArrival);
             ages.writeVarint(rows.readVarint());
             readings.splitReports(groupedRows, rows.getPosition(), rowEndOffset, namesNumber, reports);
-rows.setPosition(rowEndOffset);
+            rows.setPosition(rowEndOffset);
             expectedSequence = sequence + BlockShape.getReportCount(shape);
             expectedArrival = arrival + EXPECTED_ARRIVAL_GAP_MILLIS;
             rowCount++;
         }
         streamNameNumbers.writeVarint(namesNumber);
-streamSizes.writeVarint(rowCount);
+        streamSizes.writeVarint(rowCount);
         streamSizes.writeVarint(reports.getSize() - reportsOffset);
     }
 }

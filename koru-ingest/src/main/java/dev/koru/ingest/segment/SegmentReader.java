@@ -1,20 +1,18 @@
 package dev.koru.ingest.segment;
 
-import java.util.Arrays;
-import dev.koru.protocol.report.MetricNames;
-import com.google.protobuf.ByteString;
 import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.SegmentColumns;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.wire.StoredReport;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import java.util.function.Predicate;
 
 /**
  * Iterates over the reports and gaps of a segment file that match a filter. Every replica's copy yields the same order.

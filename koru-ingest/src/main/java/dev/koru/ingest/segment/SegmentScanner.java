@@ -1,18 +1,16 @@
 package dev.koru.ingest.segment;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-
 import dev.koru.protocol.wire.StoredReport;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads a segment page by page. It keeps the latest readers, so consecutive pages decode each report once. Not thread-safe. */
 public final class SegmentScanner {
     private static final int MAX_LIMIT = 100_000;
-private static final int MAX_SUSPENDED_READERS = 4;
+    private static final int MAX_SUSPENDED_READERS = 4;
 
     /** The point after {@code offset} reports that {@code filter} selects. */
     public record Position(SegmentId id, ReportFilter filter, long offset) {}

@@ -42,6 +42,10 @@ final class StreamTable {
         return firstStreamNumber;
     }
 
+    boolean hasMetricNames() {
+        return !nameNumbers.isEmpty();
+    }
+
     int getSizeBytes() {
         return streams.getSize() + nameBytes;
     }

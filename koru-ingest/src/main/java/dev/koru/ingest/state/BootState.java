@@ -10,6 +10,8 @@ final class BootState {
     final long id;
     final RangeSet storedSequences;
     long summarySequence;
+    long firstSeenMillis;
+    long lastSeenMillis;
 
     @Nullable
     RobotStatus status;
@@ -18,6 +20,8 @@ final class BootState {
         id = snapshot.getId();
         storedSequences = RangeSet.fromBounds(snapshot.getRangeBoundsList());
         summarySequence = snapshot.getSummarySequence();
+        firstSeenMillis = snapshot.hasFirstSeenMillis() ? snapshot.getFirstSeenMillis() : Long.MAX_VALUE;
+        lastSeenMillis = snapshot.getLastSeenMillis();
         status = snapshot.hasStatus() ? snapshot.getStatus() : null;
     }
 
@@ -25,7 +29,11 @@ final class BootState {
         RobotSnapshot.Boot.Builder snapshot = RobotSnapshot.Boot.newBuilder()
                 .setId(id)
                 .addAllRangeBounds(storedSequences.toBounds())
+                .setLastSeenMillis(lastSeenMillis)
                 .setSummarySequence(summarySequence);
+        if (firstSeenMillis != Long.MAX_VALUE) {
+            snapshot.setFirstSeenMillis(firstSeenMillis);
+        }
         if (status != null) {
             snapshot.setStatus(status);
         }

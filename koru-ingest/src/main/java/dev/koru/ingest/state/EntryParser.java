@@ -1,29 +1,29 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.wire.SummaryBatch;
-import dev.koru.ingest.encoding.Compression;
-import com.google.protobuf.CodedInputStream;
-import dev.koru.ingest.proto.PartitionEntry;
-import dev.koru.protocol.report.ReportBatchWriter;
-import dev.koru.protocol.report.SummaryColumn;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.koru.protocol.report.MetricNames;
-import java.util.Locale;
-import dev.koru.protocol.wire.PackedColumns;
-import com.google.protobuf.ByteString;
-import dev.koru.protocol.report.MetricSummaryReader;
-import dev.koru.protocol.report.BlockTotals;
-import dev.koru.protocol.report.ReportCursor;
-import com.google.protobuf.Parser;
-import dev.koru.protocol.report.ColumnReader;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.ingest.proto.PartitionConfiguration;
-import dev.koru.protocol.report.ReportColumn;
-import dev.koru.protocol.wire.ReportBatch;
 import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import dev.koru.consensus.UnreadableDataException;
+import dev.koru.gate.history.FleetHistory;
+import dev.koru.ingest.encoding.Compression;
+import dev.koru.ingest.proto.PartitionConfiguration;
+import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.report.BlockTotals;
+import dev.koru.protocol.report.ColumnReader;
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.MetricSummaryReader;
+import dev.koru.protocol.report.ReportBatchWriter;
+import dev.koru.protocol.report.ReportColumn;
+import dev.koru.protocol.report.ReportCursor;
+import dev.koru.protocol.report.SummaryColumn;
+import dev.koru.protocol.wire.PackedColumns;
+import dev.koru.protocol.wire.ReportBatch;
+import dev.koru.protocol.wire.SummaryBatch;
+import java.util.Locale;
 
 /**
  * Parses a log entry completely before it changes any state. The leader runs the same parser before it proposes, so a
@@ -57,8 +57,9 @@ public final class EntryParser {
 
     static void checkFeatureLevel(int level) {
         if (level < FeatureLevels.FIRST || level > FeatureLevels.MAX_SUPPORTED) {
-            throw new UnreadableDataException("the partition's data has feature level %d, but this node supports %d to %d"
-                    .formatted(level, FeatureLevels.FIRST, FeatureLevels.MAX_SUPPORTED));
+            throw new UnreadableDataException(
+                    "the partition's data has feature level %d, but this node supports %d to %d"
+                            .formatted(level, FeatureLevels.FIRST, FeatureLevels.MAX_SUPPORTED));
         }
     }
 
@@ -81,7 +82,8 @@ public final class EntryParser {
                 case SUMMARY_BATCH -> parseSummaries(entry, decodesPayload);
                 case REPORT_BATCH -> parseReports(entry, decodesPayload);
                 case CONFIGURATION -> {
-                    PartitionConfiguration change = PartitionConfiguration.parseFrom(Compression.decompress(entry.getConfiguration()));
+                    PartitionConfiguration change =
+                            PartitionConfiguration.parseFrom(Compression.decompress(entry.getConfiguration()));
                     yield state -> state.applyConfiguration(change);
                 }
                 case HISTORY_IMPORT -> {
@@ -94,37 +96,53 @@ public final class EntryParser {
                 case BODY_NOT_SET -> state -> ApplyResult.APPLIED;
             };
         } catch (InvalidProtocolBufferException | IllegalArgumentException | ZstdException e) {
-            throw new IllegalArgumentException(entry.getBodyCase().name().toLowerCase(Locale.ROOT) + " is malformed: " + e.getMessage(), e);
+            throw new IllegalArgumentException(
+                    entry.getBodyCase().name().toLowerCase(Locale.ROOT) + " is malformed: " + e.getMessage(), e);
         }
     }
 
     private Change parseSummaries(PartitionEntry entry, boolean decodesPayload) throws InvalidProtocolBufferException {
-        SummaryBatch batch = parseMessage(SummaryBatch.parser(), entry.getSummaryBatch().getBody());
+        SummaryBatch batch =
+                parseMessage(SummaryBatch.parser(), entry.getSummaryBatch().getBody());
         unpackColumns(entry, batch.getColumns(), summaryColumns, SummaryColumn.INTERVAL_MILLIS);
-        BatchRows<SummaryColumn> rows = new BatchRows<>(summaryColumns, batch.getModelIdsCount(), MetricNames.parseTable(batch.getMetricNamesList()), batch.getMetrics().toByteArray());
+        BatchRows<SummaryColumn> rows = new BatchRows<>(
+                summaryColumns,
+                batch.getModelIdsCount(),
+                MetricNames.parseTable(batch.getMetricNamesList()),
+                batch.getMetrics().toByteArray());
         rows.checkReferences(SummaryColumn.MODEL_INDEX, SummaryColumn.METRIC_NAMES_INDEX, SummaryColumn.METRICS_BYTES);
         for (int row = 0, offset = 0; decodesPayload && row < summaryColumns.getRowCount(); row++) {
             int sizeBytes = summaryColumns.getInt(row, SummaryColumn.METRICS_BYTES);
-            MetricSummaryReader.validateMetrics(rows.payload(), offset, sizeBytes, rows.countNames(row, SummaryColumn.METRIC_NAMES_INDEX));
+            MetricSummaryReader.validateMetrics(
+                    rows.payload(), offset, sizeBytes, rows.countNames(row, SummaryColumn.METRIC_NAMES_INDEX));
             offset += sizeBytes;
         }
         return state -> new SummaryApplier(state, entry.getSummaryBatch(), batch, rows).applyBatch();
     }
 
     private Change parseReports(PartitionEntry entry, boolean decodesPayload) throws InvalidProtocolBufferException {
-        ReportBatch batch = parseMessage(ReportBatch.parser(), entry.getReportBatch().getBody());
+        ReportBatch batch =
+                parseMessage(ReportBatch.parser(), entry.getReportBatch().getBody());
         unpackColumns(entry, batch.getColumns(), reportColumns, ReportColumn.METRIC_NAMES_INDEX);
         if (batch.getReportsChecksum() != ReportBatchWriter.computeChecksum(batch)) {
             throw new IllegalArgumentException("reports_checksum does not match the content");
         }
-        BatchRows<ReportColumn> rows = new BatchRows<>(reportColumns, batch.getModelIdsCount(), MetricNames.parseTable(batch.getMetricNamesList()), batch.getReports().toByteArray());
+        BatchRows<ReportColumn> rows = new BatchRows<>(
+                reportColumns,
+                batch.getModelIdsCount(),
+                MetricNames.parseTable(batch.getMetricNamesList()),
+                batch.getReports().toByteArray());
         rows.checkReferences(ReportColumn.MODEL_INDEX, ReportColumn.METRIC_NAMES_INDEX, ReportColumn.SIZE_BYTES);
         for (int row = 0, offset = 0; decodesPayload && row < reportColumns.getRowCount(); row++) {
             int sizeBytes = reportColumns.getInt(row, ReportColumn.SIZE_BYTES);
             // The checksum does not cover the names, so it vouches only for reports without readings.
             if (reportColumns.getInt(row, ReportColumn.METRIC_NAMES_INDEX) != 0 && sizeBytes > 0) {
                 BlockTotals.sumReports(
-                        new ReportCursor(rows.payload(), offset, sizeBytes, rows.countNames(row, ReportColumn.METRIC_NAMES_INDEX)),
+                        new ReportCursor(
+                                rows.payload(),
+                                offset,
+                                sizeBytes,
+                                rows.countNames(row, ReportColumn.METRIC_NAMES_INDEX)),
                         reportColumns.getInt(row, ReportColumn.REPORT_COUNT));
             }
             offset += sizeBytes;
@@ -132,7 +150,8 @@ public final class EntryParser {
         return state -> new ReportApplier(state, entry.getReportBatch(), batch, rows).applyBatch();
     }
 
-    private static <C extends Enum<C>> void unpackColumns(PartitionEntry entry, PackedColumns packed, ColumnReader<C> reader, C firstLevel2Column)
+    private static <C extends Enum<C>> void unpackColumns(
+            PartitionEntry entry, PackedColumns packed, ColumnReader<C> reader, C firstLevel2Column)
             throws InvalidProtocolBufferException {
         if (entry.getFeatureLevel() == FeatureLevels.FIRST) {
             reader.unpackColumns(packed, firstLevel2Column.ordinal());
@@ -142,12 +161,14 @@ public final class EntryParser {
     }
 
     /** Does not copy {@code bytes}. Ignoring an unknown field could lose its data. */
-    private static <T extends Message> T parseMessage(Parser<T> parser, ByteString bytes) throws InvalidProtocolBufferException {
+    private static <T extends Message> T parseMessage(Parser<T> parser, ByteString bytes)
+            throws InvalidProtocolBufferException {
         CodedInputStream input = bytes.newCodedInput();
         input.enableAliasing(true);
         T message = parser.parseFrom(input);
         if (message.getUnknownFields().getSerializedSize() > 0) {
-            throw new InvalidProtocolBufferException("it has the unknown fields " + message.getUnknownFields().asMap().keySet());
+            throw new InvalidProtocolBufferException("it has the unknown fields "
+                    + message.getUnknownFields().asMap().keySet());
         }
         return message;
     }

@@ -13,6 +13,7 @@ final class GatewayWatermarks {
 
     private final Map<Long, PartitionSnapshot.Gateway> liveGateways = new LinkedHashMap<>();
     private long watermarkMillis;
+    private long membershipVersion;
 
     GatewayWatermarks(PartitionSnapshot snapshot) {
         snapshot.getGatewaysList().forEach(gateway -> liveGateways.put(gateway.getBootId(), gateway));
@@ -20,6 +21,7 @@ final class GatewayWatermarks {
     }
 
     void recordBatch(long gatewayBootId, long batchWatermarkMillis, long clockMillis) {
+        membershipVersion += isLive(gatewayBootId) ? 0 : 1;
         liveGateways.put(
                 gatewayBootId,
                 PartitionSnapshot.Gateway.newBuilder()
@@ -43,7 +45,14 @@ final class GatewayWatermarks {
 
     /** Returns true if a gateway timed out. */
     boolean removeSilentGateways(long clockMillis) {
-        return liveGateways.values().removeIf(gateway -> gateway.getDeadlineMillis() < clockMillis);
+        boolean removed = liveGateways.values().removeIf(gateway -> gateway.getDeadlineMillis() < clockMillis);
+        membershipVersion += removed ? 1 : 0;
+        return removed;
+    }
+
+    /** Returns a number that changes with the set of live gateways. */
+    long getMembershipVersion() {
+        return membershipVersion;
     }
 
     boolean isLive(long gatewayBootId) {

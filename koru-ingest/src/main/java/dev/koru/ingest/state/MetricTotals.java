@@ -1,17 +1,17 @@
 package dev.koru.ingest.state;
 
-import java.util.Arrays;
-import dev.koru.protocol.wire.MetricTotal;
-import dev.koru.protocol.report.ReportBatchWriter;
-import java.util.List;
-import java.util.ArrayList;
 import dev.koru.ingest.proto.PartitionSnapshot;
-import dev.koru.protocol.wire.TotalsQuery;
-import java.util.Comparator;
-import java.util.Set;
-import java.util.LinkedHashMap;
 import dev.koru.protocol.report.MetricKey;
+import dev.koru.protocol.report.ReportBatchWriter;
+import dev.koru.protocol.wire.MetricTotal;
+import dev.koru.protocol.wire.TotalsQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The sums of the named readings in the stored reports, by site. They show operators which names robots send. */
 final class MetricTotals {
@@ -41,8 +41,12 @@ final class MetricTotals {
     MetricTotals(PartitionSnapshot snapshot) {
         for (PartitionSnapshot.MetricSeries saved : snapshot.getMetricSeriesList()) {
             Series series = new Series();
-            series.readingCounts = saved.getReadingCountsList().stream().mapToLong(Long::longValue).toArray();
-            series.sums = saved.getSumsList().stream().mapToDouble(Double::doubleValue).toArray();
+            series.readingCounts = saved.getReadingCountsList().stream()
+                    .mapToLong(Long::longValue)
+                    .toArray();
+            series.sums = saved.getSumsList().stream()
+                    .mapToDouble(Double::doubleValue)
+                    .toArray();
             series.lastArrivalEpochMillis = saved.getLastArrivalEpochMillis();
             seriesByKey.put(new MetricKey(saved.getName(), saved.getCounter()), series);
         }
@@ -68,9 +72,12 @@ final class MetricTotals {
     List<MetricTotal> listTotals(TotalsQuery query) {
         List<MetricTotal> totals = new ArrayList<>();
         seriesByKey.forEach((key, series) -> {
-            int endIndex = query.hasSiteId() ? Math.min(series.sums.length, toIndex(query.getSiteId()) + 1) : series.sums.length;
+            int endIndex = query.hasSiteId()
+                    ? Math.min(series.sums.length, toIndex(query.getSiteId()) + 1)
+                    : series.sums.length;
             int startIndex = query.hasSiteId() ? Math.min(endIndex, toIndex(query.getSiteId())) : 0;
-            long readingCount = Arrays.stream(series.readingCounts, startIndex, endIndex).sum();
+            long readingCount =
+                    Arrays.stream(series.readingCounts, startIndex, endIndex).sum();
             if (readingCount > 0) {
                 totals.add(MetricTotal.newBuilder()
                         .setName(key.name())

@@ -22,10 +22,10 @@ public final class PartitionQueries {
     }
 
     public int getFeatureLevel() {
-return state.featureLevel;
-}
+        return state.featureLevel;
+    }
 
-public long getClockMillis() {
+    public long getClockMillis() {
         return state.clockMillis;
     }
 

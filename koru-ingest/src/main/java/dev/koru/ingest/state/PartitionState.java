@@ -1,6 +1,4 @@
 package dev.koru.ingest.state;
-import dev.koru.protocol.wire.MonitoredRollout;
-import dev.koru.protocol.FeatureLevels;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -13,15 +11,17 @@ import dev.koru.ingest.proto.PartitionSnapshot;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.ingest.segment.OpenSegment;
 import dev.koru.ingest.segment.SegmentCatalog;
-import dev.koru.protocol.report.ColumnReader;
-import dev.koru.protocol.report.ReportColumn;
-import dev.koru.protocol.report.SummaryColumn;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Batch;
+import dev.koru.protocol.wire.MonitoredRollout;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 
 /** The data of a partition and its snapshot format. */
@@ -30,14 +30,13 @@ final class PartitionState {
     static final long MAX_DELAY_MILLIS = 2000;
 
     private static final long SILENCE_MASK_MILLIS = 20_000;
-    
 
     final RobotTable robots;
     /** In the order of {@link ReportCounters}. */
     final long[] totals = new long[ReportCounters.FIELD_COUNT];
 
     final MetricTotals metricTotals;
-final GatewayWatermarks gateways;
+    final GatewayWatermarks gateways;
     final PartitionMonitor monitor;
     PartitionConfiguration configuration;
     SegmentCatalog catalog;
@@ -55,10 +54,15 @@ final GatewayWatermarks gateways;
     long prefetchChecksum;
 
     private final BitSet siteIds = new BitSet();
-private final GatePlanCache plans;
+    private final Map<Integer, List<Integer>> cohortIdsBySite = new HashMap<>();
+    private final GatePlanCache plans;
 
     private PartitionState(
-            PartitionSnapshot snapshot, PartitionMonitor monitor, OpenSegment openSegment, RobotRows rows, GatePlanCache plans) {
+            PartitionSnapshot snapshot,
+            PartitionMonitor monitor,
+            OpenSegment openSegment,
+            RobotRows rows,
+            GatePlanCache plans) {
         this.plans = plans;
         featureLevel = Math.max(FeatureLevels.MIN_WRITTEN, snapshot.getFeatureLevel());
         metricTotals = new MetricTotals(snapshot);
@@ -74,7 +78,11 @@ private final GatePlanCache plans;
 
     static PartitionState createEmpty(GatePlanCache plans) {
         return new PartitionState(
-                PartitionSnapshot.getDefaultInstance(), new PartitionMonitor(), new OpenSegment(), new RobotRows(0), plans);
+                PartitionSnapshot.getDefaultInstance(),
+                new PartitionMonitor(),
+                new OpenSegment(),
+                new RobotRows(0),
+                plans);
     }
 
     static PartitionState readSnapshot(InputStream input, GatePlanCache plans) throws IOException {
@@ -85,7 +93,8 @@ private final GatePlanCache plans;
                 snapshot,
                 PartitionMonitor.fromSnapshot(snapshot.getMonitor().toByteArray()),
                 OpenSegment.fromRows(snapshot.getOpenSegment()),
-                RobotRows.readFrom(messages, snapshot.getRobotCount(), snapshot.getFeatureLevel()), plans);
+                RobotRows.readFrom(messages, snapshot.getRobotCount(), snapshot.getFeatureLevel()),
+                plans);
         Arrays.setAll(state.totals, snapshot::getTotals);
         for (int index = 0; index < snapshot.getRobotCount(); index++) {
             RobotSnapshot saved = RobotSnapshot.parseFrom(messages.readByteArray());
@@ -111,7 +120,7 @@ private final GatePlanCache plans;
                 .setRobotCount(robotSnapshots.size());
         Arrays.stream(totals).forEach(builder::addTotals);
         gateways.writeTo(builder);
-metricTotals.writeTo(builder);
+        metricTotals.writeTo(builder);
         MessageLite monitorSnapshot = monitor.createSnapshot();
         return output -> {
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
@@ -150,7 +159,10 @@ metricTotals.writeTo(builder);
         }
         for (MonitoredRollout.Builder rollout : merged.getRolloutsBuilderList()) {
             if (rollout.getGatePlan().isEmpty()) {
-                rollout.setGatePlan(new PartitionQueries(this).findRollout(rollout.getRolloutId()).orElseThrow().getGatePlan());
+                rollout.setGatePlan(new PartitionQueries(this)
+                        .findRollout(rollout.getRolloutId())
+                        .orElseThrow()
+                        .getGatePlan());
             }
         }
         configuration = merged.build();
@@ -160,10 +172,25 @@ metricTotals.writeTo(builder);
 
     private void indexInventory(PartitionInventory inventory) {
         robots.assignIds(inventory);
+        cohortIdsBySite.clear();
+        for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {
+            cohortIdsBySite
+                    .computeIfAbsent(cohort.getAttributes().getSiteId(), absent -> new ArrayList<>())
+                    .add(cohort.getId());
+        }
         siteIds.clear();
         for (int siteId = 0; siteId < inventory.getSiteNamesCount(); siteId++) {
             siteIds.set(siteId, !inventory.getSiteNames(siteId).isEmpty());
         }
+    }
+
+    List<Integer> listCohortIds(int siteId) {
+        return cohortIdsBySite.getOrDefault(siteId, List.of());
+    }
+
+    /** Converts a time on the log clock with the wall clock of the current entry. */
+    long toEpochSeconds(long timeMillis) {
+        return Math.floorDiv(epochMillis + timeMillis - clockMillis, 1000);
     }
 
     boolean hasSite(int siteId) {

@@ -1,22 +1,13 @@
 package dev.koru.ingest.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.consensus.StateMachine;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.ingest.encoding.Compression;
-import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.ingest.segment.OpenSegment;
 import dev.koru.ingest.segment.SegmentSink;
-import dev.koru.protocol.wire.MonitoredRollout;
-import dev.koru.protocol.wire.ReportBatch;
-import dev.koru.protocol.wire.SummaryBatch;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Applies the entries of a partition's log. It runs on the partition's event loop, and reads no clock of its own. */
 public final class PartitionStateMachine implements StateMachine<ApplyResult> {
-    
+
     /** The open segment is sealed at each multiple of this on the log clock, so that archives and stream tables stay current. */
     private static final long SEAL_PERIOD_MILLIS = Duration.ofMinutes(10).toMillis();
 
@@ -44,7 +35,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
     private final GatePlanCache plans;
     private final Listener listener;
     private final EntryParser parser = new EntryParser();
-private PartitionState state;
+    private PartitionState state;
     private LogPosition position = new LogPosition(0, 0, 0);
 
     public PartitionStateMachine(SegmentSink segments, GatePlanCache plans, Listener listener) {
@@ -52,7 +43,7 @@ private PartitionState state;
         this.segments = segments;
 
         this.listener = listener;
-state = PartitionState.createEmpty(plans);
+        state = PartitionState.createEmpty(plans);
     }
 
     /** Returns read access to the current state, valid until the current task ends. */
@@ -73,7 +64,7 @@ state = PartitionState.createEmpty(plans);
         state.epochMillis = entry.getEpochMillis();
         advanceClock(Math.max(state.clockMillis, entry.getClockMillis()));
         ApplyResult result = change.applyTo(state);
-        if (state.openSegment.getSizeBytes() >= entry.getSealThresholdBytes()) {
+        if (state.openSegment.isFull(entry.getSealThresholdBytes())) {
             sealSegment(true);
         }
         state.robots.refreshSnapshots();
@@ -145,6 +136,4 @@ state = PartitionState.createEmpty(plans);
         segments.addSegment(state.catalog.findSegment(segmentNumber).orElseThrow(), rows);
         segments.setCatalog(state.catalog);
     }
-
-    
 }

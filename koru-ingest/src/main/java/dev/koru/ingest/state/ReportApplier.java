@@ -1,19 +1,17 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.report.ReportCursor;
-import dev.koru.protocol.report.TagCache;
-import dev.koru.protocol.report.MetricNames;
-
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
 import dev.koru.ingest.state.RobotRows.Field;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.ColumnReader;
+import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportColumn;
+import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.report.TagCache;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportCounts;
@@ -36,18 +34,21 @@ final class ReportApplier {
     private final int[] slots;
     private final long batchAgeMillis;
     private final List<MetricNames> metricNames;
-private final int[] namesNumbers;
-private final List<TagCache<MetricTotals.Series>> metricSeries;
+    private final int[] namesNumbers;
+    private final List<TagCache<MetricTotals.Series>> metricSeries;
 
     ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, BatchRows<ReportColumn> rows) {
         this.state = state;
         this.batch = batch;
         metricNames = rows.metricNames();
-        namesNumbers = metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
-        metricSeries = metricNames.stream().map(names -> new TagCache<>(names, key -> state.metricTotals.useSeries(key, state.epochMillis))).toList();
+        namesNumbers =
+                metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
+        metricSeries = metricNames.stream()
+                .map(names -> new TagCache<>(names, key -> state.metricTotals.useSeries(key, state.epochMillis)))
+                .toList();
         robotRows = state.robots.rows;
         reports = rows.payload();
-columns = rows.columns();
+        columns = rows.columns();
         slots = state.useSlots(envelope, columns.getRowCount(), row -> columns.getInt(row, ReportColumn.ROBOT_ID));
         batchAgeMillis = Integer.toUnsignedLong(envelope.getAgeMillis());
     }
@@ -116,6 +117,7 @@ columns = rows.columns();
         } catch (IllegalArgumentException e) {
             return false;
         }
+        slots[row] = findOwnerSlot(row);
         List<RangeSet.Range> newRanges = recordRange(row, block.firstSequence(), block.getLastSequence());
         if (newRanges == null) {
             return false;
@@ -126,6 +128,19 @@ columns = rows.columns();
             storeBlock(row, block, totals);
         }
         return true;
+    }
+
+    /** Robots that were made from one disk image send the same spooled reports. Those belong to the first that had the boot. */
+    private int findOwnerSlot(int row) {
+        RobotState sender = state.robots.getRobot(slots[row]);
+        long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
+        if (columns.getInt(row, ReportColumn.EARLIER_BOOT) == 0 || sender.hasBoot(bootId)) {
+            return sender.slot;
+        }
+        List<Integer> cohortIds = state.listCohortIds(columns.getInt(row, ReportColumn.SITE_ID));
+        RobotState owner = state.robots.findBootOwner(bootId, cohortIds).orElse(sender);
+        state.robots.getRobotForChange(owner.slot).hasOtherSites |= !cohortIds.contains(owner.cohortId);
+        return owner.slot;
     }
 
     /** Marks a range as stored. Returns the parts of it that are new, or null if the robot is at a limit. */
@@ -159,10 +174,24 @@ columns = rows.columns();
             counters.reportCount = block.reportCount();
             counters.lateReportCount = late ? block.reportCount() : 0;
             counters.addTotals(totals);
-sumReadings(row, block);
+            sumReadings(row, block);
+        }
+        if (late && !block.isGap()) {
+            recordPastModel(row, block.ageMillis() + totals.spanMillis());
         }
         addCounters(row, counters);
-        state.openSegment.appendBlock(findStreamIndex(row), block, state.epochMillis - getMillisSinceArrival(row), late);
+        state.openSegment.appendBlock(
+                findStreamIndex(row), block, state.epochMillis - getMillisSinceArrival(row), late);
+    }
+
+    private void recordPastModel(int row, long ageMillis) {
+        ModelTimeline timeline = state.robots.getRobot(slots[row]).timeline;
+        ModelTimeline corrected = timeline.withPastModel(
+                state.toEpochSeconds(state.clockMillis - getMillisSinceArrival(row) - ageMillis),
+                batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)));
+        if (!corrected.equals(timeline)) {
+            state.robots.getRobotForChange(slots[row]).timeline = corrected;
+        }
     }
 
     private void sumReadings(int row, EncodedBlock block) {
@@ -193,14 +222,17 @@ sumReadings(row, block);
         int siteId = columns.getInt(row, ReportColumn.SITE_ID);
         long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
         int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
-if (robotRows.get(slot, Field.STREAM_NUMBER) < firstStreamNumber || robotRows.get(slot, Field.STREAM_NAMES_NUMBER) != namesNumbers[namesIndex]
+        if (robotRows.get(slot, Field.STREAM_NUMBER) < firstStreamNumber
+                || robotRows.get(slot, Field.STREAM_NAMES_NUMBER) != namesNumbers[namesIndex]
                 || robotRows.get(slot, Field.STREAM_BOOT_ID) != bootId
                 || robotRows.get(slot, Field.STREAM_SITE_ID) != siteId
                 || robotRows.get(slot, Field.STREAM_MODEL_ID) != modelId) {
             RobotState robot = state.robots.getRobot(slot);
             int streamIndex = state.openSegment.addStream(
-                    robot.id, new ReportStream(robot.name, state.getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex)));
-robotRows.set(slot, Field.STREAM_NAMES_NUMBER, namesNumbers[namesIndex]);
+                    robot.id,
+                    new ReportStream(
+                            robot.name, state.getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex)));
+            robotRows.set(slot, Field.STREAM_NAMES_NUMBER, namesNumbers[namesIndex]);
             robotRows.set(slot, Field.STREAM_NUMBER, firstStreamNumber + streamIndex);
             robotRows.set(slot, Field.STREAM_BOOT_ID, bootId);
             robotRows.set(slot, Field.STREAM_SITE_ID, siteId);

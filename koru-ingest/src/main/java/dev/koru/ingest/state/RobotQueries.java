@@ -1,32 +1,29 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.Stamps;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.RobotConditions;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.TotalsQuery;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Totals and statuses of a partition's robots. An invalid query throws {@link IllegalArgumentException}. */
 public final class RobotQueries {
     public static final int MAX_PAGE_SIZE = 100_000;
-
-    private record CohortModel(int cohortId, long modelId) {}
 
     private final PartitionState state;
 
@@ -45,8 +42,9 @@ public final class RobotQueries {
     public PartitionTotals getTotals(TotalsQuery query) {
         HealthReport.checkRange("robot_limit", query.getRobotLimit(), MAX_PAGE_SIZE);
         HealthReport.checkRange("site_id", query.getSiteId(), Integer.MAX_VALUE - 2L);
-PartitionTotals.Builder totals =
-                PartitionTotals.newBuilder().setCounts(ReportCounters.toCounts(state.totals, 0)).addAllMetrics(state.metricTotals.listTotals(query));
+        PartitionTotals.Builder totals = PartitionTotals.newBuilder()
+                .setCounts(ReportCounters.toCounts(state.totals, 0))
+                .addAllMetrics(state.metricTotals.listTotals(query));
         if (query.getRobotLimit() > 0) {
             fillPage(
                             selectRobots(query.getRobotIdsList()),
@@ -60,46 +58,69 @@ PartitionTotals.Builder totals =
 
     public RobotStatusPage getStatuses(RobotStatusQuery query) {
         HealthReport.checkRange("limit", query.getLimit(), MAX_PAGE_SIZE);
-        Set<Integer> cohortIds = new HashSet<>(query.getCohortIdsList());
-        Map<Integer, RobotStatusQuery.Rollback> rollbacks = new HashMap<>();
-        query.getUnconfirmedRollbacksList()
-                .forEach(
-                        rollback -> rollback.getCohortIdsList().forEach(cohortId -> rollbacks.put(cohortId, rollback)));
-        List<RobotState> matches = selectRobots(query.getRobotIdsList()).stream()
-                .filter(robot -> robot.cohortId != RobotState.NO_COHORT
-                        && (cohortIds.isEmpty() || cohortIds.contains(robot.cohortId)))
-                .filter(robot -> !query.hasConnected() || query.getConnected() == robot.isConnected(state.gateways))
-                .filter(robot -> matchesStatus(query, robot.getStatus()))
-                .filter(robot -> rollbacks.isEmpty() || isUnconfirmed(rollbacks.get(robot.cohortId), robot.getStatus()))
-                .filter(robot -> isSilent(robot, query.getMinLastSeenAgeMillis()))
-                .toList();
-        RobotStatusPage.Builder page = RobotStatusPage.newBuilder().setMatchCount(matches.size());
-        fillPage(matches, query.getStartRobotId(), query.getLimit(), robot -> page.addRobots(describeStatus(robot)))
+        RobotFilter filter = new RobotFilter(query, state);
+        int matchCount = 0;
+        List<RobotState> matches = new ArrayList<>();
+        for (List<RobotState> group : selectGroups(query)) {
+            List<RobotState> selected = filter.selectRobots(group);
+            matchCount += selected.size();
+            if (query.getLimit() > 0) {
+                matches.addAll(selected);
+            }
+        }
+        matches.sort(Comparator.comparingInt(robot -> robot.id));
+        RobotStatusPage.Builder page = RobotStatusPage.newBuilder().setMatchCount(matchCount);
+        fillPage(
+                        matches,
+                        query.getStartRobotId(),
+                        query.getLimit(),
+                        robot -> page.addRobots(describeStatus(robot, query)))
                 .ifPresent(page::setNextRobotId);
         return page.build();
     }
 
     public ObservedModels countObservedModels() {
-        Map<CohortModel, ObservedModels.Count.Builder> counts = new LinkedHashMap<>();
-        for (RobotState robot : state.robots.getIdentifiedRobots()) {
-            RobotStatus status = robot.getStatus();
-            if (status == null || robot.cohortId == RobotState.NO_COHORT) {
-                continue;
-            }
-            ObservedModels.Count.Builder count = counts.computeIfAbsent(
-                    new CohortModel(robot.cohortId, status.getRunningModelId()),
-                    key -> ObservedModels.Count.newBuilder()
-                            .setCohortId(key.cohortId())
-                            .setModelId(key.modelId()));
-            if (robot.isConnected(state.gateways)) {
-                count.setConnectedRobotCount(count.getConnectedRobotCount() + 1);
-            } else {
-                count.setOfflineRobotCount(count.getOfflineRobotCount() + 1);
-            }
-        }
         ObservedModels.Builder models = ObservedModels.newBuilder();
-        counts.values().forEach(models::addCounts);
+        for (int cohortId : state.robots.getGroups().getCohortIds()) {
+            Map<Long, ObservedModels.Count.Builder> counts = new LinkedHashMap<>();
+            state.robots.getGroups().listGroups(cohortId, state.gateways).forEach(group -> countGroup(group, counts));
+            counts.forEach((modelId, count) ->
+                    models.addCounts(count.setCohortId(cohortId).setModelId(modelId)));
+        }
         return models.build();
+    }
+
+    private void countGroup(List<RobotState> group, Map<Long, ObservedModels.Count.Builder> counts) {
+        RobotStatus status = group.get(0).getStatus();
+        if (status == null) {
+            return;
+        }
+        ObservedModels.Count.Builder count =
+                counts.computeIfAbsent(status.getRunningModelId(), absent -> ObservedModels.Count.newBuilder());
+        if (!group.get(0).isConnected(state.gateways)) {
+            count.setOfflineRobotCount(count.getOfflineRobotCount() + group.size());
+            return;
+        }
+        count.setConnectedRobotCount(count.getConnectedRobotCount() + group.size());
+        if (RobotConditions.STUCK.contains(status.getCondition())) {
+            count.setStuckRobotCount(count.getStuckRobotCount() + group.size());
+        }
+    }
+
+    private List<List<RobotState>> selectGroups(RobotStatusQuery query) {
+        Set<Integer> cohortIds = new LinkedHashSet<>(query.getCohortIdsList());
+        if (query.getRobotIdsCount() > 0) {
+            return selectRobots(query.getRobotIdsList()).stream()
+                    .filter(robot -> robot.cohortId != RobotState.NO_COHORT || robot.getStatus() != null)
+                    .filter(robot -> cohortIds.isEmpty() || cohortIds.contains(robot.cohortId))
+                    .map(List::of)
+                    .toList();
+        }
+        RobotGroups groups = state.robots.getGroups();
+        return (cohortIds.isEmpty() ? groups.getCohortIds() : cohortIds)
+                .stream()
+                        .flatMap(cohortId -> groups.listGroups(cohortId, state.gateways).stream())
+                        .toList();
     }
 
     private List<RobotState> selectRobots(List<Integer> robotIds) {
@@ -124,30 +145,12 @@ PartitionTotals.Builder totals =
         return limit > 0 && remaining.hasNext() ? OptionalInt.of(remaining.next().id) : OptionalInt.empty();
     }
 
-    private boolean isSilent(RobotState robot, long durationMillis) {
-        OptionalLong lastSeenMillis = robot.getLastSeenMillis();
-        return lastSeenMillis.isEmpty() || state.clockMillis - lastSeenMillis.getAsLong() >= durationMillis;
-    }
-
-    private static boolean isUnconfirmed(RobotStatusQuery.@Nullable Rollback rollback, @Nullable RobotStatus status) {
-        return rollback != null
-                && (status == null
-                        || Stamps.isOlder(status.getConfirmedStamp(), rollback.getStamp())
-                        || status.getRunningModelId() == rollback.getModelId());
-    }
-
-    private static boolean matchesStatus(RobotStatusQuery query, @Nullable RobotStatus status) {
-        if (status == null) {
-            return !query.hasRunningModelId() && query.getConditionsCount() == 0;
-        }
-        return (!query.hasRunningModelId() || query.getRunningModelId() == status.getRunningModelId())
-                && (query.getConditionsCount() == 0 || query.getConditionsList().contains(status.getCondition()));
-    }
-
-    private RobotStatusPage.Robot describeStatus(RobotState robot) {
+    private RobotStatusPage.Robot describeStatus(RobotState robot, RobotStatusQuery query) {
         RobotStatusPage.Robot.Builder row = RobotStatusPage.Robot.newBuilder()
                 .setRobotId(robot.id)
                 .setCohortId(robot.cohortId)
+                .setDuplicated(!robot.listConcurrentStatuses().isEmpty())
+                .addAllModelChanges(query.getIncludeModelChanges() ? robot.timeline.listChanges() : List.of())
                 .setConnected(robot.isConnected(state.gateways));
         Optional.ofNullable(robot.getStatus()).ifPresent(row::setStatus);
         robot.getLastSeenMillis().ifPresent(millis -> row.setLastSeenAgeMillis(state.clockMillis - millis));

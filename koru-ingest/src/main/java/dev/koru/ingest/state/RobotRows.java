@@ -1,15 +1,14 @@
 package dev.koru.ingest.state;
 
-import java.util.Set;
-import java.util.BitSet;
-import java.util.EnumSet;
-import dev.koru.protocol.FeatureLevels;
-
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ReportCounts;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.Set;
 
 /**
  * The robot state that every frame updates, as one row of an array per robot. An ordinary frame thus reads no object, and
@@ -34,8 +33,8 @@ final class RobotRows {
         STREAM_BOOT_ID,
         STREAM_SITE_ID,
         STREAM_MODEL_ID,
-STREAM_NAMES_NUMBER
-}
+        STREAM_NAMES_NUMBER
+    }
 
     /** The slot of every robot that has sent no frame yet. Its row stays empty. */
     static final int NO_SLOT = 0;
@@ -45,7 +44,7 @@ STREAM_NAMES_NUMBER
     static final long DISCONNECTED = 2;
 
     private static final Set<Field> LEVEL_2_FIELDS = EnumSet.of(Field.STREAM_NAMES_NUMBER);
-private static final int COUNTERS_OFFSET = Field.values().length;
+    private static final int COUNTERS_OFFSET = Field.values().length;
     private static final int ROW_LENGTH = COUNTERS_OFFSET + ReportCounters.FIELD_COUNT;
     private static final int FIELDS_PER_CACHE_LINE = 8;
 
@@ -61,7 +60,8 @@ private static final int COUNTERS_OFFSET = Field.values().length;
 
     static RobotRows readFrom(CodedInputStream input, int lastSlot, int featureLevel) throws IOException {
         BitSet absentFields = new BitSet();
-        LEVEL_2_FIELDS.forEach(field -> absentFields.set(getIndex(NO_SLOT, field), featureLevel == FeatureLevels.FIRST));
+        LEVEL_2_FIELDS.forEach(
+                field -> absentFields.set(getIndex(NO_SLOT, field), featureLevel == FeatureLevels.FIRST));
         RobotRows rows = new RobotRows(lastSlot);
         for (int index = 0; index < rows.values.length; index++) {
             rows.values[index] = absentFields.get(index % ROW_LENGTH) ? 0 : input.readInt64();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a robot's state that rarely changes: its boots, their ranges and statuses. {@link RobotRows} has the rest. */
@@ -23,10 +24,18 @@ final class RobotState {
     /** The archive has no statuses, and frames of consecutive boots can overtake each other. */
     private static final int UNARCHIVED_BOOT_COUNT = 2;
 
+    /** Frames of a boot that has ended can arrive this long after the first one of its successor. */
+    private static final long MAX_OVERTAKING_MILLIS = 500;
+
+    /** Longer than the default lease, after which an agent without contact has left its candidate. */
+    private static final long CONCURRENT_BOOT_TIMEOUT_MILLIS = 300_000;
+
     final String name;
     int slot = RobotRows.NO_SLOT;
     int id;
     int cohortId = NO_COHORT;
+    ModelTimeline timeline = ModelTimeline.EMPTY;
+    boolean hasOtherSites;
 
     private final RobotRows rows;
     private final List<BootState> boots = new ArrayList<>(0);
@@ -42,6 +51,8 @@ final class RobotState {
     /** Restores a new robot whose row is already restored. */
     void restoreSnapshot(RobotSnapshot snapshot) {
         archive = new BootArchive(snapshot.getArchivedBoots());
+        timeline = new ModelTimeline(snapshot.getModelChanges());
+        hasOtherSites = snapshot.getHasOtherSites();
         for (RobotSnapshot.Boot bootSnapshot : snapshot.getBootsList()) {
             BootState boot = new BootState(bootSnapshot);
             boots.add(boot);
@@ -62,6 +73,10 @@ final class RobotState {
         return boot;
     }
 
+    boolean hasBoot(long bootId) {
+        return boots.stream().anyMatch(boot -> boot.id == bootId) || archive.findBoot(bootId) >= 0;
+    }
+
     boolean canStoreRange(BootState boot, long first, long last) {
         return rangeCount < MAX_RANGE_COUNT || boot.storedSequences.overlapsRange(first - 1, last + 1);
     }
@@ -76,10 +91,12 @@ final class RobotState {
         rows.set(slot, Field.TAIL_NEXT_SEQUENCE, boot.storedSequences.getLastOrZero() + 1);
     }
 
-    void setCurrentBoot(BootState boot) {
+    void setCurrentBoot(BootState boot, long arrivalMillis) {
         if (currentBoot != null) {
+            currentBoot.lastSeenMillis = rows.get(slot, Field.LAST_SEEN_MILLIS);
             currentBoot.summarySequence = rows.get(slot, Field.SUMMARY_SEQUENCE);
         }
+        boot.firstSeenMillis = Math.min(boot.firstSeenMillis, arrivalMillis);
         currentBoot = boot;
         rows.set(slot, Field.CONNECTION, RobotRows.CONNECTED);
         rows.set(slot, Field.CURRENT_BOOT_ID, boot.id);
@@ -94,6 +111,20 @@ final class RobotState {
     @Nullable
     RobotStatus getStatus() {
         return currentBoot == null ? null : currentBoot.status;
+    }
+
+    /** Returns the statuses of other agents that report under this robot's name. */
+    List<RobotStatus> listConcurrentStatuses() {
+        BootState current = currentBoot;
+        if (current == null || boots.size() == 1) {
+            return List.of();
+        }
+        long cutoffMillis = Math.max(
+                current.firstSeenMillis, rows.get(slot, Field.LAST_SEEN_MILLIS) - CONCURRENT_BOOT_TIMEOUT_MILLIS);
+        return boots.stream()
+                .filter(boot -> boot.id != current.id && boot.lastSeenMillis - MAX_OVERTAKING_MILLIS > cutoffMillis)
+                .flatMap(boot -> Stream.ofNullable(boot.status))
+                .toList();
     }
 
     OptionalLong getLastSeenMillis() {
@@ -111,8 +142,11 @@ final class RobotState {
     }
 
     RobotSnapshot createSnapshot() {
-        RobotSnapshot.Builder snapshot =
-                RobotSnapshot.newBuilder().setName(name).setArchivedBoots(archive.records());
+        RobotSnapshot.Builder snapshot = RobotSnapshot.newBuilder()
+                .setName(name)
+                .setArchivedBoots(archive.records())
+                .setModelChanges(timeline.encoded())
+                .setHasOtherSites(hasOtherSites);
         boots.forEach(boot -> snapshot.addBoots(boot.toSnapshot()));
         return snapshot.build();
     }

@@ -7,6 +7,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,8 @@ final class RobotTable {
     private @Nullable RobotState[] robotsById = {};
     private int[] slotsById = {};
     private List<RobotState> identifiedRobots = List.of();
+    private RobotGroups groups = new RobotGroups(List.of());
+    private final BitSet slotsWithOtherSites = new BitSet();
 
     RobotTable(RobotRows rows) {
         this.rows = rows;
@@ -49,11 +53,31 @@ final class RobotTable {
         for (int index = 0; index < robotCount; index++) {
             RobotState robot = findOrAddRobot(inventory.getRobotNames(index));
             robot.id = inventory.getRobotIds(index);
+            if (robot.slot != RobotRows.NO_SLOT
+                    && robot.cohortId != RobotState.NO_COHORT
+                    && robot.cohortId != inventory.getRobotCohortIds(index)) {
+                getRobotForChange(robot.slot).hasOtherSites = true;
+            }
             robot.cohortId = inventory.getRobotCohortIds(index);
             slotsById[robot.id] = robot.slot;
             robotsById[robot.id] = robot;
             identifiedRobots.add(robot);
         }
+        groups = new RobotGroups(identifiedRobots);
+    }
+
+    RobotGroups getGroups() {
+        return groups;
+    }
+
+    /** Returns the robot that has {@code bootId}, whose reports come from the site of {@code siteCohortIds}. */
+    Optional<RobotState> findBootOwner(long bootId, List<Integer> siteCohortIds) {
+        refreshSnapshots();
+        return Stream.concat(
+                        siteCohortIds.stream().flatMap(cohortId -> groups.listRobots(cohortId).stream()),
+                        slotsWithOtherSites.stream().mapToObj(this::getRobot))
+                .filter(robot -> robot.hasBoot(bootId))
+                .findFirst();
     }
 
     /** Returns the slot for a frame of {@code robotId}, or {@link RobotRows#NO_SLOT} for an unknown id. */
@@ -80,6 +104,7 @@ final class RobotTable {
 
     RobotState getRobotForChange(int slot) {
         changedSlots.set(slot);
+        groups.markChanged(getRobot(slot));
         return getRobot(slot);
     }
 
@@ -94,8 +119,10 @@ final class RobotTable {
 
     /** Runs after each entry, so that a capture does not stall for all robots that a rollout has changed. */
     void refreshSnapshots() {
-        changedSlots.stream()
-                .forEach(slot -> snapshotsBySlot.set(slot - 1, getRobot(slot).createSnapshot()));
+        changedSlots.stream().forEach(slot -> {
+            snapshotsBySlot.set(slot - 1, getRobot(slot).createSnapshot());
+            slotsWithOtherSites.set(slot, getRobot(slot).hasOtherSites);
+        });
         changedSlots.clear();
     }
 

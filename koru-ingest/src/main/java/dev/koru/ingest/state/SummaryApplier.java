@@ -1,6 +1,5 @@
 package dev.koru.ingest.state;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.ingest.state.RobotRows.Field;
 import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.SummaryBatchWriter;
@@ -100,7 +99,7 @@ final class SummaryApplier {
                         || arrivalMillis >= robotRows.get(slot, Field.LAST_SEEN_MILLIS)
                         || robotRows.get(slot, Field.CONNECTION) == RobotRows.NEVER_CONNECTED);
         if (change.hasStatus() || !robotRows.isCurrentBoot(slot, bootId)) {
-            BootState boot = updateBoot(state.robots.getRobotForChange(slot), bootId, change, isLatestFrame);
+            BootState boot = updateBoot(row, change, isLatestFrame);
             if (boot == null) {
                 return false;
             }
@@ -108,6 +107,9 @@ final class SummaryApplier {
                 boot.summarySequence = applySummary(row, boot.summarySequence);
                 return true;
             }
+        }
+        if (!isLatestFrame || !sameGateway || robotRows.get(slot, Field.CONNECTION) != RobotRows.CONNECTED) {
+            state.robots.getGroups().markChanged(state.robots.getRobot(slot));
         }
         if (isLatestFrame) {
             robotRows.set(slot, Field.CONNECTION, RobotRows.CONNECTED);
@@ -120,9 +122,9 @@ final class SummaryApplier {
         return true;
     }
 
-    private static @Nullable BootState updateBoot(
-            RobotState robot, long bootId, SummaryBatch.ConnectionChange change, boolean isLatestFrame) {
-        BootState boot = robot.useBoot(bootId);
+    private @Nullable BootState updateBoot(int row, SummaryBatch.ConnectionChange change, boolean isLatestFrame) {
+        RobotState robot = state.robots.getRobotForChange(slots[row]);
+        BootState boot = robot.useBoot(columns.getLong(row, SummaryColumn.BOOT_ID));
         if (boot == null) {
             return null;
         }
@@ -131,7 +133,11 @@ final class SummaryApplier {
             boot.status = change.getStatus();
         }
         if (isLatestFrame) {
-            robot.setCurrentBoot(boot);
+            robot.setCurrentBoot(boot, getArrivalMillis(row));
+        }
+        if (isLatestFrame && change.hasStatus() && boot.status != null) {
+            robot.timeline = robot.timeline.withCurrentModel(
+                    state.toEpochSeconds(getArrivalMillis(row)), boot.status.getRunningModelId());
         }
         return boot;
     }
@@ -151,13 +157,16 @@ final class SummaryApplier {
     }
 
     private boolean scoreSummary(int row) {
-        int flags = columns.getInt(row, SummaryColumn.EVENT_FLAGS);
+        int flags = columns.getInt(row, SummaryColumn.FLAGS);
         return state.monitor.addSummary(
                 columns.getInt(row, SummaryColumn.ROBOT_ID),
                 getArrivalMillis(row) - Integer.toUnsignedLong(columns.getInt(row, SummaryColumn.AGE_MILLIS)),
                 columns.getInt(row, SummaryColumn.WORKING_MILLIS),
                 batch.getModelIds(columns.getInt(row, SummaryColumn.MODEL_INDEX)),
-                columns.getInt(row, SummaryColumn.TAKEOVER_COUNT),columns.getInt(row, SummaryColumn.STUCK_COUNT),columns.getInt(row, SummaryColumn.SAFETY_STOP_COUNT),columns.getInt(row, SummaryColumn.PICK_FAILURE_COUNT),
+                columns.getInt(row, SummaryColumn.TAKEOVER_COUNT),
+                columns.getInt(row, SummaryColumn.STUCK_COUNT),
+                columns.getInt(row, SummaryColumn.SAFETY_STOP_COUNT),
+                columns.getInt(row, SummaryColumn.PICK_FAILURE_COUNT),
                 columns.getInt(row, SummaryColumn.PICK_ATTEMPT_COUNT),
                 (flags & SummaryBatchWriter.CRASH_FLAG) != 0);
     }

@@ -1,8 +1,5 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.protocol.report.MetricNames;
-import dev.koru.protocol.report.MetricReading;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,8 @@ import dev.koru.ingest.IngestOptions;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.StoredReport;
 import java.io.IOException;
@@ -32,7 +31,8 @@ class SegmentEncoderTest {
     void restoresExtremeValuesInStreamOrder(@ForAll List<Long> values) throws IOException {
         OpenSegment segment = new OpenSegment();
         List<ReportStream> streams = IntStream.range(0, 4)
-                .mapToObj(index -> new ReportStream("róbot-" + index, "site", -index, Long.MIN_VALUE, MetricNames.EMPTY))
+                .mapToObj(
+                        index -> new ReportStream("róbot-" + index, "site", -index, Long.MIN_VALUE, MetricNames.EMPTY))
                 .toList();
         streams.forEach(stream -> segment.addStream(streams.indexOf(stream), stream));
         List<StoredReport> expected = new ArrayList<>();
@@ -76,7 +76,8 @@ class SegmentEncoderTest {
             byte[] corrupt = file.clone();
             corrupt[bit / 8] ^= (byte) (1 << (bit % 8));
             byte[] truncated = Arrays.copyOf(file, bit / 8);
-            assertThatThrownBy(() -> new SegmentReader(corrupt, ReportFilter.ALL, 0)).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> new SegmentReader(corrupt, ReportFilter.ALL, 0))
+                    .isInstanceOf(IOException.class);
             assertThatThrownBy(() -> new SegmentReader(truncated, ReportFilter.ALL, 0))
                     .isInstanceOf(IOException.class);
         }
@@ -95,7 +96,8 @@ class SegmentEncoderTest {
     void storesTwelveMetricsInThirteenBytes() {
         SegmentRows rows = createJitteredRows(42_000, IngestOptions.DEFAULT.segmentBytes(), 8);
 
-        assertThat((double) SegmentEncoder.encodeSegment(rows).length / rows.getReportCount()).isLessThan(13);
+        assertThat((double) SegmentEncoder.encodeSegment(rows).length / rows.getReportCount())
+                .isLessThan(13);
     }
 
     static SegmentRows createJitteredRows(int robotCount, int sizeBytes) {
@@ -107,7 +109,9 @@ class SegmentEncoderTest {
         return IntStream.range(0, valueCount)
                 .mapToObj(index -> MetricReading.ofValue(
                         "latency_" + index,
-                        20 * Math.pow(10, (double) index / valueCount) * Math.exp(0.3 * random.nextGaussian())
+                        20
+                                * Math.pow(10, (double) index / valueCount)
+                                * Math.exp(0.3 * random.nextGaussian())
                                 * (random.nextInt(100) == 0 ? 5 * Math.pow(10, random.nextDouble()) : 1)))
                 .toList();
     }
@@ -115,15 +119,17 @@ class SegmentEncoderTest {
     /** One report per robot and second, with random jitter in the arrival time, the age and the interval. */
     private static SegmentRows createJitteredRows(int robotCount, int sizeBytes, int valueCount) {
         SplittableRandom random = new SplittableRandom(5);
-        MetricNames names = MetricNames.EMPTY.withNamesOf(TestFleet.createReport(1).withReadings(drawValues(valueCount, random)));
+        MetricNames names =
+                MetricNames.EMPTY.withNamesOf(TestFleet.createReport(1).withReadings(drawValues(valueCount, random)));
         OpenSegment segment = new OpenSegment();
         List<Integer> robotIds =
                 new ArrayList<>(IntStream.range(0, robotCount).boxed().toList());
         Collections.shuffle(robotIds, new Random(5));
         robotIds.forEach(robot -> segment.addStream(
                 robot,
-                new ReportStream("robot-" + robot, "site-" + robot / 135, random.nextLong(), TestFleet.KNOWN_GOOD_ID, names)));
-        for (int row = 0; segment.getSizeBytes() < sizeBytes; row++) {
+                new ReportStream(
+                        "robot-" + robot, "site-" + robot / 135, random.nextLong(), TestFleet.KNOWN_GOOD_ID, names)));
+        for (int row = 0; !segment.isFull(sizeBytes); row++) {
             int robot = row % robotCount;
             HealthReport report = new HealthReport(
                     random.nextInt(998, 1003),
@@ -132,7 +138,8 @@ class SegmentEncoderTest {
                     0,
                     random.nextInt(3600) == 0 ? 1 : 0,
                     0,
-                    random.nextInt(6) == 0 ? 1 : 0, drawValues(valueCount, random));
+                    random.nextInt(6) == 0 ? 1 : 0,
+                    drawValues(valueCount, random));
             EncodedBlock block = new EncodedBlock(
                     100_000 + 31L * robotIds.get(robot) + row / robotCount,
                     1,

@@ -1,16 +1,16 @@
 package dev.koru.ingest.state;
-import dev.koru.protocol.FeatureLevels;
-import dev.koru.consensus.UnreadableDataException;
-import com.google.protobuf.UnknownFieldSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import dev.koru.consensus.SnapshotWriter;
+import dev.koru.consensus.UnreadableDataException;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.StoredReport;
@@ -49,7 +49,7 @@ class PartitionStateMachineTest {
         SplittableRandom random = new SplittableRandom(seed);
         TestPartition partition = new TestPartition();
         EntryParser validator = new EntryParser();
-for (int step = 1; step <= 1000; step++) {
+        for (int step = 1; step <= 1000; step++) {
             PartitionEntry.Builder entry = createRandomEntry(random, step);
             Batch.Builder batch =
                     entry.hasReportBatch() ? entry.getReportBatchBuilder() : entry.getSummaryBatchBuilder();
@@ -58,7 +58,8 @@ for (int step = 1; step <= 1000; step++) {
             batch.setBody(
                     ByteString.copyFrom(body, 0, random.nextInt(10) == 0 ? random.nextInt(body.length) : body.length));
             try {
-                validator.validateEntry(entry.setFeatureLevel(FeatureLevels.MIN_WRITTEN).build());
+                validator.validateEntry(
+                        entry.setFeatureLevel(FeatureLevels.MIN_WRITTEN).build());
             } catch (IllegalArgumentException refusal) {
                 continue;
             }
@@ -137,14 +138,17 @@ for (int step = 1; step <= 1000; step++) {
         TestPartition partition = new TestPartition();
         byte[] expected = partition.writeSnapshot();
         partition.clockMillis += 1000;
-        UnknownFieldSet unknownBody = UnknownFieldSet.newBuilder().mergeLengthDelimitedField(99, ByteString.EMPTY).build();
+        UnknownFieldSet unknownBody = UnknownFieldSet.newBuilder()
+                .mergeLengthDelimitedField(99, ByteString.EMPTY)
+                .build();
 
         assertThat(List.of(
                         PartitionEntry.newBuilder().setFeatureLevel(FeatureLevels.MAX_SUPPORTED + 1),
                         PartitionEntry.newBuilder().setUnknownFields(unknownBody),
                         PartitionEntry.newBuilder().setReportBatch(Batch.getDefaultInstance()),
                         PartitionEntry.newBuilder().setSummaryBatch(Batch.getDefaultInstance())))
-                .allSatisfy(entry -> assertThatThrownBy(() -> partition.applyEntry(entry)).isInstanceOf(UnreadableDataException.class));
+                .allSatisfy(entry -> assertThatThrownBy(() -> partition.applyEntry(entry))
+                        .isInstanceOf(UnreadableDataException.class));
         assertThat(partition.writeSnapshot()).isEqualTo(expected);
     }
 

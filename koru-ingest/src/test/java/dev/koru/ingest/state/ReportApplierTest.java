@@ -8,7 +8,9 @@ import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.protocol.report.BlockTotals;
+import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.ReportBatchWriter;
+import dev.koru.protocol.wire.MetricTotal;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportCounts;
@@ -17,6 +19,7 @@ import dev.koru.protocol.wire.TotalsQuery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -141,6 +144,56 @@ class ReportApplierTest {
         assertThat(partition.applyReports(createReportFrame(0, 1, 2)).acceptedCount())
                 .isEqualTo(2);
         assertThat(partition.getCounts().getReportCount()).isEqualTo(7);
+    }
+
+    @Test
+    void countsTheSpoolOfACopiedDiskImageOnce() throws IOException {
+        partition.applyReports(createReportFrame(0, 1, 3));
+        for (int robotId : new int[] {50, 1, 60}) {
+            ReportRow.Builder neverSent =
+                    createReportFrame(0, 1, 4).setRobotId(robotId).setBootId(robotId);
+            neverSent.getBlockBuilder().setBootId(77);
+            partition.applyReports(
+                    createReportFrame(0, 1, 5).setRobotId(robotId).setBootId(robotId), neverSent);
+            partition.restartFromSnapshot();
+        }
+
+        assertThat(partition.getCounts().getReportCount()).isEqualTo(9);
+        assertThat(partition.readReports())
+                .filteredOn(report -> report.getRobotName().equals("robot-0"))
+                .hasSize(5);
+    }
+
+    @Test
+    void storesAndSumsReadingsWhileTheirNamesChange() throws IOException {
+        SplittableRandom random = new SplittableRandom(7);
+        List<MetricReading> expected = new ArrayList<>();
+        for (int sequence = 1; sequence <= 1000; sequence++) {
+            List<MetricReading> readings = List.of(
+                    MetricReading.ofValue("value_" + random.nextInt(3), random.nextInt(-999, 1000)),
+                    MetricReading.ofCount("collision_count", 100 * sequence));
+            partition.applyReports(TestFleet.createReadingFrame(12, sequence, readings));
+            expected.addAll(readings);
+        }
+        partition.restartFromSnapshot();
+
+        assertThat(partition.readReports().stream()
+                        .sorted(Comparator.comparingLong(StoredReport::getSequence))
+                        .flatMap(report -> report.getReadingsList().stream())
+                        .map(reading -> new MetricReading(reading.getName(), reading.getCounter(), reading.getValue())))
+                .isEqualTo(expected);
+        assertThat(partition
+                        .getRobots()
+                        .getTotals(TotalsQuery.newBuilder().setSiteId(1).build())
+                        .getMetricsList())
+                .extracting(MetricTotal::getName, MetricTotal::getReadingCount, MetricTotal::getSum)
+                .hasSize(4)
+                .contains(tuple("collision_count", 1000L, 50_050_000.0));
+        assertThat(partition
+                        .getRobots()
+                        .getTotals(TotalsQuery.newBuilder().setSiteId(0).build())
+                        .getMetricsList())
+                .isEmpty();
     }
 
     @Test

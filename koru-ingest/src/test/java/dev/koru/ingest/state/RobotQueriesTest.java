@@ -1,7 +1,9 @@
 package dev.koru.ingest.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.protocol.wire.PartitionTotals;
@@ -10,6 +12,7 @@ import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.TotalsQuery;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +51,63 @@ class RobotQueriesTest {
                 .containsExactly(7, 8, 9);
         assertThat(listRobotIds(RobotStatusQuery.newBuilder().addAllRobotIds(List.of(9, -1, 3, 9, 5000))))
                 .containsExactly(3, 9);
+    }
+
+    @Test
+    void needsTheConfirmationOfBothAgentsThatShareAnId() {
+        RobotStatusQuery.Builder unconfirmed = RobotStatusQuery.newBuilder().setConnected(true);
+        unconfirmed.addUnconfirmedRollbacksBuilder().setModelId(20);
+        for (int second = 1; second <= 3; second++) {
+            partition.clockMillis += 1000;
+            partition.applySummaries(1, createStatusFrame(0, 1, 20).setBootId(3), createStatusFrame(0, 1, 10));
+            partition.applySummaries(
+                    1, createStatusFrame(1, 1, second < 3 ? 20 : 10).setBootId(second < 3 ? 4 : 5));
+        }
+
+        assertThat(listRobotIds(unconfirmed)).containsExactly(0);
+        assertThat(listRobotIds(unconfirmed.addExcludedRobotIds(0))).isEmpty();
+    }
+
+    @Test
+    void regroupsRobotsWhenTheirGatewayTimesOutAndReturns() {
+        RobotStatusQuery.Builder connected = RobotStatusQuery.newBuilder().setConnected(true);
+        partition.applySummaries(1, createStatusFrame(0, 1, 10));
+        partition.applySummaries(2, createStatusFrame(1, 1, 10));
+        assertThat(listRobotIds(connected)).containsExactly(0, 1);
+
+        for (int second = 0; second < 4; second++) {
+            partition.clockMillis += 1000;
+            partition.applySummaries(2);
+        }
+        assertThat(listRobotIds(connected)).containsExactly(1);
+
+        partition.applySummaries(2, createStatusFrame(1, 0, 0).clearStatus().setDisconnected(true));
+        assertThat(listRobotIds(connected)).isEmpty();
+        partition.applySummaries(1);
+        assertThat(listRobotIds(connected)).containsExactly(0);
+    }
+
+    @Test
+    void datesAnOfflineRevertByItsLateReports() throws IOException {
+        partition.applySummaries(1, createStatusFrame(0, 1, TestFleet.CANDIDATE_ID));
+        partition.clockMillis = 600_000;
+        partition.applySummaries(1, createStatusFrame(0, 2, TestFleet.KNOWN_GOOD_ID));
+        ReportRow.Builder backlog = TestFleet.createReportFrame(0, 121, 401);
+        backlog.getBlockBuilder().setAgeMillis(80_000);
+        partition.applyReports(backlog);
+        partition.restartFromSnapshot();
+
+        assertThat(partition
+                        .getRobots()
+                        .getStatuses(RobotStatusQuery.newBuilder()
+                                .addRobotIds(0)
+                                .setLimit(1)
+                                .setIncludeModelChanges(true)
+                                .build())
+                        .getRobots(0)
+                        .getModelChangesList())
+                .extracting(RobotStatusPage.ModelChange::getEpochSeconds, RobotStatusPage.ModelChange::getModelId)
+                .containsExactly(tuple(1000L, TestFleet.CANDIDATE_ID), tuple(1120L, TestFleet.KNOWN_GOOD_ID));
     }
 
     @Test

@@ -1,6 +1,4 @@
 package dev.koru.ingest.state;
-import dev.koru.protocol.FeatureLevels;
-import dev.koru.ingest.segment.ReportFilter;
 
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
@@ -12,11 +10,13 @@ import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.ingest.segment.ReportFilter;
 import dev.koru.ingest.segment.SegmentCatalog;
 import dev.koru.ingest.segment.SegmentEncoder;
 import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentReader;
 import dev.koru.ingest.segment.SegmentSink;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ReportCounts;
 import dev.koru.protocol.wire.Stamp;

@@ -1,9 +1,8 @@
 package dev.koru.protocol.report;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
-
-import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.koru.protocol.report;
 
-import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ReportBlock;
 
 /**
@@ -19,7 +18,11 @@ public record BlockTotals(
 
     public static BlockTotals sumBlock(ReportBlock block) {
         return sumReports(
-                new ReportCursor(block.getReports().toByteArray(), 0, block.getReports().size(), MetricNames.countNames(block.getMetricNames())),
+                new ReportCursor(
+                        block.getReports().toByteArray(),
+                        0,
+                        block.getReports().size(),
+                        MetricNames.countNames(block.getMetricNames())),
                 block.getGap() ? 0 : block.getReportCount());
     }
 
@@ -27,7 +30,7 @@ public record BlockTotals(
     public static BlockTotals sumReports(ReportCursor cursor, int reportCount) {
         // Within this limit, no sum overflows.
         HealthReport.checkRange("report_count", reportCount, RobotLimits.MAX_REPORTS_PER_BLOCK);
-        
+
         int decodedCount = 0;
         int spanMillis = 0;
         int workingMillis = 0;

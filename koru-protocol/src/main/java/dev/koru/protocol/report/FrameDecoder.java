@@ -1,9 +1,9 @@
 package dev.koru.protocol.report;
 
-import dev.koru.protocol.wire.ReportFrame;
 import com.google.protobuf.ByteString;
-import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.ReportBlock;
+import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.Summary;
 
 /** The gateway's side of one connection, and the inverse of {@link FrameEncoder}. Not thread-safe. */
 public final class FrameDecoder {
@@ -24,20 +24,25 @@ public final class FrameDecoder {
      * @throws IllegalArgumentException if metric names are malformed
      */
     public ReportFrame decodeFrame(ReportFrame frame, long nowMillis) {
-        long transitMillis = frame.hasSessionMillis() ? Math.max(0, getSessionMillis(nowMillis) - frame.getSessionMillis()) : 0;
+        long transitMillis =
+                frame.hasSessionMillis() ? Math.max(0, getSessionMillis(nowMillis) - frame.getSessionMillis()) : 0;
         HealthReport.checkRange("the time in transit", transitMillis, Integer.MAX_VALUE);
         ReportFrame.Builder decoded = frame.toBuilder();
         for (int index = 0; index < frame.getSummariesCount(); index++) {
             Summary summary = frame.getSummaries(index);
-            decoded.setSummaries(index, summary.toBuilder()
-                    .setMetricNames(resolveNames(summary.getMetricNames()))
-                    .setAgeMillis((int) Math.min(Integer.MAX_VALUE, summary.getAgeMillis() + transitMillis)));
+            decoded.setSummaries(
+                    index,
+                    summary.toBuilder()
+                            .setMetricNames(resolveNames(summary.getMetricNames()))
+                            .setAgeMillis((int) Math.min(Integer.MAX_VALUE, summary.getAgeMillis() + transitMillis)));
         }
         for (int index = 0; index < frame.getBlocksCount(); index++) {
             ReportBlock block = frame.getBlocks(index);
-            decoded.setBlocks(index, block.toBuilder()
-                    .setMetricNames(resolveNames(block.getMetricNames()))
-                    .setAgeMillis(block.getAgeMillis() + transitMillis));
+            decoded.setBlocks(
+                    index,
+                    block.toBuilder()
+                            .setMetricNames(resolveNames(block.getMetricNames()))
+                            .setAgeMillis(block.getAgeMillis() + transitMillis));
         }
         return decoded.build();
     }

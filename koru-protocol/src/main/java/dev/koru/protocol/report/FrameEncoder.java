@@ -1,10 +1,10 @@
 package dev.koru.protocol.report;
 
+import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ReportBlock;
-import com.google.protobuf.ByteString;
-import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.Summary;
 
 /**
  * The agent's side of one active connection: omits metric names that the gateway already has, and stamps each frame with

@@ -16,7 +16,10 @@ public record HealthReport(
         readings = List.copyOf(readings);
         checkRange("the number of readings", readings.size(), RobotLimits.MAX_READINGS_PER_REPORT);
         if (readings.size() > MetricNames.MAX_COUNT) {
-            checkRange("the number of metric names", readings.stream().map(MetricReading::name).distinct().count(), MetricNames.MAX_COUNT);
+            checkRange(
+                    "the number of metric names",
+                    readings.stream().map(MetricReading::name).distinct().count(),
+                    MetricNames.MAX_COUNT);
         }
         checkRange("interval_millis", intervalMillis, RobotLimits.MAX_INTERVAL_MILLIS);
         checkRange("stuck_count", stuckCount, RobotLimits.MAX_EVENT_COUNT);
@@ -27,12 +30,35 @@ public record HealthReport(
     }
 
     /** Creates a report without named metrics. */
-    public HealthReport(int intervalMillis, boolean working, int stuckCount, int safetyStopCount, int takeoverCount, int pickFailureCount, int pickAttemptCount) {
-        this(intervalMillis, working, stuckCount, safetyStopCount, takeoverCount, pickFailureCount, pickAttemptCount, List.of());
+    public HealthReport(
+            int intervalMillis,
+            boolean working,
+            int stuckCount,
+            int safetyStopCount,
+            int takeoverCount,
+            int pickFailureCount,
+            int pickAttemptCount) {
+        this(
+                intervalMillis,
+                working,
+                stuckCount,
+                safetyStopCount,
+                takeoverCount,
+                pickFailureCount,
+                pickAttemptCount,
+                List.of());
     }
 
     public HealthReport withReadings(List<MetricReading> newReadings) {
-        return new HealthReport(intervalMillis, working, stuckCount, safetyStopCount, takeoverCount, pickFailureCount, pickAttemptCount, newReadings);
+        return new HealthReport(
+                intervalMillis,
+                working,
+                stuckCount,
+                safetyStopCount,
+                takeoverCount,
+                pickFailureCount,
+                pickAttemptCount,
+                newReadings);
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code value} is between 0 and {@code maximum}. */

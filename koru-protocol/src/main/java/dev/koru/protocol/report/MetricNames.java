@@ -1,13 +1,12 @@
 package dev.koru.protocol.report;
 
-import java.util.stream.Stream;
-
+import com.google.protobuf.ByteString;
 import java.util.Collection;
-import java.util.TreeSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
-import com.google.protobuf.ByteString;
-import java.util.Collections;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The sorted names to which the readings of a block or a summary refer by index, so that an agent needs no metric
@@ -23,7 +22,9 @@ public final class MetricNames {
 
     private MetricNames(Collection<String> sortedNames) {
         names = List.copyOf(sortedNames);
-        encoded = names.isEmpty() ? ByteString.EMPTY : ByteString.copyFromUtf8((char) names.size() + String.join(",", names));
+        encoded = names.isEmpty()
+                ? ByteString.EMPTY
+                : ByteString.copyFromUtf8((char) names.size() + String.join(",", names));
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code encoded} is a result of {@link #encoded}. */
@@ -31,18 +32,21 @@ public final class MetricNames {
         if (encoded.isEmpty()) {
             return EMPTY;
         }
-        SortedSet<String> names = new TreeSet<>(List.of(encoded.substring(1).toStringUtf8().split(",", MAX_COUNT)));
+        SortedSet<String> names =
+                new TreeSet<>(List.of(encoded.substring(1).toStringUtf8().split(",", MAX_COUNT)));
         names.forEach(MetricNames::checkName);
         MetricNames parsed = new MetricNames(names);
         if (!parsed.encoded.equals(encoded)) {
-            throw new IllegalArgumentException("metric_names is not a sorted list of " + countNames(encoded) + " distinct names");
+            throw new IllegalArgumentException(
+                    "metric_names is not a sorted list of " + countNames(encoded) + " distinct names");
         }
         return parsed;
     }
 
     /** Parses the lists of a batch or a segment. They are numbered from 1, and element 0 of the result is empty. */
     public static List<MetricNames> parseTable(List<ByteString> encodedLists) {
-        return Stream.concat(Stream.of(EMPTY), encodedLists.stream().map(MetricNames::parseNames)).toList();
+        return Stream.concat(Stream.of(EMPTY), encodedLists.stream().map(MetricNames::parseNames))
+                .toList();
     }
 
     /** Returns the size of a valid list without parsing it. */

@@ -5,7 +5,8 @@ public record MetricReading(String name, boolean isCounter, double value) {
     public MetricReading {
         MetricNames.checkName(name);
         if (isCounter && !(value >= 0 && value <= RobotLimits.MAX_EVENT_COUNT && value == Math.rint(value))) {
-            throw new IllegalArgumentException(name + " is " + value + ", expected an integer from 0 to " + RobotLimits.MAX_EVENT_COUNT);
+            throw new IllegalArgumentException(
+                    name + " is " + value + ", expected an integer from 0 to " + RobotLimits.MAX_EVENT_COUNT);
         }
         if (!Double.isFinite(value)) {
             throw new IllegalArgumentException(name + " is " + value + ", expected a finite number");

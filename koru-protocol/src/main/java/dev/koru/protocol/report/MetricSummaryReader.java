@@ -29,7 +29,11 @@ public final class MetricSummaryReader {
                 listener.onCounter(MetricTag.getNameIndex(tag), count);
             } else if (count > 0) {
                 double maximum = ValueCodec.decodeValue(fields.readValueCode());
-                listener.onValues(MetricTag.getNameIndex(tag), count, maximum, count > 1 ? ValueCodec.decodeValue(fields.readValueCode()) : maximum);
+                listener.onValues(
+                        MetricTag.getNameIndex(tag),
+                        count,
+                        maximum,
+                        count > 1 ? ValueCodec.decodeValue(fields.readValueCode()) : maximum);
             }
         }
     }

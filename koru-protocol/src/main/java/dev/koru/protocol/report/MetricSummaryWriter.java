@@ -1,11 +1,11 @@
 package dev.koru.protocol.report;
 
-import java.util.random.RandomGenerator;
-import java.util.List;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.Summary;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * Folds the readings of consecutive reports into {@code Summary.metrics}. A counter is its {@link MetricTag} and its sum.

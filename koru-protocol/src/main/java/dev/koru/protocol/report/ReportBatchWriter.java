@@ -1,11 +1,9 @@
 package dev.koru.protocol.report;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportBatchOrBuilder;
 import dev.koru.protocol.wire.ReportBlock;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** Builds a {@link ReportBatch}. */
@@ -16,7 +14,6 @@ public final class ReportBatchWriter extends BatchWriter {
     private static final int ROW_BYTES = 24;
 
     private final ColumnWriter<ReportColumn> columns = new ColumnWriter<>(ReportColumn.class);
-    
 
     /** Returns the expected {@code reports_checksum} of {@code batch}. */
     public static int computeChecksum(ReportBatchOrBuilder batch) {
@@ -31,7 +28,7 @@ public final class ReportBatchWriter extends BatchWriter {
     }
 
     public void addBlock(int robotId, long currentBootId, int waitMillis, ReportBlock block, BlockTotals totals) {
-        
+
         columns.addRow()
                 .set(ReportColumn.ROBOT_ID, robotId)
                 .set(ReportColumn.EARLIER_BOOT, block.getBootId() == currentBootId ? 0 : 1)
@@ -65,7 +62,8 @@ public final class ReportBatchWriter extends BatchWriter {
         ReportBatch.Builder batch = ReportBatch.newBuilder()
                 .setColumns(columns.packColumns())
                 .addAllModelIds(getModelIds())
-                .addAllMetricNames(getMetricNames()).setReports(getPayload());
+                .addAllMetricNames(getMetricNames())
+                .setReports(getPayload());
         return batch.setReportsChecksum(computeChecksum(batch)).build().toByteString();
     }
 }

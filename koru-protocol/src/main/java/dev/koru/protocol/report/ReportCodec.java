@@ -1,13 +1,9 @@
 package dev.koru.protocol.report;
 
-import java.nio.ByteBuffer;
-
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -42,7 +38,7 @@ public final class ReportCodec {
     }
 
     /** {@code names} must have the names of the readings. */
-public static void append(HealthReport report, MetricNames names, ByteArrayOutputStream output) {
+    public static void append(HealthReport report, MetricNames names, ByteArrayOutputStream output) {
         int[] fields = {
             report.intervalMillis(),
             report.stuckCount(),
@@ -66,7 +62,9 @@ public static void append(HealthReport report, MetricNames names, ByteArrayOutpu
     /** Returns the reading with a {@link MetricTag}, and a count or a {@link ValueCodec} code. */
     public static MetricReading decodeReading(MetricNames names, int tag, int code) {
         String name = names.names().get(MetricTag.getNameIndex(tag));
-        return MetricTag.isCounter(tag) ? MetricReading.ofCount(name, code) : MetricReading.ofValue(name, ValueCodec.decodeValue(code));
+        return MetricTag.isCounter(tag)
+                ? MetricReading.ofCount(name, code)
+                : MetricReading.ofValue(name, ValueCodec.decodeValue(code));
     }
 
     /**

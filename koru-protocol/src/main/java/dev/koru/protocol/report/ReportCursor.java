@@ -1,8 +1,8 @@
 package dev.koru.protocol.report;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import com.google.protobuf.ByteString;
 
 /**
  * Decodes the format of {@link ReportCodec}. Malformed input and values out of range throw
@@ -12,7 +12,7 @@ public final class ReportCursor {
     private final FieldReader fields;
     private boolean hasReading;
     private boolean isCounter;
-private int readingCode;
+    private int readingCode;
 
     public ReportCursor(ByteString bytes) {
         this(bytes.toByteArray(), 0, bytes.size(), MetricNames.MAX_COUNT);
@@ -55,7 +55,9 @@ private int readingCode;
         int flags = fields.readByte();
         hasReading = (flags & ReportCodec.READINGS_FLAG) != 0;
         return new HealthReport(
-                (flags & 2) == 0 ? ReportCodec.DEFAULT_INTERVAL_MILLIS : fields.readVarint("interval_millis", RobotLimits.MAX_INTERVAL_MILLIS),
+                (flags & 2) == 0
+                        ? ReportCodec.DEFAULT_INTERVAL_MILLIS
+                        : fields.readVarint("interval_millis", RobotLimits.MAX_INTERVAL_MILLIS),
                 (flags & 1) != 0,
                 (flags & 4) == 0 ? 0 : readCount("stuck_count"),
                 (flags & 8) == 0 ? 0 : readCount("safety_stop_count"),
@@ -73,7 +75,7 @@ private int readingCode;
         int tag = fields.readTag();
         hasReading = (tag & MetricTag.HAS_NEXT) != 0;
         isCounter = MetricTag.isCounter(tag);
-readingCode = isCounter ? readCount("a counter") : fields.readValueCode();
+        readingCode = isCounter ? readCount("a counter") : fields.readValueCode();
         return tag & ~MetricTag.HAS_NEXT;
     }
 

@@ -11,7 +11,7 @@ public final class SummaryBatchWriter extends BatchWriter {
     public static final int CRASH_FLAG = 16;
 
     public static final int STOPPED_FLAG = 32;
-public static final int UNCLEAN_RESTART_FLAG = 64;
+    public static final int UNCLEAN_RESTART_FLAG = 64;
 
     private static final int ROW_BYTES = 24;
 
@@ -48,7 +48,9 @@ public static final int UNCLEAN_RESTART_FLAG = 64;
     @Override
     public ByteString finishBatch() {
         return batch.setColumns(columns.packColumns())
-                .addAllModelIds(getModelIds()).addAllMetricNames(getMetricNames()).setMetrics(getPayload())
+                .addAllModelIds(getModelIds())
+                .addAllMetricNames(getMetricNames())
+                .setMetrics(getPayload())
                 .build()
                 .toByteString();
     }
@@ -68,7 +70,10 @@ public static final int UNCLEAN_RESTART_FLAG = 64;
                 .set(SummaryColumn.WORKING_MILLIS, summary.getWorkingMillis())
                 .set(SummaryColumn.PICK_ATTEMPT_COUNT, summary.getPickAttemptCount())
                 .set(
-                        SummaryColumn.FLAGS, (summary.getCrashed() || summary.getSelfReverted() ? CRASH_FLAG : 0) | (summary.getStopped() ? STOPPED_FLAG : 0) | (summary.getUncleanRestart() ? UNCLEAN_RESTART_FLAG : 0))
+                        SummaryColumn.FLAGS,
+                        (summary.getCrashed() || summary.getSelfReverted() ? CRASH_FLAG : 0)
+                                | (summary.getStopped() ? STOPPED_FLAG : 0)
+                                | (summary.getUncleanRestart() ? UNCLEAN_RESTART_FLAG : 0))
                 .set(SummaryColumn.INTERVAL_MILLIS, summary.getIntervalMillis())
                 .set(SummaryColumn.TAKEOVER_COUNT, summary.getTakeoverCount())
                 .set(SummaryColumn.STUCK_COUNT, summary.getStuckCount())

@@ -1,8 +1,8 @@
 package dev.koru.protocol.report;
 
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,8 @@ public final class TagCache<T> {
     public T resolveTag(int tag) {
         T value = values.get(tag);
         if (value == null) {
-            value = resolver.apply(new MetricKey(names.names().get(MetricTag.getNameIndex(tag)), MetricTag.isCounter(tag)));
+            value = resolver.apply(
+                    new MetricKey(names.names().get(MetricTag.getNameIndex(tag)), MetricTag.isCounter(tag)));
             values.set(tag, value);
         }
         return value;

@@ -1,9 +1,8 @@
 package dev.koru.protocol.report;
-import java.util.stream.DoubleStream;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /**
  * Stores a measured value in 16 bits, as three significant decimal digits with a magnitude from 1e-18 to 9.99e17. A value
@@ -18,9 +17,12 @@ public final class ValueCodec {
     static final int MAX_CODE = CODES_PER_DECADE * DECADE_COUNT;
 
     /** Each of these is an exact double. */
-    private static final double[] POWERS_OF_TEN = DoubleStream.iterate(1, power -> 10 * power).limit(1 - MIN_EXPONENT).toArray();
+    private static final double[] POWERS_OF_TEN =
+            DoubleStream.iterate(1, power -> 10 * power).limit(1 - MIN_EXPONENT).toArray();
 
-    private static final double[] DECADE_STARTS = IntStream.range(0, DECADE_COUNT).mapToDouble(decade -> decodeValue(1 + decade * CODES_PER_DECADE)).toArray();
+    private static final double[] DECADE_STARTS = IntStream.range(0, DECADE_COUNT)
+            .mapToDouble(decade -> decodeValue(1 + decade * CODES_PER_DECADE))
+            .toArray();
 
     private ValueCodec() {}
 
@@ -41,7 +43,9 @@ public final class ValueCodec {
             return 0;
         }
         int offset = Math.abs(code) - 1;
-        return Math.copySign(scaleValue(MIN_DIGITS + offset % CODES_PER_DECADE, MIN_EXPONENT + offset / CODES_PER_DECADE), (double) code);
+        return Math.copySign(
+                scaleValue(MIN_DIGITS + offset % CODES_PER_DECADE, MIN_EXPONENT + offset / CODES_PER_DECADE),
+                (double) code);
     }
 
     private static double scaleValue(double value, int exponent) {

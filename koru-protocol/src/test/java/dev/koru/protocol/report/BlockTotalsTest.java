@@ -15,12 +15,14 @@ class BlockTotalsTest {
 
     @Test
     void sumsEachField() {
-        assertThat(BlockTotals.sumReports(new ReportCursor(REPORTS), 2)).isEqualTo(new BlockTotals(1000, 300, 11, 22, 33, 44, 100_005));
+        assertThat(BlockTotals.sumReports(new ReportCursor(REPORTS), 2))
+                .isEqualTo(new BlockTotals(1000, 300, 11, 22, 33, 44, 100_005));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {-1, 0, 1, 3})
     void refusesWrongReportCount(int reportCount) {
-        assertThatIllegalArgumentException().isThrownBy(() -> BlockTotals.sumReports(new ReportCursor(REPORTS), reportCount));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> BlockTotals.sumReports(new ReportCursor(REPORTS), reportCount));
     }
 }

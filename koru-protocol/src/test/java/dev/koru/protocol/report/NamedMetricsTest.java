@@ -1,28 +1,31 @@
 package dev.koru.protocol.report;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.koru.protocol.wire.ReportBlock;
-import java.math.MathContext;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import java.math.BigDecimal;
-import dev.koru.protocol.wire.Acknowledgement;
-import java.util.List;
-import dev.koru.protocol.wire.ReportFrame;
-import java.util.HashMap;
-import java.util.stream.Stream;
-import dev.koru.protocol.wire.Summary;
-import java.util.SplittableRandom;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.within;
-import static org.assertj.core.api.Assertions.entry;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.entry;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.ReportBlock;
+import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.Summary;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NamedMetricsTest {
     private static final HealthReport PLAIN_REPORT = new HealthReport(1000, true, 0, 0, 1, 0, 2);
     private static final HealthReport REPORT = PLAIN_REPORT.withReadings(List.of(
-            MetricReading.ofValue("cycle_time", 4.2), MetricReading.ofCount("collision_count", 300), MetricReading.ofValue("cycle_time", -17)));
+            MetricReading.ofValue("cycle_time", 4.2),
+            MetricReading.ofCount("collision_count", 300),
+            MetricReading.ofValue("cycle_time", -17)));
     private static final MetricNames NAMES = MetricNames.EMPTY.withNamesOf(REPORT);
 
     @Test
@@ -30,7 +33,9 @@ class NamedMetricsTest {
         for (int code = -ValueCodec.MAX_CODE + 1; code <= ValueCodec.MAX_CODE; code++) {
             double value = ValueCodec.decodeValue(code);
             assertThat(ValueCodec.encodeValue(value)).isEqualTo(code);
-            assertThat(value).isGreaterThan(ValueCodec.decodeValue(code - 1)).isEqualTo(new BigDecimal(value, new MathContext(3)).doubleValue());
+            assertThat(value)
+                    .isGreaterThan(ValueCodec.decodeValue(code - 1))
+                    .isEqualTo(new BigDecimal(value, new MathContext(3)).doubleValue());
         }
     }
 
@@ -52,7 +57,9 @@ class NamedMetricsTest {
 
     @Test
     void refusesABlockWhoseReadingsHaveNoName() {
-        assertThatIllegalArgumentException().isThrownBy(() -> BlockTotals.sumBlock(createBlock().clearMetricNames().build()));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() ->
+                        BlockTotals.sumBlock(createBlock().clearMetricNames().build()));
     }
 
     @Test
@@ -84,9 +91,13 @@ class NamedMetricsTest {
     void sendsNamesOncePerConnection() {
         FrameEncoder encoder = new FrameEncoder(0);
         FrameDecoder decoder = new FrameDecoder(0);
-        decoder.decodeFrame(encoder.finishFrame(ReportFrame.newBuilder().addBlocks(createBlock()), 0).build(), 0);
+        decoder.decodeFrame(
+                encoder.finishFrame(ReportFrame.newBuilder().addBlocks(createBlock()), 0)
+                        .build(),
+                0);
 
-        ReportFrame second = encoder.finishFrame(ReportFrame.newBuilder().addBlocks(createBlock()), 0).build();
+        ReportFrame second = encoder.finishFrame(ReportFrame.newBuilder().addBlocks(createBlock()), 0)
+                .build();
 
         assertThat(second.getBlocks(0).getMetricNames()).isEmpty();
         assertThat(decoder.decodeFrame(second, 0).getBlocks(0).getMetricNames()).isEqualTo(NAMES.encoded());
@@ -96,17 +107,27 @@ class NamedMetricsTest {
     void addsTheTimeOnASlowUplinkToTheAges() {
         FrameEncoder encoder = new FrameEncoder(500_000);
         FrameDecoder decoder = new FrameDecoder(1000);
-        encoder.onAcknowledgement(Acknowledgement.newBuilder().setSessionMillis(decoder.getSessionMillis(9000)).build(), 507_000);
-        ReportFrame.Builder frame = ReportFrame.newBuilder().addSummaries(Summary.newBuilder().setAgeMillis(5)).addBlocks(createBlock().setAgeMillis(7));
+        encoder.onAcknowledgement(
+                Acknowledgement.newBuilder()
+                        .setSessionMillis(decoder.getSessionMillis(9000))
+                        .build(),
+                507_000);
+        ReportFrame.Builder frame = ReportFrame.newBuilder()
+                .addSummaries(Summary.newBuilder().setAgeMillis(5))
+                .addBlocks(createBlock().setAgeMillis(7));
 
-        ReportFrame decoded = decoder.decodeFrame(encoder.finishFrame(frame, 508_000).build(), 30_000);
+        ReportFrame decoded =
+                decoder.decodeFrame(encoder.finishFrame(frame, 508_000).build(), 30_000);
 
         assertThat(decoded.getSummaries(0).getAgeMillis()).isEqualTo(20_005);
         assertThat(decoded.getBlocks(0).getAgeMillis()).isEqualTo(20_007);
     }
 
     private static ReportBlock.Builder createBlock() {
-        return ReportBlock.newBuilder().setReportCount(1).setReports(ReportCodec.encode(List.of(REPORT), NAMES)).setMetricNames(NAMES.encoded());
+        return ReportBlock.newBuilder()
+                .setReportCount(1)
+                .setReports(ReportCodec.encode(List.of(REPORT), NAMES))
+                .setMetricNames(NAMES.encoded());
     }
 
     private static Map<String, Double> drainSums(MetricSummaryWriter writer) {

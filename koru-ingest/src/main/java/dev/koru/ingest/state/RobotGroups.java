@@ -1,0 +1,90 @@
+package dev.koru.ingest.state;
+
+import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.Stamp;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups each cohort's robots by the state that status queries filter on, so that a query examines one robot per group.
+ * A cohort is regrouped only when it is read after a change. This is derived data, and no part of a snapshot.
+ */
+final class RobotGroups {
+    private final Map<Integer, Cohort> cohorts = new TreeMap<>();
+
+    /** {@code ownId} separates a robot whose state has more parts than these. */
+    private record Key(
+            boolean connected,
+            long modelId,
+            int condition,
+            @Nullable Stamp confirmedStamp,
+            int ownId) {}
+
+    private static final class Cohort {
+        final List<RobotState> robots = new ArrayList<>();
+        Collection<List<RobotState>> groups = List.of();
+        long gatewayVersion;
+    }
+
+    RobotGroups(List<RobotState> robots) {
+        for (RobotState robot : robots) {
+            if (robot.cohortId != RobotState.NO_COHORT) {
+                cohorts.computeIfAbsent(robot.cohortId, absent -> new Cohort())
+                        .robots
+                        .add(robot);
+            }
+        }
+    }
+
+    Set<Integer> getCohortIds() {
+        return cohorts.keySet();
+    }
+
+    List<RobotState> listRobots(int cohortId) {
+        Cohort cohort = cohorts.get(cohortId);
+        return cohort == null ? List.of() : cohort.robots;
+    }
+
+    void markChanged(RobotState robot) {
+        Cohort cohort = cohorts.get(robot.cohortId);
+        if (cohort != null) {
+            cohort.groups = List.of();
+        }
+    }
+
+    /** Each group is in id order. */
+    Collection<List<RobotState>> listGroups(int cohortId, GatewayWatermarks gateways) {
+        Cohort cohort = cohorts.get(cohortId);
+        if (cohort == null) {
+            return List.of();
+        }
+        if (cohort.groups.isEmpty() || cohort.gatewayVersion != gateways.getMembershipVersion()) {
+            cohort.gatewayVersion = gateways.getMembershipVersion();
+            cohort.groups = List.copyOf(cohort.robots.stream()
+                    .collect(Collectors.groupingBy(
+                            robot -> createKey(robot, gateways), LinkedHashMap::new, Collectors.toList()))
+                    .values());
+        }
+        return cohort.groups;
+    }
+
+    private static Key createKey(RobotState robot, GatewayWatermarks gateways) {
+        RobotStatus status = robot.getStatus();
+        int ownId = robot.listConcurrentStatuses().isEmpty() ? -1 : robot.id;
+        return status == null
+                ? new Key(robot.isConnected(gateways), 0, 0, null, ownId)
+                : new Key(
+                        robot.isConnected(gateways),
+                        status.getRunningModelId(),
+                        status.getConditionValue(),
+                        status.getConfirmedStamp(),
+                        ownId);
+    }
+}
