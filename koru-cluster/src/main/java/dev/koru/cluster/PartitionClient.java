@@ -1,5 +1,9 @@
 package dev.koru.cluster;
 
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import dev.koru.runtime.DeadlineTimer;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
@@ -18,16 +22,19 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An ordered request stream to the leader of one partition, on its own connection. After a failure it finds the new
- * leader and resends the unanswered requests in order, so requests must be idempotent. The caller bounds the number of
+ * An ordered request stream to the leader of one partition, on its own connection. While the leader is late, it asks
+ * all replicas at once who leads. A new leader gets the unanswered requests in order, so requests must be idempotent. The caller bounds the number of
  * unanswered requests. Call it on its event loop; futures complete there.
  */
 public final class PartitionClient {
-    private static final Duration PROBE_PERIOD = Duration.ofMillis(250);
-    /** The connection is replaced after this many probe periods without any response. */
-    private static final int MAX_SILENT_PERIODS = 5;
+    private static final Duration CHECK_PERIOD = Duration.ofMillis(50);
 
-    private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+    /** The search starts after this many periods without an answered request, which is before any election can end. */
+    private static final int SEARCH_PERIODS = 6;
+
+    /** A connection is replaced after this many periods of a search without any message. */
+    private static final int MAX_SILENT_PERIODS = 40;
+
     private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(500);
 
     private record PendingRequest(
@@ -37,15 +44,19 @@ public final class PartitionClient {
     private final EventLoop eventLoop;
     private final int partitionId;
     private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
-    private @Nullable Attempt attempt;
+    private final Map<String, Link> links = new TreeMap<>();
+private final DeadlineTimer checkTimer;
+private @Nullable Link leader;
+private int unansweredPeriods;
     private long lastRequestId;
-    private String targetName = "";
+    
     private String leaderHint = "";
 
     public PartitionClient(NodeContext context, EventLoop eventLoop, int partitionId) {
         this.context = context;
         this.eventLoop = eventLoop;
         this.partitionId = partitionId;
+checkTimer = new DeadlineTimer(eventLoop, this::checkProgress);
     }
 
     /**
@@ -58,10 +69,11 @@ public final class PartitionClient {
         PendingRequest request = new PendingRequest(factory, new CompletableFuture<>());
         pendingRequests.put(requestId, request);
         request.response.whenComplete((response, failure) -> pendingRequests.remove(requestId));
-        if (attempt == null) {
-            connect();
-        } else if (attempt.leaderFound) {
-            attempt.transmit(requestId, request);
+        if (leader != null) {
+            leader.transmit(requestId, request);
+        }
+        if (!checkTimer.isPending()) {
+            checkProgress();
         }
         return request.response;
     }
@@ -77,65 +89,81 @@ public final class PartitionClient {
         return response;
     }
 
-    private void connect() {
-        attempt = null;
+    private void checkProgress() {
         if (pendingRequests.isEmpty()) {
             return;
         }
-        targetName = leaderHint.isEmpty() ? getNextNodeName() : leaderHint;
-        leaderHint = "";
-        context.directory().findAddress(targetName).ifPresent(address -> attempt = new Attempt(address));
+        checkTimer.setDelay(CHECK_PERIOD.toMillis());
+        unansweredPeriods++;
+        if (isSearching()) {
+            Set<String> names = new TreeSet<>(context.directory().getTopology().getPartitions(partitionId).getNodeNamesList());
+            names.add(leaderHint);
+            names.addAll(links.keySet());
+            for (String name : names) {
+                context.directory().findAddress(name).ifPresent(address -> links.computeIfAbsent(name, absent -> new Link(address)).checkRole());
+            }
+        }
     }
 
-    private String getNextNodeName() {
-        List<String> names =
-                context.directory().getTopology().getPartitions(partitionId).getNodeNamesList();
-        return names.get((names.indexOf(targetName) + 1) % names.size());
+    private boolean isSearching() {
+        return leader == null || unansweredPeriods >= SEARCH_PERIODS;
     }
 
-    /** One connection. It carries requests only after a probe has shown that the node leads. */
-    private final class Attempt implements ConnectionListener<IngestResponse> {
+    /** The connection to one replica. It carries requests only after a probe has shown that the replica leads. */
+    private final class Link implements ConnectionListener<IngestResponse> {
+        private final String nodeName;
         private final Connection<IngestRequest> connection;
-        private final Cancellable probeTimer;
-        private boolean leaderFound;
+        private boolean probePending;
         private int silentPeriods;
 
-        Attempt(NodeAddress address) {
+        Link(NodeAddress address) {
+            nodeName = address.name();
             connection = context.environment().getNetwork().connect(Services.INGEST, address, eventLoop, this);
-            probeTimer = eventLoop.scheduleRepeating(PROBE_PERIOD, this::checkLiveness);
         }
 
         @Override
         public void onOpen() {
             silentPeriods = 0;
-            sendProbe();
+            checkRole();
         }
 
         @Override
         public void onMessage(IngestResponse response) {
             silentPeriods = 0;
             long requestId = response.getRequestId();
-            PendingRequest request = pendingRequests.get(requestId);
+            probePending &= requestId != 0;
             if (response.getStatus() == IngestResponse.Status.STATUS_NOT_LEADER) {
-                leaderHint = context.directory()
-                        .findAddress(response.getLeaderName())
-                        .map(NodeAddress::name)
-                        .orElse("");
-                connection.close();
-            } else if (!leaderFound) {
-                leaderFound = true;
+                leaderHint = response.getLeaderName();
+                if (equals(leader)) {
+                    connection.close();
+                }
+            } else if (requestId != 0) {
+                completeRequest(response);
+            } else if (!equals(leader) && isSearching()) {
+                if (leader != null) {
+                    leader.connection.close();
+                }
+                leader = this;
+                unansweredPeriods = 0;
                 pendingRequests.forEach(this::transmit);
-            } else if (request != null && response.getStatus() == IngestResponse.Status.STATUS_OVERLOADED) {
-                eventLoop.schedule(OVERLOAD_RETRY_DELAY, () -> transmit(requestId, request));
-            } else if (request != null) {
-                request.response.complete(response);
             }
         }
 
         @Override
         public void onClose(String reason) {
-            probeTimer.cancel();
-            eventLoop.schedule(RECONNECT_DELAY, PartitionClient.this::connect);
+            links.remove(nodeName);
+            if (equals(leader)) {
+                leader = null;
+            }
+        }
+
+        void checkRole() {
+            if (++silentPeriods > MAX_SILENT_PERIODS) {
+                connection.close();
+            } else if (connection.isOpen() && !probePending) {
+                probePending = true;
+                connection.send(IngestRequest.newBuilder().setPartitionId(partitionId).build());
+            }
         }
 
         void transmit(long requestId, PendingRequest request) {
@@ -146,18 +174,14 @@ public final class PartitionClient {
                     .build());
         }
 
-        private void checkLiveness() {
-            silentPeriods = pendingRequests.isEmpty() ? 0 : silentPeriods + 1;
-            if (silentPeriods > MAX_SILENT_PERIODS) {
-                connection.close();
-            } else if (silentPeriods > 1) {
-                sendProbe();
+        private void completeRequest(IngestResponse response) {
+            unansweredPeriods = 0;
+            PendingRequest request = pendingRequests.get(response.getRequestId());
+            if (request != null && response.getStatus() == IngestResponse.Status.STATUS_OVERLOADED) {
+                eventLoop.schedule(OVERLOAD_RETRY_DELAY, () -> transmit(response.getRequestId(), request));
+            } else if (request != null) {
+                request.response.complete(response);
             }
-        }
-
-        private void sendProbe() {
-            connection.send(
-                    IngestRequest.newBuilder().setPartitionId(partitionId).build());
         }
     }
 }
