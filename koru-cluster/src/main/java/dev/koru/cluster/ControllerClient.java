@@ -107,7 +107,8 @@ public final class ControllerClient {
         void sendHeartbeat() {
             if (connection.isWritable()) {
                 connection.send(ControllerRequest.newBuilder()
-                        .setHeartbeat(heartbeat.mergeFrom(listener.createHeartbeat()))
+                        .setHeartbeat(
+                                heartbeat.mergeFrom(listener.createHeartbeat()).setViewStamp(view.stamp()))
                         .build());
             }
         }

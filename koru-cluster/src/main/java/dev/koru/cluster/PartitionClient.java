@@ -1,21 +1,20 @@
 package dev.koru.cluster;
 
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import dev.koru.runtime.DeadlineTimer;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
@@ -45,18 +44,18 @@ public final class PartitionClient {
     private final int partitionId;
     private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
     private final Map<String, Link> links = new TreeMap<>();
-private final DeadlineTimer checkTimer;
-private @Nullable Link leader;
-private int unansweredPeriods;
+    private final DeadlineTimer checkTimer;
+    private @Nullable Link leader;
+    private int unansweredPeriods;
     private long lastRequestId;
-    
+
     private String leaderHint = "";
 
     public PartitionClient(NodeContext context, EventLoop eventLoop, int partitionId) {
         this.context = context;
         this.eventLoop = eventLoop;
         this.partitionId = partitionId;
-checkTimer = new DeadlineTimer(eventLoop, this::checkProgress);
+        checkTimer = new DeadlineTimer(eventLoop, this::checkProgress);
     }
 
     /**
@@ -96,11 +95,15 @@ checkTimer = new DeadlineTimer(eventLoop, this::checkProgress);
         checkTimer.setDelay(CHECK_PERIOD.toMillis());
         unansweredPeriods++;
         if (isSearching()) {
-            Set<String> names = new TreeSet<>(context.directory().getTopology().getPartitions(partitionId).getNodeNamesList());
+            Set<String> names = new TreeSet<>(
+                    context.directory().getTopology().getPartitions(partitionId).getNodeNamesList());
             names.add(leaderHint);
             names.addAll(links.keySet());
             for (String name : names) {
-                context.directory().findAddress(name).ifPresent(address -> links.computeIfAbsent(name, absent -> new Link(address)).checkRole());
+                context.directory()
+                        .findAddress(name)
+                        .ifPresent(address -> links.computeIfAbsent(name, absent -> new Link(address))
+                                .checkRole());
             }
         }
     }
@@ -162,7 +165,8 @@ checkTimer = new DeadlineTimer(eventLoop, this::checkProgress);
                 connection.close();
             } else if (connection.isOpen() && !probePending) {
                 probePending = true;
-                connection.send(IngestRequest.newBuilder().setPartitionId(partitionId).build());
+                connection.send(
+                        IngestRequest.newBuilder().setPartitionId(partitionId).build());
             }
         }
 

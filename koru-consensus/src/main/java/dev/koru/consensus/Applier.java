@@ -122,8 +122,9 @@ final class Applier<R> {
     }
 
     private void applyNextEntry() {
-        appliedPosition = getPosition(log, appliedPosition.index() + 1);
-        R result = applyEntry(log, appliedPosition, stateMachine);
+        LogPosition position = getPosition(log, appliedPosition.index() + 1);
+        R result = applyEntry(log, position, stateMachine);
+        appliedPosition = position;
         if (!proposals.isEmpty() && proposals.element().index() == appliedPosition.index()) {
             proposals.remove().result().complete(result);
         }

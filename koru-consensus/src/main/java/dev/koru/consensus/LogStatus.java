@@ -8,6 +8,7 @@ import java.util.Optional;
  *
  * @param isLeader true between {@link StateMachine#onLeadershipGained} and {@link StateMachine#onLeadershipLost}
  * @param awaitedNodes the peers that a {@link Participation#RECOVERING} replica has not heard from
+ * @param haltReason why a {@link Participation#HALTED} replica has stopped; empty otherwise
  */
 public record LogStatus(
         boolean isLeader,
@@ -15,12 +16,14 @@ public record LogStatus(
         long generation,
         long term,
         long lastIndex,
+        long lastTerm,
         long commitIndex,
         long appliedIndex,
         long snapshotIndex,
         Participation participation,
         List<String> awaitedNodes,
-        List<Member> members) {
+        List<Member> members,
+        String haltReason) {
 
     /** Whether a replica counts toward majorities. */
     public enum Participation {
@@ -28,7 +31,9 @@ public record LogStatus(
         JOINING,
         /** It is a voter that has restarted and has not satisfied the restart rule yet. */
         RECOVERING,
-        ACTIVE
+        ACTIVE,
+        /** It cannot read its log, or a later generation has superseded it. It keeps its files and needs an operator. */
+        HALTED
     }
 
     /**

@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The life cycle of one replica: it refuses requests while it loads, and starts over when its generation is superseded. */
+/** The life cycle of one replica. It refuses requests while it loads and after it has halted. */
 final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(2);
     private static final long RECOVERY_WARNING_TICKS = Duration.ofSeconds(30).dividedBy(Ticks.PERIOD);
     private static final LogStatus UNLOADED_STATUS = new LogStatus(
-            false, Optional.empty(), 0, 0, 0, 0, 0, 0, LogStatus.Participation.JOINING, List.of(), List.of());
+            false, Optional.empty(), 0, 0, 0, 0, 0, 0, 0, LogStatus.Participation.JOINING, List.of(), List.of(), "");
 
     private final ReplicaContext context;
     private final StateMachine<R> stateMachine;
@@ -96,6 +96,28 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     }
 
     @Override
+    public void rejoinGroup(long generation) {
+        if (!isClosed && status.generation() != 0 && status.generation() < generation) {
+            LOG.warn(
+                    "Group {} rejoins in generation {}. Its files of generation {} are renamed to discarded-*",
+                    context.groupName(),
+                    generation,
+                    status.generation());
+            stopDriver(() -> loadFiles(true));
+        }
+    }
+
+    @Override
+    public List<ByteString> listUnappliedCommands() {
+        return driver == null ? List.of() : driver.listUnappliedCommands();
+    }
+
+    @Override
+    public Duration getLeaderSilence() {
+        return Ticks.PERIOD.multipliedBy(driver == null ? 0 : driver.getNode().countTicksSinceLeaderContact());
+    }
+
+    @Override
     public LogStatus getStatus() {
         return status;
     }
@@ -106,11 +128,8 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
             return;
         }
         if (driver.getNode().isSupersededBy(message)) {
-            LOG.warn(
-                    "Group {} is now in generation {}. Its files are renamed to discarded-*, and it rejoins as a new member",
-                    context.groupName(),
-                    message.getGeneration());
-            stopDriver(() -> loadFiles(true));
+            haltReplica("node %s was restored or recovered into generation %d"
+                    .formatted(message.getSender().getNodeName(), message.getGeneration()));
         } else {
             driver.onMessage(message);
         }
@@ -139,6 +158,30 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
         stopDriver(continuation);
     }
 
+    private void haltReplica(String reason) {
+        LOG.error(
+                "The replica of group {} has halted and keeps its files: {}. See 'koru cluster status'",
+                context.groupName(),
+                reason);
+        LogStatus last = status;
+        stopDriver(() -> {});
+        status = new LogStatus(
+                false,
+                Optional.empty(),
+                last.generation(),
+                last.term(),
+                last.lastIndex(),
+                last.lastTerm(),
+                last.commitIndex(),
+                last.appliedIndex(),
+                last.snapshotIndex(),
+                LogStatus.Participation.HALTED,
+                List.of(),
+                last.members(),
+                reason);
+        context.eventLoop().execute(stateMachine::onLeaderChanged);
+    }
+
     private void stopDriver(Runnable continuation) {
         ReplicaDriver<R> stoppedDriver = driver;
         driver = null;
@@ -153,6 +196,8 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
         try {
             ReplicaLoader.Result result = loader.loadReplica(shouldDiscardFiles);
             context.eventLoop().execute(() -> startDriver(result, shouldDiscardFiles));
+        } catch (UnreadableDataException e) {
+            context.eventLoop().execute(() -> haltReplica(String.valueOf(e.getMessage())));
         } catch (IOException e) {
             LOG.error("Cannot load group {}, retrying: {}", context.groupName(), e.toString());
             context.eventLoop().schedule(LOAD_RETRY_DELAY, () -> {
@@ -165,7 +210,13 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
 
     private void startDriver(ReplicaLoader.Result result, boolean hasDiscardedState) {
         ReplicaDriver<R> startedDriver = new ReplicaDriver<>(
-                context, result.content(), hasDiscardedState, stateMachine, transport, this::updateStatus);
+                context,
+                result.content(),
+                hasDiscardedState,
+                stateMachine,
+                transport,
+                this::updateStatus,
+                this::haltReplica);
         if (isClosed) {
             startedDriver.close();
             return;

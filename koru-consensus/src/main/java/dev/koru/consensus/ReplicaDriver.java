@@ -8,6 +8,7 @@ import dev.koru.consensus.core.RaftLog;
 import dev.koru.consensus.core.RaftNode;
 import dev.koru.consensus.storage.GroupDirectory;
 import dev.koru.consensus.transport.GroupTransport;
+import dev.koru.consensus.wire.Entry;
 import dev.koru.consensus.wire.MemberId;
 import dev.koru.consensus.wire.RaftMessage;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ final class ReplicaDriver<R> {
     private final ReplicaContext context;
     private final GroupTransport transport;
     private final Consumer<LogStatus> statusConsumer;
+    private final Consumer<String> haltListener;
     private final RaftNode node;
     private final Applier<R> applier;
     private final LogWriter logWriter;
@@ -41,7 +44,9 @@ final class ReplicaDriver<R> {
             boolean hasDiscardedState,
             StateMachine<R> stateMachine,
             GroupTransport transport,
-            Consumer<LogStatus> statusConsumer) {
+            Consumer<LogStatus> statusConsumer,
+            Consumer<String> haltListener) {
+        this.haltListener = haltListener;
         this.context = context;
         this.transport = transport;
         this.statusConsumer = statusConsumer;
@@ -64,7 +69,8 @@ final class ReplicaDriver<R> {
                 content.snapshots(),
                 stateMachine,
                 applier,
-                logWriter::releaseSegments);
+                logWriter::releaseSegments,
+                haltListener);
     }
 
     RaftNode getNode() {
@@ -78,6 +84,16 @@ final class ReplicaDriver<R> {
     @Nullable
     Leader getLeader() {
         return applier.getAnnouncedLeader();
+    }
+
+    List<ByteString> listUnappliedCommands() {
+        RaftLog log = node.getLog();
+        return LongStream.rangeClosed(
+                        Math.max(applier.getAppliedPosition().index(), log.getSnapshotIndex()) + 1, log.getLastIndex())
+                .mapToObj(log::getEntry)
+                .filter(Entry::hasCommand)
+                .map(Entry::getCommand)
+                .toList();
     }
 
     boolean isOverloaded() {
@@ -155,10 +171,15 @@ final class ReplicaDriver<R> {
         startDueBatch();
         snapshotter.startDueWork();
         node.drainMessages(transport::sendMessage);
-        if (applier.applyBatch()) {
-            scheduleFlush();
+        try {
+            if (applier.applyBatch()) {
+                scheduleFlush();
+            }
+            publishStatus();
+        } catch (UnreadableDataException e) {
+            publishStatus();
+            haltListener.accept(e.getMessage());
         }
-        publishStatus();
     }
 
     private void startDueBatch() {
@@ -196,12 +217,14 @@ final class ReplicaDriver<R> {
                 node.getGeneration(),
                 node.getTerm(),
                 log.getLastIndex(),
+                log.getTerm(log.getLastIndex()),
                 log.getCommitIndex(),
                 applier.getAppliedPosition().index(),
                 log.getSnapshotIndex(),
                 getParticipation(),
                 node.listAwaitedNodes(),
-                Collections.unmodifiableList(members)));
+                Collections.unmodifiableList(members),
+                ""));
     }
 
     private LogStatus.Participation getParticipation() {

@@ -6,7 +6,6 @@ import dev.koru.consensus.wire.GroupMetadata;
 import dev.koru.consensus.wire.MemberId;
 import dev.koru.runtime.Disk;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +32,7 @@ final class ReplicaLoader {
             Optional<GroupMetadata> metadata = directory.readMetadata();
             if (metadata.isPresent() && !shouldDiscardFiles) {
                 GroupAdmin.checkNodeName(metadata.get(), context.groupName(), context.nodeName());
+                directory.upgradeMetadata(metadata.get());
                 GroupDirectory.Content content = directory.loadContent(metadata.get(), false);
                 return new Result(content, parseSnapshot(content));
             }
@@ -54,7 +54,7 @@ final class ReplicaLoader {
         try {
             return ParsedSnapshot.readFrom(content.snapshots(), stateMachine);
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot parse the snapshot of group " + context.groupName(), e);
+            throw new UnreadableDataException("cannot parse the snapshot: " + e.getMessage(), e);
         }
     }
 }

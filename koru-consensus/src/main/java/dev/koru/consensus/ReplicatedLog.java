@@ -1,6 +1,7 @@
 package dev.koru.consensus;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,6 +47,18 @@ public interface ReplicatedLog<R> {
      * if the disk was replaced by an older copy, committed entries can be lost.
      */
     void overrideRestartRule();
+
+    /**
+     * Renames the files to {@code discarded-*} and rejoins as a new member, if this replica's generation is below {@code
+     * generation}. Only an operator may request this: entries that the later generation lacks are lost.
+     */
+    void rejoinGroup(long generation);
+
+    /** Returns the commands in this replica's log that it has not applied, in order. They may or may not be committed. */
+    List<ByteString> listUnappliedCommands();
+
+    /** Returns how long this replica has run since it last led or heard from a leader. Its own pauses do not count. */
+    Duration getLeaderSilence();
 
     /** Returns the latest status. Thread-safe. */
     LogStatus getStatus();

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class Snapshotter {
     private final StateMachine<?> stateMachine;
     private final Applier<?> applier;
     private final LongConsumer segmentReleaser;
+    private final Consumer<String> haltListener;
     private final Set<MemberId> membersAwaitingChunk = new HashSet<>();
     private final RandomGenerator random;
     private double intervalFraction;
@@ -57,7 +59,9 @@ final class Snapshotter {
             SnapshotStore store,
             StateMachine<?> stateMachine,
             Applier<?> applier,
-            LongConsumer segmentReleaser) {
+            LongConsumer segmentReleaser,
+            Consumer<String> haltListener) {
+        this.haltListener = haltListener;
         this.context = context;
         this.replicaExecutor = replicaExecutor;
         this.node = node;
@@ -172,6 +176,8 @@ final class Snapshotter {
     private Runnable runTask(WorkerTask task) {
         try {
             return task.run();
+        } catch (UnreadableDataException e) {
+            return () -> haltListener.accept(e.getMessage());
         } catch (CorruptDataException e) {
             throw new UncheckedIOException("Group " + context.groupName() + " is corrupt; a restart repairs it", e);
         } catch (IOException e) {

@@ -14,7 +14,10 @@ import java.io.InputStream;
  * @param <R> the result of a command
  */
 public interface StateMachine<R> {
-    /** Applies a committed command. An exception halts the process, so an invalid command needs an error result. */
+    /**
+     * Applies a committed command. {@link UnreadableDataException} halts the replica and any other exception halts the
+     * process, so an invalid command needs an error result.
+     */
     R apply(LogPosition position, ByteString command);
 
     /** Reports a committed entry without a command: the first entry of a term, or a membership change. */

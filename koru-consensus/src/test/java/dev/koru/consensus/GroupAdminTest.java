@@ -40,7 +40,26 @@ class GroupAdminTest {
 
         group.getNetwork().heal();
         group.setDesiredNodes(group.getNodes());
+        for (SimulatedNode superseded : group.listNodesExcept(survivor)) {
+            group.runUntil(() -> superseded.getStatus().participation() == LogStatus.Participation.HALTED);
+            group.runForSeconds(10);
+            assertThat(superseded.getStatus().generation()).isEqualTo(1);
+            assertThat(superseded.getDisk().getRoot().openDirectory(GROUP_NAME).listNames())
+                    .noneMatch(name -> name.startsWith("discarded-"));
+            superseded.getLog().rejoinGroup(7);
+        }
+
         assertAllNodesConverge(7, expectedHash);
+    }
+
+    @Test
+    void rejoinOrderSparesReplicaOfThatGeneration() {
+        group.commitCommands(leader, 5);
+        long expectedHash = leader.getStateMachine().getStateHash();
+
+        group.getNodes().forEach(node -> node.getLog().rejoinGroup(1));
+
+        assertAllNodesConverge(1, expectedHash);
     }
 
     @Test

@@ -98,6 +98,12 @@ class ControllerTest {
         Controller.restore(
                 cluster.getMachine("c1").getDisk().getRoot(), "c1", new ByteArrayInputStream(backup), RECOVERY_TIME);
         ControllerCluster.NAMES.forEach(cluster::startController);
+        cluster.runSeconds(5);
+        for (String name : ControllerCluster.listOthers("c1")) {
+            assertThat(cluster.call(api -> api.cluster().getStatus()).warnings())
+                    .anyMatch(warning -> warning.endsWith("koru node rejoin " + name + " --yes"));
+            cluster.mutate((api, context) -> api.cluster().rejoinNode(context, name));
+        }
         cluster.runSeconds(30);
 
         assertThat(cluster.getEdge().getReceivedViews())

@@ -6,17 +6,22 @@ import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
 import dev.koru.cluster.PartitionClient;
 import dev.koru.consensus.LogOptions;
+import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.PartitionStatusQuery;
 import dev.koru.protocol.wire.PartitionTotals;
+import dev.koru.protocol.wire.RejoinOrder;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.protocol.wire.TotalsQuery;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.SimulatedDisk;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
@@ -96,6 +101,24 @@ final class IngestCluster {
 
     void startNode(String name, IngestOptions options) throws IOException {
         nodes.put(name, IngestNode.start(createContext(getMachine(name)), registry, options));
+    }
+
+    /** Sends the operator's order to discard a log that is older than {@code generation}. */
+    void orderRejoin(String name, long generation) {
+        Connection<IngestRequest> connection = clientContext
+                .environment()
+                .getNetwork()
+                .connect(Services.INGEST, new NodeAddress(name, name, 7000), clientLoop, new ConnectionListener<>() {
+                    @Override
+                    public void onMessage(IngestResponse response) {}
+
+                    @Override
+                    public void onClose(String reason) {}
+                });
+        simulation.runUntil(connection::isOpen, TIMEOUT);
+        connection.send(IngestRequest.newBuilder()
+                .setRejoinOrder(RejoinOrder.newBuilder().setGeneration(generation))
+                .build());
     }
 
     List<String> getAssignedNodes() {

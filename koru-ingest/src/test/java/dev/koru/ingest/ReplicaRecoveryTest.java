@@ -207,6 +207,8 @@ class ReplicaRecoveryTest {
         cluster.startNode("a");
         cluster.startNode("b");
         cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.orderRejoin("a", 2);
+        cluster.orderRejoin("b", 2);
         cluster.waitForStatus(
                 status -> status.getFullyReplicated() && status.getLeaderName().equals("a"));
 

@@ -138,9 +138,7 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
         SslHandler tls = context.pipeline().get(SslHandler.class);
         peerName = Identity.getSubjectName(
                 (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
-        if (!TlsContexts.WIRE_PROTOCOL.equals(tls.applicationProtocol())) {
-            closeWithReason("the peer does not support wire protocol " + TlsContexts.WIRE_PROTOCOL);
-        } else if (!expectedPeerName.isEmpty() && !expectedPeerName.equals(peerName)) {
+        if (!expectedPeerName.isEmpty() && !expectedPeerName.equals(peerName)) {
             closeWithReason("the peer is " + peerName + ", expected " + expectedPeerName);
         } else {
             open = true;

@@ -118,6 +118,7 @@ final class NettyNetwork implements Network {
                 channel.pipeline()
                         .addLast(
                                 tls.newHandler(channel.alloc()),
+                                new WireProtocolCheck(port.getClientKind()),
                                 new LengthFieldBasedFrameDecoder(
                                         maxFrameBytes + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
                                 connection);

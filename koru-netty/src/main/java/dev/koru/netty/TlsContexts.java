@@ -9,12 +9,16 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** The BoringSSL contexts of one identity. Thread-safe. */
 final class TlsContexts {
-    /** The version of all wire schemas, negotiated through ALPN. */
-    static final String WIRE_PROTOCOL = "koru/1";
+    /** The version of the schemas that robots and operators use, negotiated through ALPN. */
+    private static final String CLIENT_PROTOCOL = "koru/1";
+
+    /** Nodes of the first release offer {@link #CLIENT_PROTOCOL}. Later releases differ by feature level instead. */
+    private static final String NODE_PROTOCOL = "koru-node/2";
 
     private final Credentials credentials;
     private final SslContext clientContext;
@@ -26,7 +30,12 @@ final class TlsContexts {
                 SslContextBuilder.forClient()
                         .keyManager(new ClientKeyManager(credentials.identity()))
                         .endpointIdentificationAlgorithm(null),
-                PeerKind.NODE);
+                PeerKind.NODE,
+                List.of(CLIENT_PROTOCOL, NODE_PROTOCOL));
+    }
+
+    static String getWireProtocol(PeerKind clientKind) {
+        return clientKind == PeerKind.NODE ? NODE_PROTOCOL : CLIENT_PROTOCOL;
     }
 
     SslContext getClientContext() {
@@ -38,10 +47,11 @@ final class TlsContexts {
         return buildContext(
                 SslContextBuilder.forServer(identity.privateKey(), identity.certificate())
                         .clientAuth(ClientAuth.REQUIRE),
-                clientKind);
+                clientKind,
+                List.of(getWireProtocol(clientKind)));
     }
 
-    private SslContext buildContext(SslContextBuilder builder, PeerKind peerKind) {
+    private SslContext buildContext(SslContextBuilder builder, PeerKind peerKind, List<String> wireProtocols) {
         try {
             return builder.sslProvider(SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
@@ -51,7 +61,7 @@ final class TlsContexts {
                             ApplicationProtocolConfig.Protocol.ALPN,
                             ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
                             ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                            WIRE_PROTOCOL))
+                            wireProtocols))
                     .build();
         } catch (SSLException e) {
             throw new IllegalArgumentException("the credentials are not usable for TLS: " + e.getMessage(), e);

@@ -58,6 +58,8 @@ class ClusterRecoveryIT {
 
         runOnFirstNode("cluster", "restore", backupFile);
         cluster.start();
+        runCommand("node", "rejoin", "node-2", "--yes");
+        runCommand("node", "rejoin", "node-3", "--yes");
 
         checkNewGeneration();
     }

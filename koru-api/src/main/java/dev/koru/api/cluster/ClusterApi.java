@@ -2,6 +2,7 @@ package dev.koru.api.cluster;
 
 import dev.koru.api.MutationContext;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Cluster operations. See {@link dev.koru.api.ControllerApi} for the threading and durability contract. */
 public interface ClusterApi {
@@ -17,9 +18,15 @@ public interface ClusterApi {
 
     /**
      * Lets the recovering replicas of a node count toward majorities without hearing from their peers. Every replica
-     * accepts the request, with or without a majority. Saved data can be lost if the node's disk is an old copy.
+     * accepts the request, with or without a majority. Saved data can be lost if the node's disk is an old copy, so
+     * the request is refused if a reachable node has seen a later decision.
+     *
+     * @param nodeName null for every node
      */
-    CompletableFuture<ClusterStatus> overrideRestartRule(MutationContext context, String nodeName);
+    CompletableFuture<ClusterStatus> overrideRestartRule(MutationContext context, @Nullable String nodeName);
+
+    /** Makes a node discard each log that a restore or a forced recovery has superseded. Every replica accepts the request. */
+    CompletableFuture<ClusterStatus> rejoinNode(MutationContext context, String nodeName);
 
     CompletableFuture<Settings> getSettings();
 

@@ -34,6 +34,20 @@ public final class ClusterEndpoints {
             NoParameters.class,
             ClusterStatus.class,
             "Let a restarted node vote without hearing from its peers");
+    public static final Endpoint<NoParameters, ClusterStatus> OVERRIDE_ALL_RESTART_RULES = Endpoint.of(
+            SLOW_ACTION,
+            "/cluster/override-restart-rule",
+            ADMIN,
+            NoParameters.class,
+            ClusterStatus.class,
+            "Let every restarted node vote without hearing from its peers");
+    public static final Endpoint<NoParameters, ClusterStatus> REJOIN_NODE = Endpoint.of(
+            SLOW_ACTION,
+            "/nodes/{name}/rejoin",
+            ADMIN,
+            NoParameters.class,
+            ClusterStatus.class,
+            "Let a node discard the logs that a restore or a forced recovery superseded");
     public static final Endpoint<NoParameters, Settings> GET_SETTINGS =
             Endpoint.of(READ, "/settings", VIEWER, NoParameters.class, Settings.class, "Show the cluster settings");
     public static final Endpoint<Settings, Settings> CHANGE_SETTINGS =

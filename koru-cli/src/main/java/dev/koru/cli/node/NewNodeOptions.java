@@ -5,6 +5,7 @@ import dev.koru.api.cluster.NodeSpec;
 import dev.koru.server.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,8 @@ final class NewNodeOptions {
             names = "--roles",
             paramLabel = "ROLE",
             split = ",",
-            defaultValue = "controller,ingest,gateway",
-            description = "Default: ${DEFAULT-VALUE}.")
-    List<NodeRole> roles;
+            description = "Default: the roles of the replaced node, or else controller,ingest,gateway.")
+    List<NodeRole> roles = new ArrayList<>();
 
     record AddedNode(NodeSpec node, String nodeDirectory) {
         String formatInstructions() {
@@ -42,9 +42,13 @@ final class NewNodeOptions {
     }
 
     AddedNode createNode(
-            String name, @Nullable String replacedName, ClusterDirectory directory, Consumer<NodeSpec> registration)
+            String name,
+            @Nullable String replacedName,
+            List<NodeRole> defaultRoles,
+            ClusterDirectory directory,
+            Consumer<NodeSpec> registration)
             throws IOException {
-        NodeSpec node = new NodeSpec(name, host, basePort, roles);
+        NodeSpec node = new NodeSpec(name, host, basePort, roles.isEmpty() ? defaultRoles : roles);
         Path nodeDirectory = directory
                 .addNode(node, replacedName, () -> registration.accept(node))
                 .root();

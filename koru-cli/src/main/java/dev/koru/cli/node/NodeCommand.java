@@ -1,12 +1,16 @@
 package dev.koru.cli.node;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.ClusterStatus;
+import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.server.ClusterDirectory;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +24,7 @@ import picocli.CommandLine.Parameters;
             NodeCommand.Add.class,
             NodeCommand.Replace.class,
             NodeCommand.Remove.class,
+            NodeCommand.Rejoin.class,
             NodeCommand.OverrideRestartRule.class
         })
 public final class NodeCommand {
@@ -38,7 +43,12 @@ public final class NodeCommand {
         protected void execute(KoruClient client) throws IOException {
             ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
             output.printResult(
-                    newNode.createNode(name, null, directory, node -> client.call(ClusterEndpoints.ADD_NODE, node)),
+                    newNode.createNode(
+                            name,
+                            null,
+                            List.of(NodeRole.values()),
+                            directory,
+                            node -> client.call(ClusterEndpoints.ADD_NODE, node)),
                     NewNodeOptions.AddedNode::formatInstructions);
         }
     }
@@ -58,9 +68,17 @@ public final class NodeCommand {
         protected void execute(KoruClient client) throws IOException {
             Validation.require(!oldName.equals(newName), "NEW must differ from OLD");
             ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
+            // After a first attempt with an unknown outcome, the cluster may have only the new node.
+            List<NodeRole> oldRoles = client.call(ClusterEndpoints.GET_CLUSTER).nodes().stream()
+                    .map(ClusterStatus.NodeStatus::node)
+                    .filter(node -> node.name().equals(oldName) || node.name().equals(newName))
+                    .findFirst()
+                    .orElseThrow(() -> ApiException.notFound("node " + Validation.quote(oldName) + " does not exist"))
+                    .roles();
             NewNodeOptions.AddedNode added = newNode.createNode(
                     newName,
                     oldName,
+                    oldRoles,
                     directory,
                     node -> client.call(ClusterEndpoints.REPLACE_NODE.forName(oldName), node));
             directory.removeNode(oldName);
@@ -88,24 +106,54 @@ public final class NodeCommand {
     }
 
     @Command(
-            name = "override-restart-rule",
-            description = "Let a restarted node vote although a peer is permanently gone.")
-    static final class OverrideRestartRule extends ApiCommand {
-        @Parameters(paramLabel = "NAME", description = "Name of the recovering node.")
+            name = "rejoin",
+            description = "Let a node discard the logs that a restore or a forced recovery superseded.")
+    static final class Rejoin extends ApiCommand {
+        @Parameters(paramLabel = "NAME", description = "Name of the running node.")
         String name;
 
-        @Option(names = "--yes", description = "Confirm that the node's disk is its current one, not an old copy.")
+        @Option(
+                names = "--yes",
+                description = "Confirm the loss of the decisions and reports that only those logs have.")
         boolean confirmed;
 
         @Override
         protected void execute(KoruClient client) {
             Validation.require(
                     confirmed,
-                    "saved decisions can be lost if the disk of " + name
-                            + " is an old copy; pass --yes if it is current");
+                    "the decisions and reports that only " + name + " has would be lost; pass --yes to accept that");
             output.printResult(
-                    client.call(ClusterEndpoints.OVERRIDE_RESTART_RULE.forName(name)),
-                    status -> "Node " + name + " now counts toward majorities.");
+                    client.call(ClusterEndpoints.REJOIN_NODE.forName(name)),
+                    status -> "Node " + name + " is rejoining the cluster.");
+        }
+    }
+
+    @Command(
+            name = "override-restart-rule",
+            description = "Let restarted nodes vote although a peer is permanently gone.")
+    static final class OverrideRestartRule extends ApiCommand {
+        @Parameters(
+                paramLabel = "NAME",
+                arity = "0..1",
+                description = "Name of one node (default: all restarted nodes).")
+        @Nullable
+        String name;
+
+        @Option(names = "--yes", description = "Confirm that the disks are the current ones, not old copies.")
+        boolean confirmed;
+
+        @Override
+        protected void execute(KoruClient client) {
+            Validation.require(
+                    confirmed,
+                    "saved decisions can be lost if a disk is an old copy; pass --yes if the disks are current");
+            output.printResult(
+                    client.call(
+                            name == null
+                                    ? ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES
+                                    : ClusterEndpoints.OVERRIDE_RESTART_RULE.forName(name)),
+                    status -> (name == null ? "Every reachable node" : "Node " + name)
+                            + " now counts toward majorities.");
         }
     }
 }

@@ -38,6 +38,7 @@ public final class RaftNode {
     private @Nullable Leader leader;
     private @Nullable Follower follower;
     private @Nullable PendingWrite pendingWrite;
+    private long leaderContactTick;
 
     public RaftNode(
             StoredState stored,
@@ -82,6 +83,10 @@ public final class RaftNode {
         return Optional.ofNullable(state.leaderId).map(MemberId::getNodeName);
     }
 
+    public long countTicksSinceLeaderContact() {
+        return state.tick - leaderContactTick;
+    }
+
     public boolean isRecovering() {
         return restartRule.isRestricting();
     }
@@ -98,9 +103,14 @@ public final class RaftNode {
         planner.setDesiredNodes(nodeNames);
     }
 
-    /** Returns whether {@code message} proves that a forced recovery or a restore has replaced this replica's history. */
+    /**
+     * Returns whether {@code message} proves that a forced recovery or a restore has replaced this replica's history. Only
+     * a response does, because it comes from a member's address. A copy of a node can send requests from anywhere.
+     */
     public boolean isSupersededBy(RaftMessage message) {
-        return state.generation != 0 && message.getGeneration() > state.generation;
+        return message.getRecipientBootId() == state.bootId
+                && state.generation != 0
+                && message.getGeneration() > state.generation;
     }
 
     public void onTick() {
@@ -112,6 +122,7 @@ public final class RaftNode {
         } else if (leader.shouldStepDown()) {
             stepDown();
         } else {
+            leaderContactTick = state.tick;
             leader.onTick(planner, pendingWrite != null && state.tick - pendingWrite.startTick() > Ticks.LEADER_WRITE);
         }
     }
@@ -258,6 +269,7 @@ public final class RaftNode {
             follower = new Follower(state, restartRule, message);
         }
         state.leaderId = message.getSender();
+        leaderContactTick = state.tick;
         election.onLeaderContact();
         return follower;
     }

@@ -1,5 +1,6 @@
 package dev.koru.consensus.storage;
 
+import dev.koru.consensus.UnreadableDataException;
 import dev.koru.consensus.core.RaftLog;
 import dev.koru.consensus.core.StoredState;
 import dev.koru.consensus.wire.Configuration;
@@ -16,7 +17,9 @@ import java.util.regex.Pattern;
 
 /** The directory of one replica. Its metadata file holds the member's identity and makes the other files valid. */
 public final class GroupDirectory {
-    private static final int FORMAT_VERSION = 1;
+    /** Version 2 has the layout of version 1. It keeps the first release, which skips unknown entries, from opening the log. */
+    private static final int FORMAT_VERSION = 2;
+
     private static final String METADATA_NAME = "metadata";
     private static final String DISCARDED_PREFIX = "discarded-";
     private static final Pattern GROUP_NAME = Pattern.compile("\\w[\\w.-]{0,99}");
@@ -48,11 +51,18 @@ public final class GroupDirectory {
             throw new CorruptDataException(METADATA_NAME + " does not match its checksum");
         }
         GroupMetadata metadata = GroupMetadata.parser().parseFrom(content.get(), 0, contentBytes);
-        if (metadata.getFormatVersion() != FORMAT_VERSION) {
-            throw new IllegalStateException("The log has format version %d, but this release supports only %d"
+        if (metadata.getFormatVersion() > FORMAT_VERSION) {
+            throw new UnreadableDataException("the log has format version %d, but this release reads at most version %d"
                     .formatted(metadata.getFormatVersion(), FORMAT_VERSION));
         }
         return Optional.of(metadata);
+    }
+
+    /** Raises the stored format version, if an earlier release wrote {@code metadata}. */
+    public void upgradeMetadata(GroupMetadata metadata) throws IOException {
+        if (metadata.getFormatVersion() < FORMAT_VERSION) {
+            writeMetadata(metadata.toBuilder());
+        }
     }
 
     /** Atomically replaces the metadata, and returns what it stored. */

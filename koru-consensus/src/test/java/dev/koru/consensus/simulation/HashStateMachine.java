@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.consensus.StateMachine;
+import dev.koru.consensus.UnreadableDataException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -21,6 +22,7 @@ public final class HashStateMachine implements StateMachine<Long> {
     private LogPosition position = new LogPosition(0, 0, 0);
     private long stateHash;
     private boolean isLeader;
+    private boolean canReadData = true;
     private int installedSnapshotCount;
 
     public HashStateMachine(History history, String nodeName) {
@@ -36,12 +38,18 @@ public final class HashStateMachine implements StateMachine<Long> {
         return stateHash;
     }
 
+    /** Behaves from now on like an earlier release that receives a later format. */
+    public void rejectAllData() {
+        canReadData = false;
+    }
+
     public int getInstalledSnapshotCount() {
         return installedSnapshotCount;
     }
 
     @Override
     public Long apply(LogPosition next, ByteString command) {
+        checkReadable();
         long commandId = command.asReadOnlyByteBuffer().getLong();
         stateHash = stateHash * 1_000_003 + command.hashCode();
         applyInternalEntry(next);
@@ -69,6 +77,7 @@ public final class HashStateMachine implements StateMachine<Long> {
 
     @Override
     public Runnable readSnapshot(LogPosition snapshotPosition, InputStream input) throws IOException {
+        checkReadable();
         input.skipNBytes(SNAPSHOT_PADDING_BYTES);
         long snapshotHash = new DataInputStream(input).readLong();
         return () -> {
@@ -91,5 +100,11 @@ public final class HashStateMachine implements StateMachine<Long> {
     public void onLeadershipLost() {
         assertThat(isLeader).isTrue();
         isLeader = false;
+    }
+
+    private void checkReadable() {
+        if (!canReadData) {
+            throw new UnreadableDataException("unknown format");
+        }
     }
 }

@@ -104,7 +104,7 @@ record ClusterDescriber(
         if (local.log().leaderName().isEmpty()) {
             warnings.add(
                     "The controllers have no leader, so no decision can be saved and canaries revert when their leases expire."
-                            + " To revert them now, run: koru rollout suspend. If a majority is lost for good, run: koru cluster recover");
+                            + " Rollbacks and recalls still reach the robots. If a majority is lost for good, run: koru cluster recover");
         } else if (!local.log().getVoterNames().equals(desired)) {
             warnings.add(
                     "The voting controllers are changing from %s to %s. Start added nodes, and keep removed ones running until it is done."
@@ -115,8 +115,26 @@ record ClusterDescriber(
     private void addNodeWarnings(NodeReplicas replicas, List<String> warnings) {
         String name = replicas.node().getName();
         if (!isReachable(replicas)) {
-            warnings.add("Node %1$s is unreachable. Start it, or if it is lost for good, run: koru node replace %1$s"
-                    .formatted(name));
+            warnings.add(
+                    "Node %1$s is unreachable. Start it, or if it is lost for good, run: koru node replace %1$s %1$s-new --host %2$s --base-port %3$d"
+                            .formatted(
+                                    name,
+                                    replicas.node().getHost(),
+                                    replicas.node().getBasePort()));
+        }
+        if (replicas.isSuperseded(nodes)) {
+            warnings.add(
+                    ("Node %1$s keeps a log from before a restore or a forced recovery, and counts toward no majority."
+                                    + " To discard what only that log has, run: koru node rejoin %1$s --yes")
+                            .formatted(name));
+        } else {
+            replicas.streamReplicas()
+                    .map(ReplicaStatus::getHaltReason)
+                    .filter(reason -> !reason.isEmpty())
+                    .distinct()
+                    .forEach(reason -> warnings.add(
+                            "A replica on node %s has halted and keeps its files: %s. Remove the cause, and restart the node."
+                                    .formatted(name, reason)));
         }
         List<String> awaitedNames = replicas.streamReplicas()
                 .filter(replica -> replica.getState() == ReplicaStatus.State.STATE_RECOVERING)
@@ -127,7 +145,7 @@ record ClusterDescriber(
         if (!awaitedNames.isEmpty()) {
             warnings.add(
                     ("Node %1$s has restarted and counts toward no majority until it hears from %2$s. If they are lost for good"
-                                    + " and the disk of %1$s is not an older copy, run: koru node override-restart-rule %1$s --yes")
+                                    + " and no disk is an older copy, run: koru node override-restart-rule --yes")
                             .formatted(name, awaitedNames));
         }
         replicas.streamReplicas()

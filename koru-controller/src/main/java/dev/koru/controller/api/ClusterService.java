@@ -1,9 +1,6 @@
 package dev.koru.controller.api;
 
-import dev.koru.api.ApiException;
-import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
-import dev.koru.api.Validation;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
@@ -30,13 +27,13 @@ import dev.koru.protocol.wire.Topology;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Implements cluster status, membership, settings and backups. */
 public final class ClusterService implements ClusterApi {
-    private static final Logger LOG = LoggerFactory.getLogger(ClusterService.class);
+
     private static final Duration PARTITION_STATUS_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeContext nodeContext;
@@ -65,8 +62,7 @@ public final class ClusterService implements ClusterApi {
     @Override
     public CompletableFuture<ClusterStatus> getStatus() {
         Topology topology = nodeContext.directory().getTopology();
-        var replicas = Futures.collectResults(
-                topology.getNodesList(), node -> NodeReplicas.queryNode(nodes, topology, node, false));
+        var replicas = NodeReplicas.queryNodes(nodes, topology);
         var leaders = Futures.collectResults(PartitionCaller.listPartitionIds(topology), this::queryPartitionLeader);
         var missingModels = modelCopies.listMissingModels(
                 requests.getReplica().getState(), nodeContext.directory().getNodeNames(Topology.Node::getController));
@@ -101,24 +97,14 @@ public final class ClusterService implements ClusterApi {
                         .setAddedNode(NodeSpecs.toTopologyNode(replacement)));
     }
 
-    /** There may be no majority to save an audit record, so the override is recorded in this node's process log. */
     @Override
-    public CompletableFuture<ClusterStatus> overrideRestartRule(MutationContext context, String nodeName) {
-        Topology topology = nodeContext.directory().getTopology();
-        Optional<Topology.Node> node = topology.getNodesList().stream()
-                .filter(candidate -> candidate.getName().equals(nodeName))
-                .findFirst();
-        if (node.isEmpty()) {
-            return CompletableFuture.failedFuture(
-                    ApiException.notFound("node " + Validation.quote(nodeName) + " does not exist"));
-        }
-        LOG.warn("Token {} overrides the restart rule on node {}", context.actor(), nodeName);
-        return NodeReplicas.queryNode(nodes, topology, node.get(), true).thenCompose(replicas -> {
-            if (!replicas.hasAnswered()) {
-                throw new ApiException(ErrorCode.OUTCOME_UNKNOWN, "no replica on node '" + nodeName + "' answered");
-            }
-            return getStatus();
-        });
+    public CompletableFuture<ClusterStatus> overrideRestartRule(MutationContext context, @Nullable String nodeName) {
+        return repairReplicas(repairs -> repairs.overrideRestartRule(context.actor(), nodeName));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> rejoinNode(MutationContext context, String nodeName) {
+        return repairReplicas(repairs -> repairs.rejoinNode(context.actor(), nodeName));
     }
 
     @Override
@@ -142,6 +128,15 @@ public final class ClusterService implements ClusterApi {
     @Override
     public CompletableFuture<byte[]> createBackup() {
         return requests.readState().thenApplyAsync(StateCodec::encodeState, requests.getBulkWorker());
+    }
+
+    /** The heartbeats are read before the logs, so a current log is never behind them. */
+    private CompletableFuture<ClusterStatus> repairReplicas(Function<ReplicaRepairs, CompletableFuture<?>> repair) {
+        Topology topology = nodeContext.directory().getTopology();
+        return requests.callOnReplica(observer)
+                .thenCompose(local -> NodeReplicas.queryNodes(nodes, topology)
+                        .thenCompose(cluster -> repair.apply(new ReplicaRepairs(nodes, topology, cluster, local))))
+                .thenCompose(repaired -> getStatus());
     }
 
     private CompletableFuture<ClusterStatus> saveRemoval(Command.Builder command, ChangeNodes.Builder change) {

@@ -5,6 +5,7 @@ import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.protocol.wire.RejoinOrder;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.ReplicaStatusQuery;
 import dev.koru.protocol.wire.RestartRuleOverride;
@@ -14,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -24,22 +27,81 @@ import java.util.stream.Stream;
  */
 public record NodeReplicas(
         Topology.Node node, Optional<ReplicaStatus> controller, Map<Integer, ReplicaStatus> partitions) {
-    /** Asks every replica of {@code node}. With {@code override}, each first waives the restart rule. */
-    public static CompletableFuture<NodeReplicas> queryNode(
-            NodeCaller nodes, Topology topology, Topology.Node node, boolean override) {
-        ControllerRequest.Builder controllerRequest = ControllerRequest.newBuilder();
-        IngestRequest.Builder ingestRequest = IngestRequest.newBuilder();
-        if (override) {
-            controllerRequest.setRestartRuleOverride(RestartRuleOverride.getDefaultInstance());
-            ingestRequest.setRestartRuleOverride(RestartRuleOverride.getDefaultInstance());
-        } else {
-            controllerRequest.setReplicaStatusQuery(ReplicaStatusQuery.getDefaultInstance());
-            ingestRequest.setReplicaStatusQuery(ReplicaStatusQuery.getDefaultInstance());
-        }
+    /** Asks every replica of every node for its status. */
+    public static CompletableFuture<List<NodeReplicas>> queryNodes(NodeCaller nodes, Topology topology) {
+        ReplicaStatusQuery query = ReplicaStatusQuery.getDefaultInstance();
+        return Futures.collectResults(
+                topology.getNodesList(),
+                node -> sendRequests(
+                        nodes,
+                        topology,
+                        node,
+                        ControllerRequest.newBuilder().setReplicaStatusQuery(query),
+                        partitionId -> IngestRequest.newBuilder().setReplicaStatusQuery(query)));
+    }
+
+    public CompletableFuture<NodeReplicas> overrideRestartRule(NodeCaller nodes, Topology topology) {
+        RestartRuleOverride order = RestartRuleOverride.getDefaultInstance();
+        return sendRequests(
+                nodes,
+                topology,
+                node,
+                ControllerRequest.newBuilder().setRestartRuleOverride(order),
+                partitionId -> IngestRequest.newBuilder().setRestartRuleOverride(order));
+    }
+
+    /** Makes each replica discard its log if a replica of the same group in {@code cluster} has a later generation. */
+    public CompletableFuture<NodeReplicas> rejoinGroups(
+            NodeCaller nodes, Topology topology, List<NodeReplicas> cluster) {
+        return sendRequests(
+                nodes,
+                topology,
+                node,
+                ControllerRequest.newBuilder().setRejoinOrder(createRejoinOrder(cluster, NodeReplicas::controller)),
+                partitionId -> IngestRequest.newBuilder()
+                        .setRejoinOrder(createRejoinOrder(cluster, other -> other.findPartition(partitionId))));
+    }
+
+    /** Returns whether {@link #rejoinGroups} would discard a log. */
+    public boolean isSuperseded(List<NodeReplicas> cluster) {
+        return isSuperseded(cluster, NodeReplicas::controller)
+                || partitions.keySet().stream()
+                        .anyMatch(partitionId -> isSuperseded(cluster, other -> other.findPartition(partitionId)));
+    }
+
+    private boolean isSuperseded(List<NodeReplicas> cluster, Function<NodeReplicas, Optional<ReplicaStatus>> group) {
+        long generation = group.apply(this).map(ReplicaStatus::getGeneration).orElse(0L);
+        return generation != 0 && generation < createRejoinOrder(cluster, group).getGeneration();
+    }
+
+    private Optional<ReplicaStatus> findPartition(int partitionId) {
+        return Optional.ofNullable(partitions.get(partitionId));
+    }
+
+    private static RejoinOrder createRejoinOrder(
+            List<NodeReplicas> cluster, Function<NodeReplicas, Optional<ReplicaStatus>> group) {
+        return RejoinOrder.newBuilder()
+                .setGeneration(cluster.stream()
+                        .flatMap(other -> group.apply(other).stream())
+                        .mapToLong(ReplicaStatus::getGeneration)
+                        .max()
+                        .orElse(0))
+                .build();
+    }
+
+    private static CompletableFuture<NodeReplicas> sendRequests(
+            NodeCaller nodes,
+            Topology topology,
+            Topology.Node node,
+            ControllerRequest.Builder controllerRequest,
+            IntFunction<IngestRequest.Builder> ingestRequest) {
         List<IngestRequest> ingestRequests = PartitionCaller.listPartitionIds(topology).stream()
                 .filter(partitionId ->
                         topology.getPartitions(partitionId).getNodeNamesList().contains(node.getName()))
-                .map(partitionId -> ingestRequest.setPartitionId(partitionId).build())
+                .map(partitionId -> ingestRequest
+                        .apply(partitionId)
+                        .setPartitionId(partitionId)
+                        .build())
                 .toList();
         return nodes.sendRequests(
                         node.getName(),

@@ -99,6 +99,10 @@ public final class Replica {
         getLog().overrideRestartRule();
     }
 
+    public void rejoinGroup(long generation) {
+        getLog().rejoinGroup(generation);
+    }
+
     /** Saves {@code command}, and returns a state that includes it and that the listeners have received. */
     public CompletableFuture<ControllerState> propose(Command command) {
         return proposer.propose(command).handle((rejection, failure) -> {

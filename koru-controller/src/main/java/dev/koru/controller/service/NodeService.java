@@ -81,6 +81,10 @@ public final class NodeService {
                 replica.overrideRestartRule();
                 sendReplicaStatus(session);
             }
+            case REJOIN_ORDER -> {
+                replica.rejoinGroup(request.getRejoinOrder().getGeneration());
+                sendReplicaStatus(session);
+            }
             case BODY_NOT_SET -> {}
         }
     }
@@ -131,7 +135,10 @@ public final class NodeService {
                 .setNodeName(nodeName)
                 .setState(ReplicaStatus.State.valueOf("STATE_" + log.participation()))
                 .addAllAwaitedNodeNames(log.awaitedNodes())
-                .setGeneration(log.generation());
+                .setGeneration(log.generation())
+                .setLastTerm(log.lastTerm())
+                .setLastIndex(log.lastIndex())
+                .setHaltReason(log.haltReason());
         session.sendResponse(
                 ControllerResponse.newBuilder().setReplicaStatus(status).build());
     }

@@ -82,7 +82,7 @@ class ClusterServiceTest {
         assertThat(status.nodes().get(1).controllerState()).isEqualTo(ClusterStatus.ReplicaState.RECOVERING);
         assertThat(status.warnings())
                 .anyMatch(warning ->
-                        warning.contains("[c1]") && warning.endsWith("koru node override-restart-rule c2 --yes"));
+                        warning.contains("[c1]") && warning.endsWith("koru node override-restart-rule --yes"));
 
         cluster.await(api.overrideRestartRule(cluster.createContext(), "c2"));
         assertThat(cluster.startRelease().state()).isEqualTo(RolloutState.RUNNING);

@@ -86,10 +86,12 @@ final class ReplicaStatuses {
             case JOINING -> ReplicaStatus.State.STATE_JOINING;
             case RECOVERING -> ReplicaStatus.State.STATE_RECOVERING;
             case ACTIVE -> ReplicaStatus.State.STATE_ACTIVE;
+            case HALTED -> ReplicaStatus.State.STATE_HALTED;
         };
         return ReplicaStatus.newBuilder()
                 .setNodeName(context.getNodeName())
                 .setState(state)
+                .setHaltReason(status.haltReason())
                 .addAllAwaitedNodeNames(status.awaitedNodes())
                 .setGeneration(status.generation())
                 .addAllMemberNames(status.members().stream()

@@ -70,7 +70,10 @@ final class RequestHandler {
         if (request.hasRestartRuleOverride()) {
             log.getGroup().overrideRestartRule();
         }
-        if (request.hasRestartRuleOverride() || request.hasReplicaStatusQuery()) {
+        if (request.hasRejoinOrder()) {
+            log.getGroup().rejoinGroup(request.getRejoinOrder().getGeneration());
+        }
+        if (request.hasRestartRuleOverride() || request.hasRejoinOrder() || request.hasReplicaStatusQuery()) {
             return CompletableFuture.completedFuture(response.setReplicaStatus(statuses.getLocalStatus()));
         }
         if (!log.isLeader()) {
