@@ -14,6 +14,7 @@ import dev.koru.controller.api.ReportService;
 import dev.koru.controller.api.RequestExecutor;
 import dev.koru.controller.api.RolloutService;
 import dev.koru.controller.api.WebhookService;
+import dev.koru.controller.gate.FreezeDriver;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.model.ModelCopies;
@@ -121,6 +122,7 @@ public final class Controller {
                 context.directory(),
                 Replica.openLogDirectory(environment.getDisk())));
         gateRunner.start();
+        new FreezeDriver(environment, replica).start();
         service.listen(
                 environment.getNetwork(),
                 IntStream.range(0, CONNECTION_LOOP_COUNT)
@@ -138,7 +140,11 @@ public final class Controller {
                 new ApiServices(
                         new FleetService(requests, options.maxHeapBytes()),
                         new ModelService(
-                                context, requests, new UploadArea(environment.getDisk(), modelStore), modelCopies),
+                                context,
+                                requests,
+                                new UploadArea(environment.getDisk(), modelStore),
+                                modelCopies,
+                                tracker),
                         new RolloutService(requests, gateRunner, partitions, tracker),
                         new ReportService(requests, partitions, options.maxHeapBytes()),
                         new ClusterService(context, requests, observer, nodes, partitions, modelCopies),

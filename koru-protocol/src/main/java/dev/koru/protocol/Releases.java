@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -15,18 +16,50 @@ import java.util.stream.Collectors;
  * release has one verdict and one recall.
  */
 public final class Releases {
+    private static final String HEADER = "koru-release 1\n";
+    private static final Pattern FILE_LINE = Pattern.compile("([0-9a-f]{64})\t([0-9]{1,12})\t([^\t\n]*)\t([^\n]+)\n");
+
     private Releases() {}
 
     /**
-     * Returns the digest of the listing: the line {@code koru-release 1}, then one line per file with its digest, size,
-     * hardware revision and path, separated by tabs. Every line ends with a line feed.
+     * Returns the listing in UTF-8: the line {@code koru-release 1}, then one line per file with its digest, size, hardware
+     * revision and path, separated by tabs. Every line ends with a line feed.
      */
-    public static String computeDigest(List<ReleaseFile> files) {
-        String listing = files.stream()
+    public static byte[] formatListing(List<ReleaseFile> files) {
+        return files.stream()
                 .map(file -> file.getDigest() + "\t" + file.getSizeBytes() + "\t" + file.getHardwareRevision() + "\t"
                         + file.getPath() + "\n")
-                .collect(Collectors.joining("", "koru-release 1\n", ""));
-        return ModelDigests.computeDigest(listing.getBytes(StandardCharsets.UTF_8));
+                .collect(Collectors.joining("", HEADER, ""))
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Returns the files of {@code listing}, or empty if it is malformed or has no files. */
+    public static List<ReleaseFile> parseListing(byte[] listing) {
+        List<ReleaseFile> files = FILE_LINE
+                .matcher(new String(listing, StandardCharsets.UTF_8))
+                .results()
+                .map(line -> ReleaseFile.newBuilder()
+                        .setDigest(line.group(1))
+                        .setSizeBytes(Long.parseLong(line.group(2)))
+                        .setHardwareRevision(line.group(3))
+                        .setPath(line.group(4))
+                        .build())
+                .filter(Releases::isWellFormed)
+                .toList();
+        return Arrays.equals(formatListing(files), listing) ? files : List.of();
+    }
+
+    public static String computeDigest(List<ReleaseFile> files) {
+        return ModelDigests.computeDigest(formatListing(files));
+    }
+
+    /** Returns false if {@code model} has files for specific hardware revisions, but none for {@code hardwareRevision}. */
+    public static boolean supportsRevision(ModelManifest model, String hardwareRevision) {
+        List<String> revisions = model.getFilesList().stream()
+                .map(ReleaseFile::getHardwareRevision)
+                .filter(revision -> !revision.isEmpty())
+                .toList();
+        return revisions.isEmpty() || revisions.contains(hardwareRevision);
     }
 
     /** Returns whether {@code model} is a single file, or has well-formed files that match its digest. */

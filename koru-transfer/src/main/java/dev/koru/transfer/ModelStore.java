@@ -113,6 +113,13 @@ public final class ModelStore {
         }
     }
 
+    /** Deletes the model if it is present. */
+    public void deleteModel(String digest) throws IOException {
+        if (contains(digest)) {
+            deleteFile(digest);
+        }
+    }
+
     /** Deletes every model and partial download whose digest is not in {@code digests}. */
     public void retainModels(Collection<String> digests) throws IOException {
         verifier.retainChecksums(digests);

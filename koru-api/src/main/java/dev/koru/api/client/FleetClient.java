@@ -15,7 +15,7 @@ public record FleetClient(KoruClient client) {
     public FleetSummary importInventory(InventoryImport request) {
         return client.upload(
                 FleetEndpoints.IMPORT_INVENTORY,
-                new ImportOptions(request.replace()),
+                new ImportOptions(request.replace(), request.confirm()),
                 RequestBody.ofBytes(InventoryCsv.format(request.robots())));
     }
 

@@ -6,7 +6,9 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The inventory file: one robot per row. */
 public final class InventoryCsv {
@@ -18,6 +20,8 @@ public final class InventoryCsv {
     private final LabelPool tasks = new LabelPool("task");
     private final Map<String, Integer> lineNumbersByRobot = new HashMap<>();
 
+    private @Nullable LabelColumns labelColumns;
+
     private InventoryCsv() {}
 
     /** Reads an inventory. Throws {@link ApiException} with the line and the cause if it is invalid. */
@@ -27,9 +31,12 @@ public final class InventoryCsv {
 
     /** Reads an upload, and stops at the first row beyond {@code maxRowCount}. */
     public static List<InventoryRow> read(InputStream input, long maxRowCount) throws IOException {
-        return CsvTable.read(input, COLUMNS, maxRowCount, new InventoryCsv()::parseRow);
+        InventoryCsv reader = new InventoryCsv();
+        List<InventoryRow> rows = CsvTable.read(input, COLUMNS, maxRowCount, reader::parseRow);
+        return Objects.requireNonNull(reader.labelColumns).labelRows(rows);
     }
 
+    /** Writes the required columns only. */
     public static byte[] format(List<InventoryRow> robots) {
         return CsvTable.formatFile(
                 COLUMNS,
@@ -47,6 +54,14 @@ public final class InventoryCsv {
         if (firstLineNumber != null) {
             throw row.createError("robot_id", robotId, "is a duplicate of line " + firstLineNumber);
         }
-        return new InventoryRow(robotId, sites.readLabel(row), hardwareRevisions.readLabel(row), tasks.readLabel(row));
+        InventoryRow robot =
+                new InventoryRow(robotId, sites.readLabel(row), hardwareRevisions.readLabel(row), tasks.readLabel(row));
+        if (labelColumns == null) {
+            labelColumns = new LabelColumns(row.columns().stream()
+                    .filter(column -> !COLUMNS.contains(column))
+                    .toList());
+        }
+        labelColumns.addRow(row, robot.toCohortKey());
+        return robot;
     }
 }

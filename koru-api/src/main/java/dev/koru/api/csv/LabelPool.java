@@ -1,9 +1,8 @@
 package dev.koru.api.csv;
 
 import dev.koru.api.Validation;
-import java.text.Normalizer;
+import dev.koru.api.fleet.Spellings;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -38,21 +37,11 @@ final class LabelPool {
         if (SPREADSHEET_ERROR.matcher(label).matches()) {
             throw row.createError(column, label, "is a spreadsheet error value");
         }
-        String similar = labelsByFoldedForm.putIfAbsent(foldLabel(label), label);
+        String similar = labelsByFoldedForm.putIfAbsent(Spellings.foldName(label), label);
         if (similar != null) {
             throw row.createError(
-                    column,
-                    label,
-                    "differs from the earlier " + Validation.quote(similar)
-                            + " only in case, spacing, character width or final punctuation; use one spelling");
+                    column, label, "differs from the earlier " + Validation.quote(similar) + Spellings.DIFFERENCE);
         }
         return label;
-    }
-
-    private static String foldLabel(String label) {
-        return Normalizer.normalize(label, Normalizer.Form.NFKC)
-                .toLowerCase(Locale.ROOT)
-                .replaceAll(" +", " ")
-                .replaceFirst("[.,;]+$", "");
     }
 }

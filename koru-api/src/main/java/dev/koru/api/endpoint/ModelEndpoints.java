@@ -7,30 +7,50 @@ import static dev.koru.api.endpoint.Endpoint.Kind.MODEL_UPLOAD;
 import static dev.koru.api.endpoint.Endpoint.Kind.READ;
 
 import dev.koru.api.ActionRequest;
-import dev.koru.api.fleet.Selector;
+import dev.koru.api.PageQuery;
+import dev.koru.api.fleet.ModelChange;
+import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
+import dev.koru.api.model.RecallRequest;
 
 /** The endpoints of the model registry. */
 public final class ModelEndpoints {
-    public static final Endpoint<NoParameters, ItemList<ModelInfo>> LIST_MODELS =
-            Endpoint.ofList(READ, "/models", VIEWER, NoParameters.class, ModelInfo.class, "List models");
+    public static final Endpoint<PageQuery, ItemList<ModelInfo>> LIST_MODELS =
+            Endpoint.ofList(READ, "/models", VIEWER, PageQuery.class, ModelInfo.class, "List models");
     public static final Endpoint<ModelRegistration, ModelInfo> REGISTER_MODEL = Endpoint.of(
             MODEL_UPLOAD, "/models", OPERATOR, ModelRegistration.class, ModelInfo.class, "Register a signed model");
-    public static final Endpoint<Selector, ModelInfo> SET_BASELINE = Endpoint.of(
+    public static final Endpoint<BaselineRequest, ModelInfo> SET_BASELINE = Endpoint.of(
             ACTION,
             "/models/{name}/baseline",
             OPERATOR,
-            Selector.class,
+            BaselineRequest.class,
             ModelInfo.class,
             "Give a model to cohorts that have no known-good model");
-    public static final Endpoint<ActionRequest, ModelInfo> RECALL_MODEL = Endpoint.of(
+    public static final Endpoint<RecallRequest, ModelInfo> RECALL_MODEL = Endpoint.of(
             Endpoint.Kind.REVERT,
             "/models/{name}/recall",
             OPERATOR,
-            ActionRequest.class,
+            RecallRequest.class,
             ModelInfo.class,
             "Recall a model");
+    public static final Endpoint<BaselineRequest, ItemList<ModelChange>> PREVIEW_BASELINE = Endpoint.ofList(
+            ACTION,
+            "/models/{name}/baseline/preview",
+            OPERATOR,
+            BaselineRequest.class,
+            ModelChange.class,
+            "List the robots that a baseline would switch");
+    public static final Endpoint<LabelRequest, ModelInfo> LABEL_MODEL = Endpoint.of(
+            ACTION, "/models/{name}/labels", OPERATOR, LabelRequest.class, ModelInfo.class, "Set labels of a model");
+    public static final Endpoint<ActionRequest, ModelInfo> DELETE_MODEL = Endpoint.of(
+            ACTION,
+            "/models/{name}/delete",
+            OPERATOR,
+            ActionRequest.class,
+            ModelInfo.class,
+            "Delete the files of an unused model");
 
     private ModelEndpoints() {}
 }

@@ -6,12 +6,13 @@ import static dev.koru.api.endpoint.Endpoint.Kind.ACTION;
 import static dev.koru.api.endpoint.Endpoint.Kind.READ;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_ACTION;
 
-import dev.koru.api.ActionRequest;
+import dev.koru.api.PageQuery;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.ApprovalRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.rollout.Explanation;
+import dev.koru.api.rollout.PauseRequest;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutPlan;
@@ -25,8 +26,10 @@ public final class RolloutEndpoints {
             SLOW_ACTION, "/plans", VIEWER, RolloutSpec.class, RolloutPlan.class, "Plan a rollout without starting it");
     public static final Endpoint<RolloutSpec, RolloutStatus> START_ROLLOUT =
             Endpoint.of(SLOW_ACTION, "/rollouts", OPERATOR, RolloutSpec.class, RolloutStatus.class, "Start a rollout");
-    public static final Endpoint<NoParameters, ItemList<RolloutStatus>> LIST_ROLLOUTS =
-            Endpoint.ofList(READ, "/rollouts", VIEWER, NoParameters.class, RolloutStatus.class, "List rollouts");
+    public static final Endpoint<PageQuery, ItemList<RolloutStatus>> LIST_ROLLOUTS =
+            Endpoint.ofList(READ, "/rollouts", VIEWER, PageQuery.class, RolloutStatus.class, "List rollouts");
+    public static final Endpoint<NoParameters, RolloutSpec> GET_SPEC =
+            defineRolloutRead("/spec", RolloutSpec.class, "Get the specification of a started rollout");
     public static final Endpoint<NoParameters, RolloutStatus> GET_ROLLOUT =
             defineRolloutRead("", RolloutStatus.class, "Get the status of a rollout");
     public static final Endpoint<NoParameters, RolloutPlan> GET_PLAN =
@@ -35,14 +38,16 @@ public final class RolloutEndpoints {
             defineRolloutRead("/progress", RolloutProgress.class, "Compare desired with observed models");
     public static final Endpoint<NoParameters, Explanation> EXPLAIN_ROLLOUT =
             defineRolloutRead("/explanation", Explanation.class, "Explain the gate's verdict");
-    public static final Endpoint<ActionRequest, RolloutStatus> PAUSE_ROLLOUT =
-            defineRolloutAction(ACTION, "/pause", ActionRequest.class, "Pause advances");
-    public static final Endpoint<ActionRequest, RolloutStatus> RESUME_ROLLOUT =
-            defineRolloutAction(ACTION, "/resume", ActionRequest.class, "Resume advances");
+    public static final Endpoint<PauseRequest, RolloutStatus> PAUSE_ROLLOUT =
+            defineRolloutAction(ACTION, "/pause", PauseRequest.class, "Pause advances");
+    public static final Endpoint<PauseRequest, RolloutStatus> RESUME_ROLLOUT =
+            defineRolloutAction(ACTION, "/resume", PauseRequest.class, "Resume advances");
     public static final Endpoint<AdvanceRequest, RolloutStatus> ADVANCE_ROLLOUT =
             defineRolloutAction(ACTION, "/advance", AdvanceRequest.class, "Advance to the next stage");
     public static final Endpoint<ApprovalRequest, RolloutStatus> APPROVE_STAGE =
             defineRolloutAction(ACTION, "/approve", ApprovalRequest.class, "Approve the current stage");
+    public static final Endpoint<ApprovalRequest, RolloutStatus> ACKNOWLEDGE_ROLLBACKS =
+            defineRolloutAction(ACTION, "/acknowledge", ApprovalRequest.class, "Continue after cohort rollbacks");
     public static final Endpoint<RollbackRequest, RolloutStatus> ROLL_BACK = defineRolloutAction(
             Endpoint.Kind.REVERT, "/rollback", RollbackRequest.class, "Roll back a rollout or some cohorts");
     public static final Endpoint<RetryRequest, RolloutStatus> RETRY_ROLLOUT =

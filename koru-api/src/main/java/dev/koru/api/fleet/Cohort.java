@@ -1,5 +1,6 @@
 package dev.koru.api.fleet;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +19,5 @@ public record Cohort(
         int robotCount,
         @Nullable String desiredModel,
         @Nullable String knownGoodModel,
-        @Nullable String rollout) {}
+        @Nullable String rollout,
+        List<String> labels) {}

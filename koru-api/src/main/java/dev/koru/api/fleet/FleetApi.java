@@ -9,6 +9,11 @@ public interface FleetApi {
     /** Atomically adds the listed robots and moves those whose cohort differs. */
     CompletableFuture<FleetSummary> importInventory(MutationContext context, InventoryImport request);
 
+    /** Computes what {@link #importInventory} would do, and changes nothing. */
+    CompletableFuture<ImportPreview> previewImport(InventoryImport request);
+
+    CompletableFuture<FleetSummary> retireRobots(MutationContext context, RobotRetirement request);
+
     CompletableFuture<FleetSummary> getSummary();
 
     /** Lists all cohorts in order of id. */

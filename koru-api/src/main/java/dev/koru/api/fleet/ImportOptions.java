@@ -4,5 +4,6 @@ package dev.koru.api.fleet;
  * The parameters of an inventory upload.
  *
  * @param replace see {@link InventoryImport#replace}
+ * @param confirm see {@link InventoryImport#confirm}
  */
-public record ImportOptions(boolean replace) {}
+public record ImportOptions(boolean replace, boolean confirm) {}

@@ -6,5 +6,11 @@ import java.util.List;
  * An inventory change.
  *
  * @param replace whether robots that are absent from {@code robots} are retired
+ * @param confirm whether the import may change the model of existing robots, or retire many robots
  */
-public record InventoryImport(List<InventoryRow> robots, boolean replace) {}
+public record InventoryImport(List<InventoryRow> robots, boolean replace, boolean confirm) {
+    /** Creates an unconfirmed import. */
+    public InventoryImport(List<InventoryRow> robots, boolean replace) {
+        this(robots, replace, false);
+    }
+}

@@ -2,6 +2,8 @@ package dev.koru.api.model;
 
 import dev.koru.api.ActionRequest;
 import dev.koru.api.MutationContext;
+import dev.koru.api.PageQuery;
+import dev.koru.api.fleet.ModelChange;
 import dev.koru.api.fleet.Selector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,11 +13,32 @@ public interface ModelApi {
     /** Checks the signature and begins an upload. Refuses before any content is sent if this replica cannot accept it. */
     CompletableFuture<ModelUpload> openUpload(ModelRegistration registration);
 
-    CompletableFuture<List<ModelInfo>> listModels();
+    default CompletableFuture<List<ModelInfo>> listModels() {
+        return listModels(PageQuery.ALL);
+    }
+
+    CompletableFuture<List<ModelInfo>> listModels(PageQuery page);
 
     /** Makes a model, given by name or digest, the known-good model of the selected cohorts that have none. */
-    CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, Selector selector);
+    CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, BaselineRequest request);
+
+    /** Lists the robots that {@link #setBaseline} would switch, as far as they have reported their models. */
+    CompletableFuture<List<ModelChange>> previewBaseline(String model, BaselineRequest request);
+
+    CompletableFuture<ModelInfo> labelModel(MutationContext context, String model, LabelRequest request);
+
+    /** Removes the files of a model that no cohort runs or falls back to. */
+    CompletableFuture<ModelInfo> deleteModel(MutationContext context, String model, ActionRequest request);
 
     /** Revokes a model, given by name or digest, and returns every cohort that runs it to its previous model. */
-    CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, ActionRequest request);
+    CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, RecallRequest request);
+
+    default CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, Selector selector) {
+        return setBaseline(context, model, BaselineRequest.of(selector, false));
+    }
+
+    /** Recalls a model even if that stops robots. */
+    default CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, ActionRequest request) {
+        return recallModel(context, model, new RecallRequest(request.reason(), true));
+    }
 }

@@ -1,8 +1,15 @@
 package dev.koru.api.model;
 
 import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A registered model. */
+/**
+ * A registered model.
+ *
+ * @param deleted whether its files were removed; the name, the digest and any recall remain
+ * @param files empty unless the model is a release of several files
+ */
 public record ModelInfo(
         String name,
         String digest,
@@ -10,4 +17,26 @@ public record ModelInfo(
         Instant registeredAt,
         String registeredBy,
         boolean baseline,
-        boolean recalled) {}
+        boolean recalled,
+        boolean deleted,
+        List<String> labels,
+        List<ModelFile> files) {
+    /**
+     * One file of a release.
+     *
+     * @param hardwareRevision absent if every robot receives the file
+     */
+    public record ModelFile(String path, @Nullable String hardwareRevision, String digest, long sizeBytes) {}
+
+    /** Describes a stored model of one file without labels. */
+    public ModelInfo(
+            String name,
+            String digest,
+            long sizeBytes,
+            Instant registeredAt,
+            String registeredBy,
+            boolean baseline,
+            boolean recalled) {
+        this(name, digest, sizeBytes, registeredAt, registeredBy, baseline, recalled, false, List.of(), List.of());
+    }
+}

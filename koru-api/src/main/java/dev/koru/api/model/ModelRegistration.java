@@ -5,16 +5,33 @@ import dev.koru.api.Validation;
 /**
  * The description of a model to register.
  *
- * @param digest SHA-256 of the content, in lowercase hex
+ * @param digest SHA-256 of the content, or of the listing of a release, in lowercase hex
+ * @param sizeBytes length of the whole content
  * @param signature the operator key's signature of the digest, in standard Base64
- * @param baseline whether the model becomes the known-good model of all present and future cohorts that have none
+ * @param baseline whether the model becomes the known-good model of all cohorts that have none
+ * @param confirm whether the baseline may switch robots that report another model
+ * @param listingBytes for a release, the length of the listing with which the content begins; its files follow in order
  */
-public record ModelRegistration(String name, String digest, long sizeBytes, String signature, boolean baseline) {
+public record ModelRegistration(
+        String name,
+        String digest,
+        long sizeBytes,
+        String signature,
+        boolean baseline,
+        boolean confirm,
+        int listingBytes) {
     public static final long MAX_SIZE_BYTES = 16L << 30;
+    private static final int MAX_LISTING_BYTES = 8192;
 
     public ModelRegistration {
         Validation.requireName("name", name);
         Validation.requireDigest("digest", digest);
         Validation.requireRange("size_bytes", sizeBytes, 1, MAX_SIZE_BYTES);
+        Validation.requireRange("listing_bytes", listingBytes, 0, Math.min(MAX_LISTING_BYTES, sizeBytes));
+    }
+
+    /** Describes a model of one file. */
+    public ModelRegistration(String name, String digest, long sizeBytes, String signature, boolean baseline) {
+        this(name, digest, sizeBytes, signature, baseline, false, 0);
     }
 }

@@ -6,7 +6,7 @@ import dev.koru.api.Validation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The approval of the current stage.
+ * The approval of the current stage, or the acknowledgement of its cohort rollbacks.
  *
  * @param expectedRevision the request is refused as a conflict if the rollout has another revision
  */

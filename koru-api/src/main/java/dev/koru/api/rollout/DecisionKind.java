@@ -38,5 +38,7 @@ public enum DecisionKind {
     /** The cohorts leave the rollout and its model, which is not revoked. */
     EXCLUDE,
     /** An operator lets the rollout continue after cohort rollbacks. */
-    ACKNOWLEDGE
+    ACKNOWLEDGE,
+    /** The stage begins to redraw which cohorts run the candidate, until the next advance. */
+    SWAP_START
 }

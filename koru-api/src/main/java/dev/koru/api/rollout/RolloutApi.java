@@ -1,7 +1,7 @@
 package dev.koru.api.rollout;
 
-import dev.koru.api.ActionRequest;
 import dev.koru.api.MutationContext;
+import dev.koru.api.PageQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,7 +17,14 @@ public interface RolloutApi {
     CompletableFuture<RolloutStatus> startRollout(MutationContext context, RolloutSpec spec);
 
     /** Lists all rollouts, oldest first. */
-    CompletableFuture<List<RolloutStatus>> listRollouts();
+    default CompletableFuture<List<RolloutStatus>> listRollouts() {
+        return listRollouts(PageQuery.ALL);
+    }
+
+    CompletableFuture<List<RolloutStatus>> listRollouts(PageQuery page);
+
+    /** Returns the specification with which the rollout started, with its defaults filled in. */
+    CompletableFuture<RolloutSpec> getSpec(String rollout);
 
     CompletableFuture<RolloutStatus> getStatus(String rollout);
 
@@ -33,9 +40,9 @@ public interface RolloutApi {
     CompletableFuture<List<Decision>> listDecisions(DecisionQuery query);
 
     /** Stops advances. The gate can still roll back. */
-    CompletableFuture<RolloutStatus> pauseRollout(MutationContext context, String rollout, ActionRequest request);
+    CompletableFuture<RolloutStatus> pauseRollout(MutationContext context, String rollout, PauseRequest request);
 
-    CompletableFuture<RolloutStatus> resumeRollout(MutationContext context, String rollout, ActionRequest request);
+    CompletableFuture<RolloutStatus> resumeRollout(MutationContext context, String rollout, PauseRequest request);
 
     /** Begins the next stage, or promotes the model after the last one. */
     CompletableFuture<RolloutStatus> advanceRollout(MutationContext context, String rollout, AdvanceRequest request);
@@ -43,8 +50,12 @@ public interface RolloutApi {
     /** Permits the rollout to leave its current stage once the gate passes. */
     CompletableFuture<RolloutStatus> approveStage(MutationContext context, String rollout, ApprovalRequest request);
 
+    /** Lets the other cohorts continue under the gate after cohort rollbacks. */
+    CompletableFuture<RolloutStatus> acknowledgeRollbacks(
+            MutationContext context, String rollout, ApprovalRequest request);
+
     CompletableFuture<RolloutStatus> rollBack(MutationContext context, String rollout, RollbackRequest request);
 
-    /** Starts a new rollout with the specification of one that was rolled back. */
+    /** Starts a new rollout of a model that was rolled back, by default with the original specification. */
     CompletableFuture<RolloutStatus> retryRollout(MutationContext context, String rollout, RetryRequest request);
 }

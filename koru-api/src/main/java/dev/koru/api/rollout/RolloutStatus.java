@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param holdReasons what the next advance is waiting for
  * @param dataAgeMillis age of the gate's oldest input; absent if the gate has none
  * @param stamp stamp of the last decision
+ * @param excludedCohortCount cohorts that left the rollout without a verdict
+ * @param oldArmCohortCount cohorts that run the old model at present for a probe or a swap
+ * @param awaitingAcknowledgement whether a cohort rollback holds the rollout until an operator acknowledges it
+ * @param watchedUntil end of the gate's watch; absent unless the rollout is promoted and still watched
  */
 public record RolloutStatus(
         String id,
@@ -37,4 +41,8 @@ public record RolloutStatus(
         @Nullable Long dataAgeMillis,
         Instant startedAt,
         Instant stageStartedAt,
-        Stamp stamp) {}
+        Stamp stamp,
+        int excludedCohortCount,
+        int oldArmCohortCount,
+        boolean awaitingAcknowledgement,
+        @Nullable Instant watchedUntil) {}

@@ -1,30 +1,39 @@
 package dev.koru.cli.fleet;
 
+import dev.koru.api.PageQuery;
 import dev.koru.api.Validation;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.client.RequestBody;
 import dev.koru.api.csv.InventoryCsv;
 import dev.koru.api.endpoint.AccessEndpoints;
 import dev.koru.api.endpoint.FleetEndpoints;
+import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.endpoint.NoParameters;
 import dev.koru.api.endpoint.ReportEndpoints;
 import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.ImportOptions;
+import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.Robot;
 import dev.koru.api.fleet.RobotQuery;
+import dev.koru.api.fleet.RobotRetirement;
+import dev.koru.api.model.ModelInfo;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.OutputOptions;
+import dev.koru.cli.common.PreviewOptions;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.ReasonOption;
-import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +50,7 @@ import picocli.CommandLine.Parameters;
             FleetCommand.ImportHistory.class,
             FleetCommand.ListCohorts.class,
             FleetCommand.ListRobots.class,
+            FleetCommand.Retire.class,
             FleetCommand.Revoke.class
         })
 public final class FleetCommand {
@@ -78,14 +88,58 @@ public final class FleetCommand {
         @Option(names = "--replace", description = "Also retire the robots that the file does not list.")
         boolean replace;
 
+        @Mixin
+        PreviewOptions preview;
+
         @Override
         protected void execute(KoruClient client) throws IOException {
+            ImportOptions options = new ImportOptions(replace, preview.isConfirmed());
+            RequestBody content = ProgressBar.trackFile(file, "Uploading", output);
+            if (preview.isDryRun()) {
+                output.printResult(
+                        client.upload(FleetEndpoints.PREVIEW_IMPORT, options, content), Import::formatPreview);
+            } else {
+                output.printResult(
+                        client.upload(FleetEndpoints.IMPORT_INVENTORY, options, content),
+                        fleet -> "Imported. The fleet has " + formatSummary(fleet));
+            }
+        }
+
+        private static String formatPreview(ImportPreview result) {
+            StringBuilder text =
+                    new StringBuilder("The import would add %d robots, move %d and retire %d, leaving %s.\n"
+                            .formatted(
+                                    result.addedRobotCount(),
+                                    result.movedRobotCount(),
+                                    result.retiredRobotCount(),
+                                    formatSummary(result.fleet())));
+            for (ImportPreview.NewCohorts cohorts : result.newCohorts()) {
+                text.append("%d new cohorts with %d robots, such as %s, would %s.\n"
+                        .formatted(
+                                cohorts.cohortCount(),
+                                cohorts.robotCount(),
+                                cohorts.exampleCohort(),
+                                cohorts.model() == null ? "keep their installed model" : "run " + cohorts.model()));
+            }
+            return text
+                    + PreviewOptions.formatChanges(result.modelChanges())
+                    + (result.needsConfirmation() ? "It needs --confirm." : "");
+        }
+    }
+
+    @Command(name = "retire", description = "Remove robots from the inventory. Gateways then refuse them.")
+    static final class Retire extends ApiCommand {
+        @Parameters(paramLabel = "ROBOT", arity = "1..*", description = "The robot_id of the inventory.")
+        List<String> robotIds;
+
+        @Mixin
+        ReasonOption reason;
+
+        @Override
+        protected void execute(KoruClient client) {
             output.printResult(
-                    client.upload(
-                            FleetEndpoints.IMPORT_INVENTORY,
-                            new ImportOptions(replace),
-                            ProgressBar.trackFile(file, "Uploading", output)),
-                    fleet -> "Imported. The fleet has " + formatSummary(fleet));
+                    client.call(FleetEndpoints.RETIRE_ROBOTS, new RobotRetirement(robotIds, reason.getText())),
+                    fleet -> "Retired. The fleet has " + formatSummary(fleet));
         }
     }
 
@@ -109,15 +163,18 @@ public final class FleetCommand {
     static final class ListCohorts extends ApiCommand {
         @Override
         protected void execute(KoruClient client) {
+            Map<String, String> modelNames = client.call(ModelEndpoints.LIST_MODELS, PageQuery.ALL).items().stream()
+                    .collect(Collectors.toMap(ModelInfo::digest, ModelInfo::name));
             TextTable<Cohort> table = new TextTable<Cohort>()
                     .addColumn("ID", Cohort::id)
                     .addColumn("SITE", Cohort::site)
                     .addColumn("HARDWARE", Cohort::hardwareRevision)
                     .addColumn("TASK", Cohort::task)
                     .addColumn("ROBOTS", Cohort::robotCount)
-                    .addColumn("DESIRED", cohort -> TextFormats.formatDigest(cohort.desiredModel()))
-                    .addColumn("KNOWN-GOOD", cohort -> TextFormats.formatDigest(cohort.knownGoodModel()))
-                    .addColumn("ROLLOUT", Cohort::rollout);
+                    .addColumn("DESIRED", cohort -> modelNames.get(cohort.desiredModel()))
+                    .addColumn("KNOWN-GOOD", cohort -> modelNames.get(cohort.knownGoodModel()))
+                    .addColumn("ROLLOUT", Cohort::rollout)
+                    .addColumn("LABELS", cohort -> String.join(" ", cohort.labels()));
             output.printResult(client.call(FleetEndpoints.LIST_COHORTS), table::formatItems);
         }
     }

@@ -5,10 +5,14 @@ import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.RequestBody;
 import dev.koru.api.endpoint.ModelEndpoints;
-import dev.koru.api.fleet.Selector;
+import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
+import dev.koru.api.model.RecallRequest;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.PageOptions;
+import dev.koru.cli.common.PreviewOptions;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.ReasonOption;
 import dev.koru.cli.common.TextFormats;
@@ -18,11 +22,12 @@ import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
 import dev.koru.security.Signatures;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,18 +36,35 @@ import picocli.CommandLine.Parameters;
 /** The {@code koru model} command group. */
 @Command(
         name = "model",
-        description = "Register, list and recall models.",
+        description = "Register, list, recall and delete models.",
         subcommands = {
             ModelCommand.Register.class,
             ModelCommand.ListModels.class,
             ModelCommand.Baseline.class,
-            ModelCommand.Recall.class
+            ModelCommand.Label.class,
+            ModelCommand.Recall.class,
+            ModelCommand.Delete.class
         })
 public final class ModelCommand {
     @Command(name = "register", description = "Sign a model file with the operator key and store it in the cluster.")
     static final class Register extends ApiCommand {
-        @Parameters(paramLabel = "FILE", description = "The model file.")
-        Path file;
+        @Parameters(
+                paramLabel = "PATH",
+                arity = "0..*",
+                description = "The model file, or the files and directories of a release.")
+        List<Path> paths = new ArrayList<>();
+
+        @Option(
+                names = "--hardware",
+                paramLabel = "REVISION=PATH",
+                description = "A file or directory of the release for one hardware revision. Repeatable.")
+        List<String> hardwarePaths = new ArrayList<>();
+
+        @Option(
+                names = "--label",
+                paramLabel = "KEY=VALUE",
+                description = "A label, such as a commit or ticket. Repeatable.")
+        List<String> labels = new ArrayList<>();
 
         @Option(
                 names = "--name",
@@ -54,31 +76,63 @@ public final class ModelCommand {
         @Option(names = "--known-good", description = "Make it the known-good model of every cohort that has none.")
         boolean knownGood;
 
+        @Option(names = "--confirm", description = "With --known-good, proceed even if robots report another model.")
+        boolean confirm;
+
         @Override
         protected void execute(KoruClient client) throws IOException {
             Identity operator =
                     Credentials.loadOperator(connection.getClusterDirectory()).identity();
-            RequestBody content = ProgressBar.trackFile(file, "Uploading", output);
-            Validation.requireRange(
-                    "the size in bytes of " + file, content.sizeBytes(), 1, ModelRegistration.MAX_SIZE_BYTES);
+            LabelRequest labelRequest = new LabelRequest(labels);
             String digest;
-            try (InputStream input =
-                    ProgressBar.trackFile(file, "Hashing  ", output).source().open()) {
-                digest = ModelDigests.computeDigest(input);
+            RequestBody content;
+            int listingBytes = 0;
+            if (paths.size() == 1 && hardwarePaths.isEmpty() && !Files.isDirectory(paths.get(0))) {
+                digest = ReleaseContent.hashFile(paths.get(0), output);
+                content = ProgressBar.trackFile(paths.get(0), "Uploading", output);
+            } else {
+                ReleaseContent release = readRelease();
+                digest = ModelDigests.computeDigest(release.formatListing());
+                listingBytes = release.formatListing().length;
+                content = release.toBody();
             }
             String signature = Base64.getEncoder()
                     .encodeToString(Signatures.signModel(digest, operator).toByteArray());
+            ModelInfo registered = client.upload(
+                    ModelEndpoints.REGISTER_MODEL,
+                    new ModelRegistration(
+                            name, digest, content.sizeBytes(), signature, knownGood, confirm, listingBytes),
+                    content);
+            if (!labels.isEmpty()) {
+                registered = client.withIdempotencyKey(UUID.randomUUID().toString())
+                        .call(ModelEndpoints.LABEL_MODEL.forName(name), labelRequest);
+            }
             output.printResult(
-                    client.upload(
-                            ModelEndpoints.REGISTER_MODEL,
-                            new ModelRegistration(name, digest, content.sizeBytes(), signature, knownGood),
-                            content),
-                    model -> "Registered model " + model.name() + " with digest " + model.digest());
+                    registered, model -> "Registered model " + model.name() + " with digest " + model.digest());
+        }
+
+        private ReleaseContent readRelease() throws IOException {
+            Validation.require(!paths.isEmpty() || !hardwarePaths.isEmpty(), "expected a PATH or --hardware");
+            ReleaseContent release = new ReleaseContent();
+            for (Path path : paths) {
+                release.addPath(path, "", output);
+            }
+            for (String entry : hardwarePaths) {
+                String[] parts = entry.split("=", 2);
+                Validation.require(
+                        parts.length == 2 && !parts[0].isEmpty() && !parts[1].isEmpty(),
+                        "--hardware must be REVISION=PATH, but is " + Validation.quote(entry));
+                release.addPath(Path.of(parts[1]), parts[0], output);
+            }
+            return release;
         }
     }
 
     @Command(name = "list", description = "List the registered models.")
     static final class ListModels extends ApiCommand {
+        @Mixin
+        PageOptions page;
+
         @Override
         protected void execute(KoruClient client) {
             TextTable<ModelInfo> table = new TextTable<ModelInfo>()
@@ -87,15 +141,15 @@ public final class ModelCommand {
                     .addColumn("BYTES", ModelInfo::sizeBytes)
                     .addColumn("REGISTERED", ModelInfo::registeredAt)
                     .addColumn("BY", ModelInfo::registeredBy)
-                    .addColumn("RECALLED", ModelInfo::recalled);
-            output.printResult(client.call(ModelEndpoints.LIST_MODELS), table::formatItems);
+                    .addColumn("RECALLED", ModelInfo::recalled)
+                    .addColumn("DELETED", ModelInfo::deleted)
+                    .addColumn("LABELS", model -> String.join(" ", model.labels()));
+            output.printResult(client.call(ModelEndpoints.LIST_MODELS, page.toQuery()), table::formatItems);
         }
     }
 
     @Command(name = "baseline", description = "Make a model the known-good model of selected cohorts that have none.")
-    static final class Baseline extends ApiCommand {
-        @Parameters(paramLabel = "MODEL", description = "Name or digest.")
-        String model;
+    static final class Baseline extends ModelTargetCommand {
 
         @Option(names = "--site", paramLabel = "SITE", description = "Only this site. Repeatable.")
         List<String> sites = new ArrayList<>();
@@ -106,19 +160,67 @@ public final class ModelCommand {
         @Option(names = "--task", paramLabel = "TASK", description = "Only this task. Repeatable.")
         List<String> tasks = new ArrayList<>();
 
+        @Option(names = "--label", paramLabel = "KEY=VALUE", description = "Only cohorts with this label. Repeatable.")
+        List<String> labels = new ArrayList<>();
+
+        @Mixin
+        PreviewOptions preview;
+
         @Override
         protected void execute(KoruClient client) {
-            output.printResult(
-                    client.call(
-                            ModelEndpoints.SET_BASELINE.forName(model), new Selector(sites, hardwareRevisions, tasks)),
-                    baseline -> "The selected cohorts without a known-good model now have " + baseline.name());
+            BaselineRequest request =
+                    new BaselineRequest(sites, hardwareRevisions, tasks, labels, List.of(), preview.isConfirmed());
+            if (preview.isDryRun()) {
+                output.printResult(
+                        client.call(ModelEndpoints.PREVIEW_BASELINE.forName(model), request),
+                        changes -> PreviewOptions.formatChanges(changes.items()));
+            } else {
+                output.printResult(
+                        client.call(ModelEndpoints.SET_BASELINE.forName(model), request),
+                        baseline -> "The selected cohorts without a known-good model now have " + baseline.name());
+            }
         }
     }
 
-    @Command(name = "recall", description = "Revoke a model and return its cohorts to their previous model.")
-    static final class Recall extends ApiCommand {
-        @Parameters(paramLabel = "MODEL", description = "Name or digest.")
+    @Command(name = "label", description = "Set labels of a model, such as a commit or ticket.")
+    static final class Label extends ModelTargetCommand {
+        @Parameters(
+                index = "1..*",
+                arity = "1..*",
+                paramLabel = "KEY=VALUE",
+                description = "Replaces the labels with this key.")
+        List<String> labels;
+
+        @Override
+        protected void execute(KoruClient client) {
+            output.printResult(
+                    client.call(ModelEndpoints.LABEL_MODEL.forName(model), new LabelRequest(labels)),
+                    labelled -> "Model " + labelled.name() + " has the labels " + String.join(" ", labelled.labels()));
+        }
+    }
+
+    @Command(name = "delete", description = "Delete the files of a model that no cohort runs or falls back to.")
+    static final class Delete extends ModelTargetCommand {
+        @Mixin
+        ReasonOption reason;
+
+        @Override
+        protected void execute(KoruClient client) {
+            output.printResult(
+                    client.call(ModelEndpoints.DELETE_MODEL.forName(model), new ActionRequest(reason.getText())),
+                    deleted -> "Deleted model " + deleted.name());
+        }
+    }
+
+    abstract static class ModelTargetCommand extends ApiCommand {
+        @Parameters(index = "0", paramLabel = "MODEL", description = "Name or digest.")
         String model;
+    }
+
+    @Command(name = "recall", description = "Revoke a model and return its cohorts to their previous model.")
+    static final class Recall extends ModelTargetCommand {
+        @Option(names = "--confirm", description = "Proceed even if robots would stop or lose their last fallback.")
+        boolean confirm;
 
         @Mixin
         ReasonOption reason;
@@ -126,7 +228,8 @@ public final class ModelCommand {
         @Override
         protected void execute(KoruClient client) {
             output.printResult(
-                    client.call(ModelEndpoints.RECALL_MODEL.forName(model), new ActionRequest(reason.getText())),
+                    client.call(
+                            ModelEndpoints.RECALL_MODEL.forName(model), new RecallRequest(reason.getText(), confirm)),
                     recalled -> "Recalled model " + recalled.name());
         }
     }

@@ -11,13 +11,16 @@ final class AdvanceCommand extends DecisionCommand {
     @Option(names = "--override", description = "Advance although the gate holds. Requires --reason.")
     boolean override;
 
+    @Option(names = "--ignore-freeze", description = "With --override, also switch robots in an active freeze window.")
+    boolean ignoreFreeze;
+
     @Mixin
     RevisionOption revision;
 
     @Override
     protected void execute(KoruClient client) {
         AdvanceRequest request =
-                new AdvanceRequest(revision.resolveRevision(client, rollout), override, reason.getText());
+                new AdvanceRequest(revision.resolveRevision(client, rollout), override, reason.getText(), ignoreFreeze);
         output.printResult(client.rollouts().advanceRollout(rollout, request), RolloutText::formatStatus);
     }
 }

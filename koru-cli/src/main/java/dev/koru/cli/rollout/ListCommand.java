@@ -4,11 +4,16 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.PageOptions;
 import dev.koru.cli.common.TextTable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
-@Command(name = "list", description = "List all rollouts.")
+@Command(name = "list", description = "List rollouts, oldest first.")
 final class ListCommand extends ApiCommand {
+    @Mixin
+    PageOptions page;
+
     @Override
     protected void execute(KoruClient client) {
         TextTable<RolloutStatus> table = new TextTable<RolloutStatus>()
@@ -18,6 +23,6 @@ final class ListCommand extends ApiCommand {
                 .addColumn("STARTED", RolloutStatus::startedAt)
                 .addColumn("STAGE", RolloutText::formatStage)
                 .addColumn("STATE", RolloutText::formatState);
-        output.printResult(client.call(RolloutEndpoints.LIST_ROLLOUTS), table::formatItems);
+        output.printResult(client.call(RolloutEndpoints.LIST_ROLLOUTS, page.toQuery()), table::formatItems);
     }
 }

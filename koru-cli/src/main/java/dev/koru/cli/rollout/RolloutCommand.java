@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             PauseCommand.class,
             ResumeCommand.class,
             ApproveCommand.class,
+            AcknowledgeCommand.class,
             AdvanceCommand.class,
             RollbackCommand.class,
             SuspendCommand.class,

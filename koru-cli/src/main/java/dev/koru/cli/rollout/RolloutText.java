@@ -26,7 +26,11 @@ final class RolloutText {
                 "Desired",
                 status.canaryRobotCount() + " robots in " + status.canaryCohortCount() + " of "
                         + status.targetCohortCount() + " cohorts on the model; " + status.rolledBackCohortCount()
-                        + " cohorts rolled back");
+                        + " cohorts rolled back" + formatCount(status.excludedCohortCount(), "excluded")
+                        + formatCount(status.oldArmCohortCount(), "on the old model for a probe or swap"));
+        if (status.watchedUntil() != null) {
+            appendField(text, "Watched", "until " + TextFormats.formatValue(status.watchedUntil()));
+        }
         if (status.state().isActive()) {
             appendField(text, "Data age", TextFormats.formatMillis(status.dataAgeMillis()));
         }
@@ -56,6 +60,7 @@ final class RolloutText {
     static String formatState(RolloutStatus status) {
         return TextFormats.formatValue(status.state())
                 + (status.awaitingApproval() ? ", awaiting approval" : "")
+                + (status.awaitingAcknowledgement() ? ", awaiting acknowledgement" : "")
                 + (status.overdue() ? ", overdue" : "")
                 + (status.shadow() ? ", shadow mode (no automatic rollback)" : "");
     }
@@ -96,6 +101,10 @@ final class RolloutText {
                         + TextFormats.formatMillis(robot.lastReportAgeMillis()) + " ago";
         return robot.robotId() + " at " + robot.site() + " (" + robot.condition() + "): should run "
                 + TextFormats.formatDigest(robot.desiredModel()) + ", " + observed;
+    }
+
+    private static String formatCount(int count, String description) {
+        return count == 0 ? "" : ", " + count + " " + description;
     }
 
     private static void appendField(StringBuilder text, String label, String value) {

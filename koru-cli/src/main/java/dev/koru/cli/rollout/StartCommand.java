@@ -1,8 +1,12 @@
 package dev.koru.cli.rollout;
 
+import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.json.Yaml;
 import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ApiCommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +14,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "start", description = "Start a rollout. With --wait, follow it to its end.")
+@Command(
+        name = "start",
+        description = "Start a rollout. With --wait, follow it to its end, also if this spec was started before.")
 final class StartCommand extends ApiCommand {
     @Parameters(paramLabel = "FILE", description = "Rollout spec in YAML.")
     Path file;
@@ -20,10 +26,26 @@ final class StartCommand extends ApiCommand {
 
     @Override
     protected void execute(KoruClient client) throws IOException, InterruptedException {
-        setExitCode(wait.reportRollout(
-                client,
-                client.rollouts().startRollout(Yaml.read(file, RolloutSpec.class)),
-                RolloutWatcher.Goal.ENDED,
-                output));
+        RolloutStatus status = startOrReattach(client, Yaml.read(file, RolloutSpec.class));
+        setExitCode(wait.reportRollout(client, status, RolloutWatcher.Goal.ENDED, output));
+    }
+
+    private RolloutStatus startOrReattach(KoruClient client, RolloutSpec spec) {
+        if ((wait.enabled || wait.watcher.hasTimeout()) && isStarted(client, spec)) {
+            output.printProgress("Rollout " + spec.name() + " was already started with this spec; following it.");
+            return client.rollouts().getRolloutStatus(spec.name());
+        }
+        return client.rollouts().startRollout(spec);
+    }
+
+    private static boolean isStarted(KoruClient client, RolloutSpec spec) {
+        try {
+            return client.call(RolloutEndpoints.GET_SPEC.forName(spec.name())).equals(spec);
+        } catch (ApiException e) {
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+            return false;
+        }
     }
 }

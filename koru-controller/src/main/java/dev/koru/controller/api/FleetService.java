@@ -6,37 +6,42 @@ import dev.koru.api.MutationContext;
 import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.FleetApi;
 import dev.koru.api.fleet.FleetSummary;
+import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.Robot;
 import dev.koru.api.fleet.RobotQuery;
+import dev.koru.api.fleet.RobotRetirement;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommitImport;
 import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.ImportImpact;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.FleetChange;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Implements the inventory operations. */
 public final class FleetService implements FleetApi {
     private final RequestExecutor requests;
     private final long maxHeapBytes;
+    private final RobotIndex robotIndex = new RobotIndex();
     private final AtomicBoolean importing = new AtomicBoolean();
 
     public FleetService(RequestExecutor requests, long maxHeapBytes) {
@@ -51,21 +56,41 @@ public final class FleetService implements FleetApi {
                 request.replace() ? "fleet.replace" : "fleet.import",
                 "inventory",
                 request.robots().size() + " rows");
-        if (importing.getAndSet(true)) {
-            return CompletableFuture.failedFuture(
-                    new ApiException(ErrorCode.UNAVAILABLE, "another inventory import is in progress"));
-        }
-        return requests.prepareAndSave(
-                        command,
-                        state -> Futures.startOn(requests.getBulkWorker(), () -> stageImport(state, request))
-                                .thenApply(command::setCommitImport))
-                .whenComplete((state, failure) -> importing.set(false))
-                .thenApply(FleetService::summarizeFleet);
+        return saveImport(command.setConfirmed(request.confirm()), state -> computeFragments(state, request));
+    }
+
+    @Override
+    public CompletableFuture<ImportPreview> previewImport(InventoryImport request) {
+        Command.Builder command = Commands.createCommand(Commands.SYSTEM_ACTOR).setConfirmed(true);
+        return requests.readState()
+                .thenApplyAsync(
+                        state -> new ImportImpact(
+                                        state, simulateImport(state, command, computeFragments(state, request)))
+                                .createPreview(),
+                        requests.getBulkWorker());
+    }
+
+    @Override
+    public CompletableFuture<FleetSummary> retireRobots(MutationContext context, RobotRetirement request) {
+        Command.Builder command = requests.createDecision(
+                context, "fleet.retire", String.join(", ", request.robotIds()), request.reason());
+        return saveImport(command.setConfirmed(true), state -> {
+            FleetChange.Builder change = FleetChange.newBuilder();
+            request.robotIds()
+                    .forEach(name -> change.addMovedRobotIds(robotIndex
+                                    .getCurrentOrRetiredRobot(state, name)
+                                    .id())
+                            .addMovedCohortIds(Cohorts.RETIRED));
+            return List.of(InventoryFragment.newBuilder()
+                    .setImportId(requests.generateNumber(Long.MAX_VALUE))
+                    .setChange(change)
+                    .build());
+        });
     }
 
     @Override
     public CompletableFuture<FleetSummary> getSummary() {
-        return requests.readState().thenApply(FleetService::summarizeFleet);
+        return requests.readState().thenApply(state -> Cohorts.summarizeFleet(state.getInventory()));
     }
 
     @Override
@@ -78,38 +103,57 @@ public final class FleetService implements FleetApi {
         return requests.readState().thenApplyAsync(state -> selectRobots(state, query), requests.getBulkWorker());
     }
 
-    /** Saves one fragment at a time, so that a rollback waits behind one fragment at most. */
-    private CompletableFuture<CommitImport> stageImport(ControllerState state, InventoryImport request) {
-        long importId = requests.generateNumber(Long.MAX_VALUE);
-        List<InventoryFragment> fragments = InventoryDiff.computeFragments(
-                state.getInventory().getTable(),
+    private List<InventoryFragment> computeFragments(ControllerState state, InventoryImport request) {
+        return InventoryDiff.computeFragments(
+                state.getInventory(),
                 state.getTopology().getPartitionsCount(),
                 request,
-                importId,
+                requests.generateNumber(Long.MAX_VALUE),
                 maxHeapBytes);
-        CompletableFuture<ControllerState> staged = CompletableFuture.completedFuture(state);
-        for (InventoryFragment fragment : fragments) {
-            staged = staged.thenCompose(previous -> requests.saveCommand(
-                    Commands.createCommand(Commands.SYSTEM_ACTOR).setStageFragment(fragment)));
-        }
-        return staged.thenApply(last -> CommitImport.newBuilder()
-                .setImportId(importId)
-                .setFragmentCount(fragments.size())
-                .setExpectedRevision(state.getInventory().getRevision())
-                .build());
     }
 
-    private static FleetSummary summarizeFleet(ControllerState state) {
-        Inventory inventory = state.getInventory();
-        BitSet occupied = new BitSet();
-        for (int cohortId = 0; cohortId < inventory.getCohortRobotCountsCount(); cohortId++) {
-            occupied.set(cohortId, inventory.getCohortRobotCounts(cohortId) > 0);
+    private CompletableFuture<FleetSummary> saveImport(
+            Command.Builder command, Function<ControllerState, List<InventoryFragment>> difference) {
+        if (importing.getAndSet(true)) {
+            return CompletableFuture.failedFuture(
+                    new ApiException(ErrorCode.UNAVAILABLE, "another inventory import is in progress"));
         }
-        long siteCount = occupied.stream()
-                .map(cohortId -> inventory.getTable().getCohorts(cohortId).getSiteId())
-                .distinct()
-                .count();
-        return new FleetSummary(Cohorts.countRobots(inventory, occupied), (int) siteCount, occupied.cardinality());
+        return requests.prepareAndSave(
+                        command,
+                        state -> Futures.startOn(
+                                requests.getBulkWorker(), () -> stageImport(state, command, difference.apply(state))))
+                .whenComplete((state, failure) -> importing.set(false))
+                .thenApply(state -> Cohorts.summarizeFleet(state.getInventory()));
+    }
+
+    /** Saves one fragment at a time, so that a rollback waits behind one fragment at most. A refused import saves none. */
+    private CompletableFuture<Command.Builder> stageImport(
+            ControllerState state, Command.Builder command, List<InventoryFragment> fragments) {
+        simulateImport(state, command, fragments);
+        CompletableFuture<ControllerState> staged = CompletableFuture.completedFuture(state);
+        for (InventoryFragment fragment : fragments) {
+            staged = staged.thenCompose(previous -> requests.saveCommand(createStagingCommand(fragment)));
+        }
+        return staged.thenApply(last -> command);
+    }
+
+    /** Gives {@code command} its body, and returns the state after the import without saving anything. */
+    private static ControllerState simulateImport(
+            ControllerState state, Command.Builder command, List<InventoryFragment> fragments) {
+        ControllerState staged = state;
+        for (InventoryFragment fragment : fragments) {
+            staged =
+                    Commands.applyCommand(staged, createStagingCommand(fragment).build());
+        }
+        command.setCommitImport(CommitImport.newBuilder()
+                .setImportId(fragments.get(0).getImportId())
+                .setFragmentCount(fragments.size())
+                .setExpectedRevision(state.getInventory().getRevision()));
+        return Commands.applyCommand(staged, command.build());
+    }
+
+    private static Command.Builder createStagingCommand(InventoryFragment fragment) {
+        return Commands.createCommand(Commands.SYSTEM_ACTOR).setStageFragment(fragment);
     }
 
     private static List<Cohort> describeCohorts(ControllerState state) {
@@ -130,7 +174,8 @@ public final class FleetService implements FleetApi {
                     state.getInventory().getCohortRobotCounts(cohortId),
                     DesiredStates.findDesiredDigest(desired).orElse(null),
                     desired.hasKnownGood() ? desired.getKnownGood().getDigest() : null,
-                    rolloutNames.get(desired.getRolloutId())));
+                    rolloutNames.get(desired.getRolloutId()),
+                    Cohorts.getLabels(state.getInventory(), cohortId)));
         }
         return cohorts;
     }
@@ -139,7 +184,10 @@ public final class FleetService implements FleetApi {
         FleetTable table = state.getInventory().getTable();
         Set<String> revokedNames = new HashSet<>(state.getRevocations().getRobotNamesList());
         List<Robot> robots = new ArrayList<>();
-        for (int robotId = 0; robotId < table.getRobotNamesCount(); robotId++) {
+        int limit = Objects.requireNonNullElse(query.limit(), Integer.MAX_VALUE);
+        for (int robotId = Objects.requireNonNullElse(query.afterId(), -1) + 1;
+                robotId < table.getRobotNamesCount() && robots.size() < limit;
+                robotId++) {
             String name = table.getRobotNames(robotId);
             int cohortId = table.getRobotCohortIds(robotId);
             if (cohortId != Cohorts.RETIRED

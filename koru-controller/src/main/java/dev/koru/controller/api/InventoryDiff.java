@@ -2,10 +2,14 @@ package dev.koru.controller.api;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.api.Labels;
 import dev.koru.api.Validation;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.fleet.Spellings;
 import dev.koru.cluster.SitePartitions;
+import dev.koru.controller.proto.CohortLabels;
+import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.protocol.wire.FleetChange;
@@ -20,7 +24,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,6 +38,7 @@ final class InventoryDiff {
     private static final int MAX_COHORT_COUNT = 100_000;
     private static final int MAX_TABLE_BYTES = 192 << 20;
     private static final int ROBOTS_PER_FRAGMENT = 20_000;
+    private static final int LABEL_BYTES_PER_FRAGMENT = 512 << 10;
 
     // The heap of a node with all roles, including a later import. The measurements are in journal/input-limits.md.
     private static final long BASE_HEAP_BYTES = 128L << 20;
@@ -58,7 +65,8 @@ final class InventoryDiff {
 
     /** Returns at least one fragment, or throws {@link ApiException} for a duplicate robot or an exceeded limit. */
     static List<InventoryFragment> computeFragments(
-            FleetTable saved, int partitionCount, InventoryImport request, long importId, long maxHeapBytes) {
+            Inventory inventory, int partitionCount, InventoryImport request, long importId, long maxHeapBytes) {
+        FleetTable saved = inventory.getTable();
         InventoryDiff diff = new InventoryDiff(saved, importId);
         diff.addSites(partitionCount, request.robots());
         request.robots().forEach(diff::addRow);
@@ -68,7 +76,9 @@ final class InventoryDiff {
                     .forEach(robotId -> diff.moveRobot(robotId, Cohorts.RETIRED));
         }
         diff.sealFragment();
-        diff.checkLimits(maxHeapBytes);
+        diff.checkSpellings();
+        diff.addLabels(inventory, request);
+        diff.checkLimits(maxHeapBytes, inventory.getSerializedSize());
         return diff.fragments;
     }
 
@@ -130,8 +140,7 @@ final class InventoryDiff {
     }
 
     private void addRow(InventoryRow row) {
-        int cohortId = cohortIds.computeIfAbsent(
-                List.of(row.site(), row.hardwareRevision(), row.task()), absent -> addCohort(row));
+        int cohortId = cohortIds.computeIfAbsent(row.toCohortKey(), absent -> addCohort(row));
         int robotId = robotIds.computeIfAbsent(row.robotId(), absent -> robotIds.size());
         if (listedRobotIds.get(robotId)) {
             throw ApiException.invalid("robot " + Validation.quote(row.robotId()) + " is listed twice");
@@ -169,23 +178,87 @@ final class InventoryDiff {
     }
 
     private void sealFragment() {
-        fragments.add(InventoryFragment.newBuilder()
-                .setChange(fragment)
-                .setImportId(importId)
-                .setIndex(fragments.size())
-                .build());
+        fragments.add(createFragment().setChange(fragment).build());
         fragment = FleetChange.newBuilder();
     }
 
-    private void checkLimits(long maxHeapBytes) {
+    /** Another spelling of a saved name would create cohorts that lack the decisions of the saved ones. */
+    private void checkSpellings() {
+        List<String> columns = List.of("site", "hardware_revision", "task");
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            Set<String> savedNames = new TreeSet<>();
+            Set<String> newNames = new TreeSet<>();
+            for (Map.Entry<List<String>, Integer> cohort : cohortIds.entrySet()) {
+                (cohort.getValue() < saved.getCohortsCount() ? savedNames : newNames)
+                        .add(cohort.getKey().get(columnIndex));
+            }
+            newNames.removeAll(savedNames);
+            Map<String, String> spellings = savedNames.stream()
+                    .collect(Collectors.toMap(Spellings::foldName, name -> name, (first, second) -> first));
+            for (String name : newNames) {
+                String similar = spellings.get(Spellings.foldName(name));
+                if (similar != null) {
+                    throw ApiException.invalid(columns.get(columnIndex) + " " + Validation.quote(name)
+                            + " differs from the inventory's " + Validation.quote(similar) + Spellings.DIFFERENCE);
+                }
+            }
+        }
+    }
+
+    /** Replaces the keys that the import has in each cohort that it lists completely, and adds to them in the others. */
+    private void addLabels(Inventory inventory, InventoryImport request) {
+        if (request.robots().stream().allMatch(row -> row.labels().isEmpty())) {
+            return;
+        }
+        Map<Integer, Set<String>> labelsByCohort = new TreeMap<>();
+        request.robots()
+                .forEach(row -> labelsByCohort
+                        .computeIfAbsent(cohortIds.get(row.toCohortKey()), absent -> new TreeSet<>())
+                        .addAll(row.labels()));
+        Set<String> keys = Labels.getKeys(
+                labelsByCohort.values().stream().flatMap(Set::stream).toList());
+        BitSet partlyListed = Cohorts.toSet(IntStream.range(0, request.replace() ? 0 : saved.getRobotNamesCount())
+                .filter(robotId -> !listedRobotIds.get(robotId))
+                .map(saved::getRobotCohortIds)
+                .filter(cohortId -> cohortId != Cohorts.RETIRED));
+        InventoryFragment.Builder labelFragment = createFragment();
+        int byteCount = 0;
+        for (Map.Entry<Integer, Set<String>> cohort : labelsByCohort.entrySet()) {
+            List<String> savedLabels = Cohorts.getLabels(inventory, cohort.getKey());
+            savedLabels.stream()
+                    .filter(label -> partlyListed.get(cohort.getKey()) || !keys.contains(Labels.getKey(label)))
+                    .forEach(cohort.getValue()::add);
+            CohortLabels labels =
+                    CohortLabels.newBuilder().addAllLabels(cohort.getValue()).build();
+            if (!labels.getLabelsList().equals(savedLabels)) {
+                labelFragment.putCohortLabels(cohort.getKey(), labels);
+                byteCount += labels.getSerializedSize();
+            }
+            if (byteCount > LABEL_BYTES_PER_FRAGMENT) {
+                fragments.add(labelFragment.build());
+                labelFragment = createFragment();
+                byteCount = 0;
+            }
+        }
+        fragments.add(labelFragment.build());
+    }
+
+    private InventoryFragment.Builder createFragment() {
+        return InventoryFragment.newBuilder().setImportId(importId).setIndex(fragments.size());
+    }
+
+    private void checkLimits(long maxHeapBytes, long savedBytes) {
         checkLimit("robots", robotIds.size(), MAX_ROBOT_COUNT);
         checkLimit("cohorts", cohortIds.size(), MAX_COHORT_COUNT);
         long addedBytes = fragments.stream()
-                .mapToLong(part -> part.getChange().getAdditions().getSerializedSize())
+                .mapToLong(part -> part.getChange().getAdditions().getSerializedSize()
+                        + part.getCohortLabelsMap().values().stream()
+                                .mapToLong(CohortLabels::getSerializedSize)
+                                .sum())
                 .sum();
-        checkLimit("bytes", saved.getSerializedSize() + addedBytes, MAX_TABLE_BYTES);
+        checkLimit("bytes", savedBytes + addedBytes, MAX_TABLE_BYTES);
         if (addedBytes > 0) {
-            checkHeapSize(saved.getSerializedSize() + addedBytes, maxHeapBytes);
+            checkHeapSize(savedBytes + addedBytes, maxHeapBytes);
         }
     }
 

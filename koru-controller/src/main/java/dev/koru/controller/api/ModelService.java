@@ -5,22 +5,30 @@ import dev.koru.api.ActionRequest;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
+import dev.koru.api.PageQuery;
 import dev.koru.api.Validation;
-import dev.koru.api.fleet.Selector;
+import dev.koru.api.fleet.ModelChange;
+import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelApi;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.api.model.ModelUpload;
+import dev.koru.api.model.RecallRequest;
 import dev.koru.cluster.NodeContext;
+import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.model.ModelCopies;
+import dev.koru.controller.model.ModelReceiver;
 import dev.koru.controller.model.UploadArea;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.LabelModel;
 import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.proto.RegisterModel;
 import dev.koru.controller.proto.SetBaseline;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.ModelChanges;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.StoredJson;
 import dev.koru.protocol.ModelDigests;
@@ -42,8 +50,15 @@ public final class ModelService implements ModelApi {
     private final UploadArea uploads;
     private final ModelCopies copies;
     private final Executor uploadWorker;
+    private final BaselineCheck baselines;
 
-    public ModelService(NodeContext context, RequestExecutor requests, UploadArea uploads, ModelCopies copies) {
+    public ModelService(
+            NodeContext context,
+            RequestExecutor requests,
+            UploadArea uploads,
+            ModelCopies copies,
+            PartitionTracker tracker) {
+        baselines = new BaselineCheck(requests, tracker);
         this.requests = requests;
         this.uploads = uploads;
         this.copies = copies;
@@ -56,39 +71,71 @@ public final class ModelService implements ModelApi {
         return requests.readState().thenCompose(state -> {
             ModelManifest manifest = createManifest(registration);
             Models.checkUniqueness(state, manifest);
-            return accessDisk(() -> new Registration(manifest, registration.baseline(), uploads.beginUpload(manifest)));
+            return accessDisk(() ->
+                    new Registration(registration, new ModelReceiver(uploads, manifest, registration.listingBytes())));
         });
     }
 
     @Override
-    public CompletableFuture<List<ModelInfo>> listModels() {
+    public CompletableFuture<List<ModelInfo>> listModels(PageQuery page) {
         return requests.readState()
-                .thenApply(state -> state.getModelsList().stream()
-                        .map(ModelService::describeModel)
-                        .toList());
+                .thenApply(state ->
+                        page.selectPage(state.getModelsList(), name -> Models.getIndex(state, name)).stream()
+                                .map(ModelService::describeModel)
+                                .toList());
     }
 
     @Override
-    public CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, Selector selector) {
-        Command.Builder command =
-                requests.createCommand(context, "model.baseline", model, StoredJson.formatDocument(selector));
+    public CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, BaselineRequest request) {
+        Command.Builder command = requests.createCommand(
+                        context, "model.baseline", model, StoredJson.formatDocument(request.toSelector()))
+                .setConfirmed(request.confirm());
         return describeResult(
                 model,
-                requests.checkAndSave(
-                        command,
-                        state -> command.setSetBaseline(SetBaseline.newBuilder()
-                                .setDigest(Models.getUsableModel(state, model).getDigest())
-                                .addAllCohortIds(Cohorts.toList(Cohorts.selectCohorts(
-                                        state.getInventory().getTable(), selector))))));
+                baselines.checkAndSave(
+                        command, state -> command.setSetBaseline(createBaseline(state, model, request))));
     }
 
     @Override
-    public CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, ActionRequest request) {
+    public CompletableFuture<List<ModelChange>> previewBaseline(String model, BaselineRequest request) {
+        return requests.readState()
+                .thenCompose(state -> baselines.findChanges(
+                        state,
+                        Commands.createCommand(Commands.SYSTEM_ACTOR)
+                                .setSetBaseline(createBaseline(state, model, request))))
+                .thenApply(ModelChanges::listChanges);
+    }
+
+    @Override
+    public CompletableFuture<ModelInfo> labelModel(MutationContext context, String model, LabelRequest request) {
+        return describeResult(
+                model,
+                requests.saveCommand(requests.createCommand(
+                                context, "model.label", model, String.join(", ", request.labels()))
+                        .setLabelModel(LabelModel.newBuilder().setModel(model).addAllLabels(request.labels()))));
+    }
+
+    @Override
+    public CompletableFuture<ModelInfo> deleteModel(MutationContext context, String model, ActionRequest request) {
+        return describeResult(
+                model,
+                requests.saveCommand(requests.createDecision(context, "model.delete", model, request.reason())
+                        .setDeleteModel(model)));
+    }
+
+    @Override
+    public CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, RecallRequest request) {
         return describeResult(
                 model,
                 requests.saveCommand(requests.createDecision(context, "model.recall", model, request.reason())
-                        .setConfirmed(true)
+                        .setConfirmed(request.confirm())
                         .setRecallModel(model)));
+    }
+
+    private static SetBaseline.Builder createBaseline(ControllerState state, String model, BaselineRequest request) {
+        return SetBaseline.newBuilder()
+                .setDigest(Models.getUsableModel(state, model).getDigest())
+                .addAllCohortIds(Cohorts.toList(Cohorts.selectCohorts(state.getInventory(), request.toSelector())));
     }
 
     private ModelManifest createManifest(ModelRegistration registration) {
@@ -135,7 +182,16 @@ public final class ModelService implements ModelApi {
                 Instant.ofEpochMilli(model.getOrigin().getEpochMillis()),
                 model.getOrigin().getActor(),
                 model.getBaseline(),
-                model.getRecalled());
+                model.getRecalled(),
+                model.getDeleted(),
+                model.getLabelsList(),
+                manifest.getFilesList().stream()
+                        .map(file -> new ModelInfo.ModelFile(
+                                file.getPath(),
+                                file.getHardwareRevision().isEmpty() ? null : file.getHardwareRevision(),
+                                file.getDigest(),
+                                file.getSizeBytes()))
+                        .toList());
     }
 
     /** A blocking step of an upload. */
@@ -144,41 +200,42 @@ public final class ModelService implements ModelApi {
     }
 
     private final class Registration implements ModelUpload {
-        private final ModelManifest manifest;
-        private final boolean baseline;
-        private final UploadArea.Upload upload;
+        private final ModelRegistration request;
+        private final ModelReceiver receiver;
 
-        Registration(ModelManifest manifest, boolean baseline, UploadArea.Upload upload) {
-            this.manifest = manifest;
-            this.baseline = baseline;
-            this.upload = upload;
+        Registration(ModelRegistration request, ModelReceiver receiver) {
+            this.request = request;
+            this.receiver = receiver;
         }
 
         @Override
         public CompletableFuture<Void> write(byte[] chunk) {
-            return runStep(() -> upload.appendChunk(chunk));
+            return runStep(() -> receiver.appendChunk(chunk));
         }
 
         @Override
         public CompletableFuture<ModelInfo> commit(MutationContext context) {
-            Command.Builder announcement =
-                    Commands.createCommand(context.actor()).setAnnounceModel(manifest);
-            String detail = manifest.getDigest() + (baseline ? " as a baseline" : "");
             return describeResult(
-                    manifest.getDigest(),
-                    runStep(upload::moveToStore)
-                            .thenCompose(stored -> requests.saveCommand(announcement))
-                            .thenCompose(announced -> copies.awaitMajority(manifest))
-                            .thenCompose(replicated -> requests.saveCommand(
-                                    requests.createCommand(context, "model.register", manifest.getName(), detail)
-                                            .setRegisterModel(RegisterModel.newBuilder()
-                                                    .setManifest(manifest)
-                                                    .setBaseline(baseline)))));
+                    request.digest(),
+                    accessDisk(receiver::finishContent)
+                            .whenComplete((manifest, failure) -> abort())
+                            .thenCompose(manifest -> saveRegistration(context, manifest)));
+        }
+
+        private CompletableFuture<ControllerState> saveRegistration(MutationContext context, ModelManifest manifest) {
+            String detail = manifest.getDigest() + (request.baseline() ? " as a baseline" : "");
+            Command.Builder command = requests.createCommand(context, "model.register", manifest.getName(), detail)
+                    .setConfirmed(request.confirm())
+                    .setRegisterModel(
+                            RegisterModel.newBuilder().setManifest(manifest).setBaseline(request.baseline()));
+            return requests.saveCommand(Commands.createCommand(context.actor()).setAnnounceModel(manifest))
+                    .thenCompose(announced -> copies.awaitMajority(manifest))
+                    .thenCompose(replicated -> baselines.checkAndSave(command, state -> {}));
         }
 
         @Override
         public void abort() {
-            runStep(upload::deleteFile);
+            runStep(receiver::deleteTemporaryFile);
         }
 
         private CompletableFuture<Void> runStep(UploadStep step) {

@@ -14,7 +14,16 @@ final class RobotIndex {
     private int[] nameHashes = {};
 
     /** Returns the robot of the inventory with this name, or throws {@link ApiException}. */
-    synchronized Robot getRobot(ControllerState state, String robotName) {
+    Robot getRobot(ControllerState state, String robotName) {
+        Robot robot = getCurrentOrRetiredRobot(state, robotName);
+        if (robot.cohortId() == Cohorts.RETIRED) {
+            throw createNotFound(robotName);
+        }
+        return robot;
+    }
+
+    /** Like {@link #getRobot}, but also finds a retired robot, whose cohort id is {@link Cohorts#RETIRED}. */
+    synchronized Robot getCurrentOrRetiredRobot(ControllerState state, String robotName) {
         FleetTable table = state.getInventory().getTable();
         List<Long> version =
                 List.of(state.getStamp().getGeneration(), state.getInventory().getRevision());
@@ -26,13 +35,15 @@ final class RobotIndex {
         }
         int hash = robotName.hashCode();
         for (int robotId = 0; robotId < nameHashes.length; robotId++) {
-            if (nameHashes[robotId] == hash
-                    && table.getRobotNames(robotId).equals(robotName)
-                    && table.getRobotCohortIds(robotId) != Cohorts.RETIRED) {
+            if (nameHashes[robotId] == hash && table.getRobotNames(robotId).equals(robotName)) {
                 boolean revoked = state.getRevocations().getRobotNamesList().contains(robotName);
                 return new Robot(robotId, robotName, table.getRobotCohortIds(robotId), revoked);
             }
         }
-        throw ApiException.notFound("robot " + Validation.quote(robotName) + " is not in the inventory");
+        throw createNotFound(robotName);
+    }
+
+    private static ApiException createNotFound(String robotName) {
+        return ApiException.notFound("robot " + Validation.quote(robotName) + " is not in the inventory");
     }
 }

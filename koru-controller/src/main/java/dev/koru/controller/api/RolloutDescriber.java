@@ -31,6 +31,10 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
     RolloutStatus describeStatus(RolloutRecord rollout) {
         RolloutSpec spec = StoredJson.parseSpec(rollout);
         BitSet canaries = Rollouts.getCanaryCohorts(rollout);
+        BitSet rolledBack = Cohorts.toSet(rollout.getRolledBackCohortIdsList());
+        if (rollout.getState() == RolloutRecord.State.ROLLED_BACK) {
+            rolledBack.or(Rollouts.getExposedCohorts(rollout));
+        }
         Explanation explanation = explanations.get(rollout.getId());
         return new RolloutStatus(
                 Rollouts.formatId(rollout),
@@ -44,15 +48,21 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
                 spec.shadow(),
                 Rollouts.getTargetCohorts(rollout).cardinality(),
                 canaries.cardinality(),
-                Cohorts.countRobots(state.getInventory(), canaries),
-                Rollouts.getReachedCohorts(rollout).cardinality() - canaries.cardinality(),
+                Rollouts.isActive(rollout)
+                        ? Cohorts.countRobots(state.getInventory(), canaries)
+                        : rollout.getCanaryRobotCount(),
+                rolledBack.cardinality(),
                 Rollouts.isAwaitingApproval(rollout),
                 StageTimeouts.isOverdue(rollout, spec, time),
                 explanation == null ? List.of() : explanation.reasons(),
                 explanation == null ? null : explanation.dataAgeMillis(),
                 Instant.ofEpochMilli(rollout.getStartEpochMillis()),
                 Instant.ofEpochMilli(rollout.getStageStartEpochMillis()),
-                Decisions.toApiStamp(rollout.getLastDecisionStamp()));
+                Decisions.toApiStamp(rollout.getLastDecisionStamp()),
+                rollout.getExcludedCohortIdsCount(),
+                rollout.getOldArmCohortIdsCount(),
+                Rollouts.hasUnacknowledgedRollback(rollout),
+                Rollouts.isWatched(rollout) ? Instant.ofEpochMilli(rollout.getWatchEndEpochMillis()) : null);
     }
 
     /** An ended rollout is explained by its last decision. */

@@ -51,7 +51,7 @@ final class RolloutPlanner {
         Validation.require(table.getCohortsCount() > 0, "the inventory is empty; run 'koru fleet import' first");
 
         spec.freezeWindows().forEach(window -> Cohorts.checkSites(table, window.sites()));
-        targets = Cohorts.selectCohorts(table, spec.selector());
+        targets = Cohorts.selectCohorts(state.getInventory(), spec.selector());
         for (int cohortId = 0; cohortId < table.getCohortsCount(); cohortId++) {
             if (state.getInventory().getCohortRobotCounts(cohortId) == 0 || hasModel(cohortId)) {
                 targets.clear(cohortId);

@@ -1,10 +1,12 @@
 package dev.koru.controller.api;
 
+import dev.koru.api.PageQuery;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.RolloutPlan;
 import dev.koru.api.rollout.RolloutProgress;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PartitionTracker;
@@ -30,15 +32,22 @@ final class RolloutQueries {
         this.tracker = tracker;
     }
 
-    CompletableFuture<List<RolloutStatus>> listRollouts() {
+    CompletableFuture<List<RolloutStatus>> listRollouts(PageQuery page) {
         return readRollouts()
-                .thenApply(describer -> describer.state().getRolloutsList().stream()
+                .thenApply(describer -> page
+                        .selectPage(
+                                describer.state().getRolloutsList(), name -> Rollouts.getIndex(describer.state(), name))
+                        .stream()
                         .map(describer::describeStatus)
                         .toList());
     }
 
     CompletableFuture<RolloutStatus> getStatus(String rollout) {
         return readRollouts().thenApply(describer -> describer.describeStatus(rollout));
+    }
+
+    CompletableFuture<RolloutSpec> getSpec(String rollout) {
+        return requests.readState().thenApply(state -> StoredJson.parseSpec(Rollouts.getRollout(state, rollout)));
     }
 
     CompletableFuture<RolloutPlan> getPlan(String rollout) {

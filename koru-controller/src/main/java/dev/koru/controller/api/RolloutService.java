@@ -1,12 +1,13 @@
 package dev.koru.controller.api;
 
-import dev.koru.api.ActionRequest;
 import dev.koru.api.MutationContext;
+import dev.koru.api.PageQuery;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.ApprovalRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.rollout.Explanation;
+import dev.koru.api.rollout.PauseRequest;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutApi;
@@ -46,8 +47,19 @@ public final class RolloutService implements RolloutApi {
     }
 
     @Override
-    public CompletableFuture<List<RolloutStatus>> listRollouts() {
-        return queries.listRollouts();
+    public CompletableFuture<List<RolloutStatus>> listRollouts(PageQuery page) {
+        return queries.listRollouts(page);
+    }
+
+    @Override
+    public CompletableFuture<RolloutSpec> getSpec(String rollout) {
+        return queries.getSpec(rollout);
+    }
+
+    @Override
+    public CompletableFuture<RolloutStatus> acknowledgeRollbacks(
+            MutationContext context, String rollout, ApprovalRequest request) {
+        return commands.acknowledgeRollbacks(context, rollout, request);
     }
 
     @Override
@@ -77,13 +89,13 @@ public final class RolloutService implements RolloutApi {
 
     @Override
     public CompletableFuture<RolloutStatus> pauseRollout(
-            MutationContext context, String rollout, ActionRequest request) {
+            MutationContext context, String rollout, PauseRequest request) {
         return commands.pauseRollout(context, rollout, request);
     }
 
     @Override
     public CompletableFuture<RolloutStatus> resumeRollout(
-            MutationContext context, String rollout, ActionRequest request) {
+            MutationContext context, String rollout, PauseRequest request) {
         return commands.resumeRollout(context, rollout, request);
     }
 

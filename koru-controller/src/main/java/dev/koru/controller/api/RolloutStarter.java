@@ -2,6 +2,7 @@ package dev.koru.controller.api;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
+import dev.koru.api.Validation;
 import dev.koru.api.rollout.RetryRequest;
 import dev.koru.api.rollout.RolloutPlan;
 import dev.koru.api.rollout.RolloutSpec;
@@ -12,6 +13,7 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StartRollout;
+import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredJson;
 import dev.koru.gate.history.FleetHistory;
@@ -61,18 +63,27 @@ final class RolloutStarter {
                         command,
                         state -> prepareStart(
                                         state,
-                                        createRetrySpec(Rollouts.getRollout(state, rollout), request.name()),
+                                        createRetrySpec(state, Rollouts.getRollout(state, rollout), request),
                                         true)
                                 .thenApply(command::setStartRollout)));
     }
 
-    private static RolloutSpec createRetrySpec(RolloutRecord original, String name) {
+    private static RolloutSpec createRetrySpec(ControllerState state, RolloutRecord original, RetryRequest request) {
         if (Rollouts.isActive(original)
                 || (original.getState() == RolloutRecord.State.PROMOTED
-                        && original.getRolledBackCohortIdsCount() == 0)) {
+                        && original.getRolledBackCohortIdsCount() == 0
+                        && original.getExcludedCohortIdsCount() == 0)) {
             throw ApiException.conflict(Rollouts.describeState(original) + ", so there is nothing to retry");
         }
-        return StoredJson.parseSpec(original).withName(name);
+        RolloutSpec spec = Objects.requireNonNullElseGet(request.spec(), () -> StoredJson.parseSpec(original));
+        Validation.require(
+                Models.getModel(state, spec.model())
+                        .getManifest()
+                        .getDigest()
+                        .equals(original.getModel().getDigest()),
+                "the spec of a retry must have the model '"
+                        + original.getModel().getName() + "', but has '" + spec.model() + "'");
+        return spec.withName(request.name());
     }
 
     private CompletableFuture<StartRollout> prepareStart(ControllerState state, RolloutSpec spec, boolean retry) {

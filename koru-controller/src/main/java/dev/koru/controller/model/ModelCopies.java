@@ -8,6 +8,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.protocol.wire.ModelManifest;
@@ -17,6 +18,7 @@ import dev.koru.transfer.ModelServices;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,7 +58,7 @@ public final class ModelCopies {
                 .map(Topology.Node::getName)
                 .toList();
         List<ModelManifest> models = state.getModelsList().stream()
-                .filter(model -> !model.getRecalled())
+                .filter(model -> !model.getRecalled() && !model.getDeleted())
                 .map(ModelRecord::getManifest)
                 .toList();
         return countCopies(List.of(nodeName), models)
@@ -110,15 +112,26 @@ public final class ModelCopies {
     /** Returns the number of copies by digest. A read past the end of a stored model returns its size and no data. */
     private CompletableFuture<Map<String, Long>> countCopies(List<String> nodeNames, List<ModelManifest> models) {
         List<ModelChunkRequest> probes = models.stream()
-                .map(model -> ModelChunkRequest.newBuilder()
-                        .setDigest(model.getDigest())
+                .flatMap(model -> Releases.getFileSizes(model).keySet().stream())
+                .distinct()
+                .map(digest -> ModelChunkRequest.newBuilder()
+                        .setDigest(digest)
                         .setOffset(Long.MAX_VALUE)
                         .build())
                 .toList();
         return Futures.collectResults(nodeNames, name -> nodes.sendRequests(name, ModelServices.NODE_MODELS, probes))
                 .thenApply(responses -> responses.stream()
-                        .flatMap(List::stream)
-                        .filter(ModelChunk::hasSizeBytes)
-                        .collect(Collectors.groupingBy(ModelChunk::getDigest, Collectors.counting())));
+                        .flatMap(chunks -> selectCompleteModels(models, chunks))
+                        .collect(Collectors.groupingBy(ModelManifest::getDigest, Collectors.counting())));
+    }
+
+    private static Stream<ModelManifest> selectCompleteModels(List<ModelManifest> models, List<ModelChunk> chunks) {
+        Set<String> storedDigests = chunks.stream()
+                .filter(ModelChunk::hasSizeBytes)
+                .map(ModelChunk::getDigest)
+                .collect(Collectors.toSet());
+        return models.stream()
+                .filter(model ->
+                        storedDigests.containsAll(Releases.getFileSizes(model).keySet()));
     }
 }

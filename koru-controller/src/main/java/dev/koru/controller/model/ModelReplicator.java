@@ -2,6 +2,9 @@ package dev.koru.controller.model;
 
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ModelRecord;
+import dev.koru.controller.state.Models;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.BlockingCall;
@@ -12,11 +15,18 @@ import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
 import dev.koru.transfer.ModelServices;
 import dev.koru.transfer.ModelStore;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,11 +59,12 @@ public final class ModelReplicator {
                 eventLoop,
                 environment.createWorker("controller-model-download"),
                 environment.createRandom()));
-        new ModelServer(
-                        store,
-                        eventLoop,
-                        environment.createWorker("controller-model-read"),
-                        new ModelServer.Policy() {})
+        new ModelServer(store, eventLoop, environment.createWorker("controller-model-read"), new ModelServer.Policy() {
+                    @Override
+                    public void onMiss(String digest) {
+                        repairFile(digest);
+                    }
+                })
                 .listen(environment.getNetwork(), ModelServices.NODE_MODELS);
         eventLoop.scheduleRepeating(VERIFICATION_PERIOD, () -> {
             checkedDigests.clear();
@@ -63,44 +74,87 @@ public final class ModelReplicator {
 
     public void onState(ControllerState newState) {
         eventLoop.execute(() -> {
-            List<ModelManifest> previouslyAnnounced = state.getAnnouncedModelsList();
+            ControllerState previous = state;
             state = newState;
-            checkRegisteredModels();
-            for (ModelManifest model : previouslyAnnounced) {
-                if (!state.getAnnouncedModelsList().contains(model) && !checkedDigests.contains(model.getDigest())) {
-                    downloader.cancelDownload(model.getDigest());
-                }
+            if (!state.getModelsList().equals(previous.getModelsList())
+                    || !state.getAnnouncedModelsList().equals(previous.getAnnouncedModelsList())) {
+                updateFiles(previous);
             }
-            state.getAnnouncedModelsList().stream()
-                    .filter(model -> !previouslyAnnounced.contains(model))
-                    .forEach(this::fetchModel);
         });
+    }
+
+    private void updateFiles(ControllerState previous) {
+        checkRegisteredModels();
+        Map<String, Long> announced = collectFileSizes(state.getAnnouncedModelsList().stream());
+        Predicate<String> isUnused = digest -> !announced.containsKey(digest) && !checkedDigests.contains(digest);
+        collectFileSizes(previous.getAnnouncedModelsList().stream()).keySet().stream()
+                .filter(isUnused)
+                .forEach(downloader::cancelDownload);
+        collectFileSizes(state.getAnnouncedModelsList().stream()
+                        .filter(model -> !previous.getAnnouncedModelsList().contains(model)))
+                .forEach(this::fetchFile);
+        Set<ModelRecord> previousRecords = new HashSet<>(previous.getModelsList());
+        collectFileSizes(state.getModelsList().stream()
+                        .filter(model -> model.getDeleted() && !previousRecords.contains(model))
+                        .map(ModelRecord::getManifest))
+                .keySet()
+                .stream()
+                .filter(isUnused)
+                .forEach(this::deleteFile);
     }
 
     /** Starts with the newest model, which is the most likely to be requested. */
     private void checkRegisteredModels() {
-        for (int index = state.getModelsCount() - 1; index >= 0; index--) {
-            ModelManifest model = state.getModels(index).getManifest();
-            if (checkedDigests.add(model.getDigest())) {
+        List<ModelManifest> models = new ArrayList<>(Models.listStoredModels(state));
+        Collections.reverse(models);
+        Map<String, Long> fileSizes = collectFileSizes(models.stream());
+        checkedDigests.retainAll(fileSizes.keySet());
+        fileSizes.forEach((digest, sizeBytes) -> {
+            if (checkedDigests.add(digest)) {
                 BlockingCall.submit(
                         verificationWorker,
                         eventLoop,
-                        () -> store.verifyModel(model.getDigest()),
+                        () -> store.verifyModel(digest),
                         intact -> {
-                            if (!intact) {
-                                fetchModel(model);
+                            if (!intact && checkedDigests.contains(digest)) {
+                                fetchFile(digest, sizeBytes);
                             }
                         },
-                        failure -> fetchModel(model));
+                        failure -> fetchFile(digest, sizeBytes));
             }
-        }
+        });
     }
 
     /** Restarts a download that is in progress, because it may be in a long backoff. The partial file is kept. */
-    private void fetchModel(ModelManifest model) {
-        downloader.cancelDownload(model.getDigest());
-        downloader.startDownload(
-                model.getDigest(), model.getSizeBytes(), () -> LOG.debug("Stored model {}", model.getName()));
+    private void fetchFile(String digest, long sizeBytes) {
+        downloader.cancelDownload(digest);
+        downloader.startDownload(digest, sizeBytes, () -> LOG.debug("Stored model file {}", digest));
+    }
+
+    /** The store discards a file that fails its verification during a read. */
+    private void repairFile(String digest) {
+        Long sizeBytes =
+                collectFileSizes(Models.listStoredModels(state).stream()).get(digest);
+        if (sizeBytes != null) {
+            downloader.startDownload(digest, sizeBytes, () -> LOG.info("Restored model file {}", digest));
+        }
+    }
+
+    private void deleteFile(String digest) {
+        downloader.cancelDownload(digest);
+        verificationWorker.execute(() -> {
+            try {
+                store.deleteModel(digest);
+            } catch (IOException e) {
+                LOG.warn("Cannot delete model file {}; the next start tries again: {}", digest, e.toString());
+            }
+        });
+    }
+
+    private static Map<String, Long> collectFileSizes(Stream<ModelManifest> models) {
+        Map<String, Long> sizes = new LinkedHashMap<>();
+        models.map(Releases::getFileSizes).forEachOrdered(sizes::putAll);
+        return sizes;
     }
 
     private static List<NodeAddress> listPeers(NodeContext context) {

@@ -2,7 +2,6 @@ package dev.koru.controller.model;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
-import dev.koru.api.Validation;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.DiskFile;
@@ -53,9 +52,7 @@ public final class UploadArea {
         }
 
         public void appendChunk(byte[] chunk) throws IOException {
-            Validation.require(
-                    sizeBytes + chunk.length <= model.getSizeBytes(),
-                    "the content is longer than size_bytes, which is " + model.getSizeBytes());
+
             try (DiskFile file = directory.openFile(fileName)) {
                 file.write(sizeBytes, ByteBuffer.wrap(chunk));
             }
@@ -65,9 +62,7 @@ public final class UploadArea {
         /** Verifies the content, stores it durably and deletes the temporary file. */
         public void moveToStore() throws IOException {
             try (DiskFile file = directory.openFile(fileName)) {
-                Validation.require(
-                        sizeBytes == model.getSizeBytes(),
-                        "the content has " + sizeBytes + " bytes, but size_bytes is " + model.getSizeBytes());
+
                 store.importModel(model.getDigest(), new FileContent(file, sizeBytes));
             } catch (DigestMismatchException e) {
                 throw ApiException.invalid(String.valueOf(e.getMessage()));

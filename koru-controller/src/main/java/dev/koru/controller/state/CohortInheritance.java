@@ -1,11 +1,12 @@
 package dev.koru.controller.state;
 
 import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.ModelManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -41,6 +42,7 @@ final class CohortInheritance {
 
     private final Map<List<String>, Lineage> lineagesByClass = new HashMap<>();
     private final Map<Integer, Set<Integer>> lineageIndexesBySite = new HashMap<>();
+    private final Map<String, ModelManifest> manifestsByDigest = new HashMap<>();
 
     private CohortInheritance(ControllerState.Builder state, Inventory previous) {
         this.state = state;
@@ -71,9 +73,11 @@ final class CohortInheritance {
         cohortIds.stream().forEach(cohortId -> {
             boolean existed = cohortId < lineages.getCohortLineageIndexesCount();
             Lineage own = existed ? Lineages.getLineage(lineages, cohortId) : initial;
-            Lineage lineage = findTemplate(cohortId)
-                    .map(template -> mergeRevocations(template, own))
-                    .orElse(own);
+            Lineage lineage = removeUnsupportedModels(
+                    findTemplate(cohortId)
+                            .map(template -> mergeRevocations(template, own))
+                            .orElse(own),
+                    cohortId);
             int index =
                     lineages.getLineagesCount() + addedIndexes.computeIfAbsent(lineage, absent -> addedIndexes.size());
             if (existed) {
@@ -89,25 +93,13 @@ final class CohortInheritance {
 
     /** A robot that returns from retirement arrives from its last cohort. */
     private void countArrivals(BitSet cohortIds) {
-        Map<Integer, Integer> lastCohortIds = new HashMap<>();
-        for (Departures departures : previous.getDeparturesList()) {
-            for (int index = 0; index < departures.getRobotIdsCount(); index++) {
-                lastCohortIds.put(departures.getRobotIds(index), departures.getCohortIds(index));
-            }
-        }
-        for (int robotId = 0; robotId < previous.getTable().getRobotCohortIdsCount(); robotId++) {
+        int[] sources = Cohorts.getLastCohortIds(previous);
+        for (int robotId = 0; robotId < sources.length; robotId++) {
             int destination = table.getRobotCohortIds(robotId);
-            if (destination == Cohorts.RETIRED || !cohortIds.get(destination)) {
-                continue;
-            }
-            int previousCohortId = previous.getTable().getRobotCohortIds(robotId);
-            int source = previousCohortId == Cohorts.RETIRED
-                    ? lastCohortIds.getOrDefault(robotId, Cohorts.RETIRED)
-                    : previousCohortId;
-            if (source != Cohorts.RETIRED) {
+            if (destination != Cohorts.RETIRED && cohortIds.get(destination) && sources[robotId] != Cohorts.RETIRED) {
                 arrivalCounts
                         .computeIfAbsent(destination, absent -> new TreeMap<>())
-                        .merge(source, 1, Integer::sum);
+                        .merge(sources[robotId], 1, Integer::sum);
             }
         }
     }
@@ -166,6 +158,24 @@ final class CohortInheritance {
                 .flatMap(byLineage -> byLineage.entrySet().stream())
                 .max(Map.Entry.comparingByValue())
                 .map(entry -> lineages.getLineages(entry.getKey()));
+    }
+
+    /** A cohort for whose hardware the known-good release has no files keeps its installed model. */
+    private Lineage removeUnsupportedModels(Lineage lineage, int cohortId) {
+        String revision = table.getCohorts(cohortId).getHardwareRevision();
+        List<Lineage.Promotion> supported = lineage.getPromotionsList().stream()
+                .filter(promotion -> Releases.supportsRevision(
+                        manifestsByDigest.computeIfAbsent(
+                                promotion.getDigest(),
+                                digest -> Models.getModel(state, digest).getManifest()),
+                        revision))
+                .toList();
+        boolean keepsKnownGood =
+                Lineages.findKnownGood(lineage).filter(supported::contains).isPresent();
+        return lineage.toBuilder()
+                .clearPromotions()
+                .addAllPromotions(keepsKnownGood ? supported : List.of())
+                .build();
     }
 
     private boolean isRevokedAtSite(int cohortId, String digest) {

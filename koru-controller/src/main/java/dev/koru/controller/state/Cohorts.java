@@ -1,7 +1,10 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.Validation;
+import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.Selector;
+import dev.koru.controller.proto.CohortLabels;
+import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.BitSet;
@@ -55,6 +58,29 @@ public final class Cohorts {
                 .filter(cohortId -> inventory.getCohortRobotCounts(cohortId) > 0));
     }
 
+    public static FleetSummary summarizeFleet(Inventory inventory) {
+        BitSet occupied = findOccupied(inventory);
+        BitSet siteIds = toSet(occupied.stream()
+                .map(cohortId -> inventory.getTable().getCohorts(cohortId).getSiteId()));
+        return new FleetSummary(countRobots(inventory, occupied), siteIds.cardinality(), occupied.cardinality());
+    }
+
+    /** Returns each robot's cohort id, or for a retired robot that of its last cohort if it is known. */
+    static int[] getLastCohortIds(Inventory inventory) {
+        FleetTable table = inventory.getTable();
+        int[] cohortIds = IntStream.range(0, table.getRobotCohortIdsCount())
+                .map(table::getRobotCohortIds)
+                .toArray();
+        for (Departures departures : inventory.getDeparturesList()) {
+            for (int index = 0; index < departures.getRobotIdsCount(); index++) {
+                if (table.getRobotCohortIds(departures.getRobotIds(index)) == RETIRED) {
+                    cohortIds[departures.getRobotIds(index)] = departures.getCohortIds(index);
+                }
+            }
+        }
+        return cohortIds;
+    }
+
     /** Describes a set that is not empty, as in "40 robots in 3 cohorts, such as berlin/rev-b/pick". */
     public static String describeSet(Inventory inventory, BitSet cohortIds) {
         return "%d robots in %d cohorts, such as %s"
@@ -93,20 +119,30 @@ public final class Cohorts {
      *
      * @throws ApiException if the selector has a value that is not in the inventory
      */
-    public static BitSet selectCohorts(FleetTable table, Selector selector) {
-        checkSites(table, selector.sites());
-        checkValues(
-                "hardware revision",
-                selector.hardwareRevisions(),
-                table.getCohortsList().stream().map(FleetTable.Cohort::getHardwareRevision));
-        checkValues("task", selector.tasks(), table.getCohortsList().stream().map(FleetTable.Cohort::getTask));
+    public static BitSet selectCohorts(Inventory inventory, Selector selector) {
+        checkSelector(inventory, selector);
+        return matchCohorts(inventory, selector);
+    }
+
+    public static List<String> getLabels(Inventory inventory, int cohortId) {
+        return inventory
+                .getCohortLabelsOrDefault(cohortId, CohortLabels.getDefaultInstance())
+                .getLabelsList();
+    }
+
+    /** Like {@link #selectCohorts}, but an unknown value merely matches nothing. */
+    public static BitSet matchCohorts(Inventory inventory, Selector selector) {
+        FleetTable table = inventory.getTable();
         BitSet selected = new BitSet();
         for (int cohortId = 0; cohortId < table.getCohortsCount(); cohortId++) {
             FleetTable.Cohort cohort = table.getCohorts(cohortId);
             selected.set(
                     cohortId,
                     selector.matches(
-                            getSite(table, cohortId).getName(), cohort.getHardwareRevision(), cohort.getTask()));
+                            getSite(table, cohortId).getName(),
+                            cohort.getHardwareRevision(),
+                            cohort.getTask(),
+                            getLabels(inventory, cohortId)));
         }
         return selected;
     }
@@ -116,8 +152,23 @@ public final class Cohorts {
         checkValues("site", siteNames, table.getSitesList().stream().map(FleetTable.Site::getName));
     }
 
+    private static void checkSelector(Inventory inventory, Selector selector) {
+        FleetTable table = inventory.getTable();
+        checkSites(table, selector.sites());
+        checkValues(
+                "hardware revision",
+                selector.hardwareRevisions(),
+                table.getCohortsList().stream().map(FleetTable.Cohort::getHardwareRevision));
+        checkValues("task", selector.tasks(), table.getCohortsList().stream().map(FleetTable.Cohort::getTask));
+        checkValues(
+                "label",
+                selector.labels(),
+                inventory.getCohortLabelsMap().values().stream().flatMap(labels -> labels.getLabelsList().stream()));
+        selector.exclude().forEach(exclusion -> checkSelector(inventory, exclusion.toSelector()));
+    }
+
     private static void checkValues(String kind, List<String> values, Stream<String> knownValues) {
-        Set<String> known = knownValues.collect(Collectors.toSet());
+        Set<String> known = values.isEmpty() ? Set.of() : knownValues.collect(Collectors.toSet());
         for (String value : values) {
             Validation.require(known.contains(value), "the inventory has no " + kind + " " + Validation.quote(value));
         }

@@ -67,6 +67,8 @@ public final class Commands {
             case REGISTER_MODEL -> ModelControl.registerModel(transaction, command.getRegisterModel());
             case SET_BASELINE -> ModelControl.setBaseline(transaction, command.getSetBaseline());
             case RECALL_MODEL -> ModelControl.recallModel(transaction, command.getRecallModel());
+            case LABEL_MODEL -> ModelControl.labelModel(transaction, command.getLabelModel());
+            case DELETE_MODEL -> ModelControl.deleteModel(transaction, command.getDeleteModel());
             case START_ROLLOUT -> RolloutControl.startRollout(transaction, command.getStartRollout());
             case CHANGE_ROLLOUT -> RolloutControl.changeRollout(transaction, command.getChangeRollout());
             case STEP_ROLLOUT -> GateStepControl.stepRollout(transaction, command.getStepRollout());

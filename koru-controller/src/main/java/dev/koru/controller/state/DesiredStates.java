@@ -70,8 +70,12 @@ public final class DesiredStates {
 
     /** Returns the digest of the model that should run, or empty if the robots keep the model that they have. */
     public static Optional<String> findDesiredDigest(DesiredState desired) {
-        ModelManifest model = desired.hasCandidate() ? desired.getCandidate() : desired.getKnownGood();
-        return Optional.of(model.getDigest()).filter(digest -> !digest.isEmpty());
+        return Optional.of(getDesiredModel(desired).getDigest()).filter(digest -> !digest.isEmpty());
+    }
+
+    /** Returns the model that should run, or the default instance if there is none. */
+    public static ModelManifest getDesiredModel(DesiredState desired) {
+        return desired.hasCandidate() ? desired.getCandidate() : desired.getKnownGood();
     }
 
     private static void addParticipations(
@@ -128,7 +132,8 @@ public final class DesiredStates {
                 .limit(MAX_FALLBACK_COUNT)
                 .forEach(digest ->
                         desired.addFallbacks(Models.getModel(state, digest).getManifest()));
-        return desired.setRolloutId(desired.getFallbacksCount() == 0 ? 0 : Lineages.getPromotingRolloutId(lineage));
+        long rolloutId = desired.getFallbacksCount() == 0 ? 0 : Lineages.getPromotingRolloutId(lineage);
+        return desired.setRolloutId(rolloutId).setKnownGoodRolloutId(rolloutId);
     }
 
     private static void addRolloutModel(

@@ -1,9 +1,11 @@
 package dev.koru.controller.state;
 
+import dev.koru.api.ApiException;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import dev.koru.protocol.wire.ModelManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -53,6 +55,22 @@ final class Fallbacks {
                     "leave " + Cohorts.describeSet(inventory, unprotected) + ", with no model to roll back to");
         }
         transaction.requireConfirmation("the recall", consequences);
+    }
+
+    /** Throws {@link ApiException} if a cohort runs {@code model}, may receive it, or would return to it in one rollback. */
+    static void checkDeletion(ControllerStateOrBuilder state, ModelManifest model) {
+        String digest = model.getDigest();
+        BitSet users = findOccupied(
+                state,
+                lineage -> Lineages.isKnownGood(lineage, digest)
+                        || Lineages.listFallbacks(lineage).indexOf(digest) == 0);
+        Rollouts.listActive(state).stream()
+                .filter(rollout -> Rollouts.hasModel(rollout, digest))
+                .forEach(rollout -> users.or(Rollouts.getMemberCohorts(rollout)));
+        if (!users.isEmpty()) {
+            throw ApiException.conflict("model '%s' is the candidate, known-good model or fallback of %s"
+                    .formatted(model.getName(), Cohorts.describeSet(state.getInventory(), users)));
+        }
     }
 
     private static BitSet findNewMatches(Transaction transaction, Predicate<Lineage> filter) {

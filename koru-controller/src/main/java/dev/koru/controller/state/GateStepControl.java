@@ -160,6 +160,7 @@ final class GateStepControl {
             case KIND_PROBE_STARTED -> DecisionRecord.Kind.PROBE_START;
             case KIND_PROBE_CLEARED -> DecisionRecord.Kind.PROBE_CLEAR;
             case KIND_PROBE_UNDECIDED -> DecisionRecord.Kind.PROBE_UNDECIDED;
+            case KIND_SWAP_STARTED -> DecisionRecord.Kind.SWAP_START;
             case KIND_ALARM -> notice.getPage() ? DecisionRecord.Kind.PAGE : DecisionRecord.Kind.ALARM;
             default -> DecisionRecord.Kind.NOTICE;
         };

@@ -31,6 +31,10 @@ final class InventoryControl {
         applyFragments(state, commit);
         CohortInheritance.assignLineages(state, previous);
         recordDepartures(state, previous.getTable());
+        if (previous.getTable().getRobotNamesCount() > 0) {
+            transaction.requireConfirmation(
+                    "the import", new ImportImpact(transaction.getPreviousState(), state).listConsequences());
+        }
     }
 
     /** Changes the inventory only, so the caller must give the new cohorts their lineages. */

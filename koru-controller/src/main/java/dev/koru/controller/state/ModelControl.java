@@ -1,15 +1,21 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.Labels;
+import dev.koru.api.Validation;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.LabelModel;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.proto.RegisterModel;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.SetBaseline;
 import dev.koru.protocol.wire.ModelManifest;
+import java.util.BitSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /** Applies the commands of the model registry. */
@@ -29,7 +35,7 @@ final class ModelControl {
         state.addAnnouncedModels(manifest);
     }
 
-    /** A repeated registration succeeds, and can declare the model a baseline. */
+    /** A repeated registration succeeds, restores a deleted model, and can declare the model a baseline. */
     static void registerModel(Transaction transaction, RegisterModel command) {
         ControllerState.Builder state = transaction.getState();
         String digest = command.getManifest().getDigest();
@@ -39,6 +45,8 @@ final class ModelControl {
             state.addModels(
                     ModelRecord.newBuilder().setManifest(command.getManifest()).setOrigin(transaction.getOrigin()));
         }
+        int index = Models.getIndex(state, digest);
+        state.setModels(index, state.getModels(index).toBuilder().clearDeleted());
         if (command.getBaseline()) {
             assignBaseline(state.setDefaultModelDigest(digest), digest, cohortId -> true);
         }
@@ -53,6 +61,27 @@ final class ModelControl {
                     "every selected cohort has a known-good model or has revoked this one; use a rollout");
         }
         assignBaseline(state, command.getDigest(), Cohorts.toSet(command.getCohortIdsList())::get);
+    }
+
+    static void labelModel(Transaction transaction, LabelModel command) {
+        int index = Models.getIndex(transaction.getState(), command.getModel());
+        ModelRecord model = transaction.getState().getModels(index);
+        Set<String> keys = Labels.getKeys(command.getLabelsList());
+        Set<String> labels = new TreeSet<>(command.getLabelsList());
+        labels.addAll(Lists.removeMatches(model.getLabelsList(), label -> keys.contains(Labels.getKey(label))));
+        Validation.requireRange("the number of labels", labels.size(), 0, Labels.MAX_KEY_COUNT);
+        transaction.getState().setModels(index, model.toBuilder().clearLabels().addAllLabels(labels));
+    }
+
+    static void deleteModel(Transaction transaction, String nameOrDigest) {
+        ControllerState.Builder state = transaction.getState();
+        int index = Models.getIndex(state, nameOrDigest);
+        ModelManifest model = state.getModels(index).getManifest();
+        Fallbacks.checkDeletion(state, model);
+        state.setModels(index, state.getModels(index).toBuilder().setDeleted(true));
+        clearDefault(state, model.getDigest());
+        Lineages.changeAllCohorts(state, lineage -> Lineages.removeModel(lineage, model.getDigest()));
+        RolloutReconciler.reconcileRollouts(transaction);
     }
 
     static void recallModel(Transaction transaction, String nameOrDigest) {
@@ -88,6 +117,11 @@ final class ModelControl {
             throw ApiException.conflict(
                     "model '" + manifest.getName() + "' cannot be a baseline: " + Rollouts.describeState(latest.get()));
         }
+        BitSet accepting = Lineages.findCohorts(state.getLineages(), lineage -> acceptsBaseline(lineage, digest));
+        Models.checkHardware(
+                state.getInventory().getTable(),
+                manifest,
+                Cohorts.toSet(accepting.stream().filter(cohortFilter)));
         int modelIndex = Models.getIndex(state, digest);
         state.setModels(modelIndex, state.getModels(modelIndex).toBuilder().setBaseline(true));
         Lineages.changeCohorts(

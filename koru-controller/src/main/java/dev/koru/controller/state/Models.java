@@ -4,7 +4,10 @@ import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.ModelRecord;
+import dev.koru.protocol.Releases;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ModelManifest;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -17,14 +20,25 @@ public final class Models {
         return state.getModels(getIndex(state, nameOrDigest));
     }
 
-    /** Like {@link #getModel}, but also throws if the model was recalled. */
+    /** Like {@link #getModel}, but also throws if the model was recalled or deleted. */
     public static ModelManifest getUsableModel(ControllerStateOrBuilder state, String nameOrDigest) {
         ModelRecord model = getModel(state, nameOrDigest);
         if (model.getRecalled()) {
             throw ApiException.conflict(
                     "model '" + model.getManifest().getName() + "' was recalled and cannot run again");
         }
+        if (model.getDeleted()) {
+            throw ApiException.conflict("model '" + model.getManifest().getName() + "' was deleted; register it again");
+        }
         return model.getManifest();
+    }
+
+    /** Lists the registered models whose files the controllers keep, oldest first. */
+    public static List<ModelManifest> listStoredModels(ControllerStateOrBuilder state) {
+        return state.getModelsList().stream()
+                .filter(model -> !model.getDeleted())
+                .map(ModelRecord::getManifest)
+                .toList();
     }
 
     /** Throws {@link ApiException} if the name or the digest of {@code manifest} is registered with another partner. */
@@ -39,6 +53,19 @@ public final class Models {
         }
     }
 
+    /** Throws {@link ApiException} if {@code model} is a release without files for one of {@code cohortIds}. */
+    static void checkHardware(FleetTable table, ModelManifest model, BitSet cohortIds) {
+        List<String> unsupported = cohortIds.stream()
+                .mapToObj(cohortId -> table.getCohorts(cohortId).getHardwareRevision())
+                .distinct()
+                .filter(revision -> !Releases.supportsRevision(model, revision))
+                .toList();
+        if (!unsupported.isEmpty()) {
+            throw ApiException.conflict("release '%s' has no files for the hardware revisions %s; select other cohorts"
+                    .formatted(model.getName(), unsupported));
+        }
+    }
+
     static List<String> listRecalledDigests(ControllerStateOrBuilder state) {
         return state.getModelsList().stream()
                 .filter(ModelRecord::getRecalled)
@@ -46,7 +73,7 @@ public final class Models {
                 .toList();
     }
 
-    static int getIndex(ControllerStateOrBuilder state, String nameOrDigest) {
+    public static int getIndex(ControllerStateOrBuilder state, String nameOrDigest) {
         return findIndex(state, nameOrDigest)
                 .orElseThrow(
                         () -> ApiException.notFound("model " + Validation.quote(nameOrDigest) + " is not registered"));

@@ -37,6 +37,7 @@ public final class StartValidator {
             }
         }
         checkKnownGoodModels(state, targets);
+        Models.checkHardware(state.getInventory().getTable(), model, targets);
         Optional<RolloutRecord> rejecting = retry ? Optional.empty() : findRejectingRollout(state, digest, targets);
         if (rejecting.isPresent()) {
             throw ApiException.conflict(

@@ -109,7 +109,7 @@ class AccessServiceTest {
         assertFails(ErrorCode.NOT_FOUND, "not in the inventory", () -> enrollRobot("Aa", key));
 
         InventoryImport replacement =
-                new InventoryImport(List.of(new InventoryRow("Aa", "site-0", "rev-0", "pick")), true);
+                new InventoryImport(List.of(new InventoryRow("Aa", "site-0", "rev-0", "pick")), true, true);
         cluster.mutate((api, context) -> api.fleet().importInventory(context, replacement));
 
         assertThat(enrollRobot("Aa", key).robotId()).isEqualTo("Aa");

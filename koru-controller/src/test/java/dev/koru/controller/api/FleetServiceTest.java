@@ -67,6 +67,6 @@ class FleetServiceTest {
 
     private FleetSummary importRows(List<InventoryRow> rows, boolean replace) {
         return cluster.mutate(
-                (api, context) -> api.fleet().importInventory(context, new InventoryImport(rows, replace)));
+                (api, context) -> api.fleet().importInventory(context, new InventoryImport(rows, replace, true)));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
+import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.controller.testing.ApiAssertions;
 import dev.koru.controller.testing.Inventories;
@@ -52,11 +53,11 @@ class InventoryDiffTest {
         ApiAssertions.assertFails(
                 ErrorCode.TOO_LARGE,
                 "the leader has 150 MiB",
-                () -> InventoryDiff.computeFragments(FleetTable.getDefaultInstance(), 2, request, 1, 150L << 20));
+                () -> InventoryDiff.computeFragments(Inventory.getDefaultInstance(), 2, request, 1, 150L << 20));
     }
 
     private static List<InventoryFragment> computeFragments(List<InventoryRow> rows) {
         return InventoryDiff.computeFragments(
-                FleetTable.getDefaultInstance(), 2, new InventoryImport(rows, false), 1, Long.MAX_VALUE);
+                Inventory.getDefaultInstance(), 2, new InventoryImport(rows, false), 1, Long.MAX_VALUE);
     }
 }

@@ -110,7 +110,7 @@ class RolloutServiceTest {
                 new InventoryRow("robot-" + movedRobotId, "new-site", canary.hardwareRevision(), canary.task()),
                 new InventoryRow("newcomer", canary.site(), canary.hardwareRevision(), canary.task()));
 
-        cluster.mutate((api, context) -> api.fleet().importInventory(context, new InventoryImport(rows, false)));
+        cluster.mutate((api, context) -> api.fleet().importInventory(context, new InventoryImport(rows, false, true)));
 
         FleetTable fleet = cluster.awaitView().fleet();
         assertThat(cluster.getEdge().isCanary(fleet.getRobotCohortIds(movedRobotId)))
@@ -246,8 +246,8 @@ class RolloutServiceTest {
     }
 
     private RolloutStatus retryRelease() {
-        return cluster.mutate(
-                (api, context) -> api.rollouts().retryRollout(context, "release", new RetryRequest("again", null)));
+        return cluster.mutate((api, context) ->
+                api.rollouts().retryRollout(context, "release", new RetryRequest("again", null, null)));
     }
 
     private static RolloutSpec createSpec(String name, String model, List<String> tasks) {

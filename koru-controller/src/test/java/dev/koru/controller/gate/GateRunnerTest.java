@@ -5,7 +5,6 @@ import static dev.koru.controller.testing.ControllerCluster.LAST_STAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.koru.api.ActionRequest;
 import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.rollout.ApprovalRequest;
@@ -14,6 +13,7 @@ import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.FreezeWindow;
+import dev.koru.api.rollout.PauseRequest;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
@@ -237,11 +237,12 @@ class GateRunnerTest {
 
     private void startPausedRelease() {
         cluster.startRelease();
-        cluster.mutate((api, context) -> api.rollouts().pauseRollout(context, "release", new ActionRequest(null)));
+        cluster.mutate((api, context) -> api.rollouts().pauseRollout(context, "release", new PauseRequest(null, null)));
     }
 
     private void resumeRelease() {
-        cluster.mutate((api, context) -> api.rollouts().resumeRollout(context, "release", new ActionRequest(null)));
+        cluster.mutate(
+                (api, context) -> api.rollouts().resumeRollout(context, "release", new PauseRequest(null, null)));
     }
 
     private void awaitPassingGate() {

@@ -10,6 +10,8 @@ final class FleetRoutes {
     static void bindEndpoints(EndpointRouter router, FleetApi fleet, UploadHandlers uploads) {
         router.bind(FleetEndpoints.GET_FLEET, call -> fleet.getSummary());
         router.bind(FleetEndpoints.IMPORT_INVENTORY, uploads::importInventory);
+        router.bind(FleetEndpoints.PREVIEW_IMPORT, uploads::previewImport);
+        router.bind(FleetEndpoints.RETIRE_ROBOTS, call -> fleet.retireRobots(call.context(), call.request()));
         router.bindList(FleetEndpoints.LIST_COHORTS, call -> fleet.listCohorts());
         router.bindList(FleetEndpoints.LIST_ROBOTS, call -> fleet.listRobots(call.request()));
     }

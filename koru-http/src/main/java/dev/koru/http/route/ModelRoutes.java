@@ -8,7 +8,11 @@ final class ModelRoutes {
     private ModelRoutes() {}
 
     static void bindEndpoints(EndpointRouter router, ModelApi models, UploadHandlers uploads) {
-        router.bindList(ModelEndpoints.LIST_MODELS, call -> models.listModels());
+        router.bindList(ModelEndpoints.LIST_MODELS, call -> models.listModels(call.request()));
+        router.bindList(ModelEndpoints.PREVIEW_BASELINE, call -> models.previewBaseline(call.name(), call.request()));
+        router.bind(ModelEndpoints.LABEL_MODEL, call -> models.labelModel(call.context(), call.name(), call.request()));
+        router.bind(
+                ModelEndpoints.DELETE_MODEL, call -> models.deleteModel(call.context(), call.name(), call.request()));
         router.bind(ModelEndpoints.REGISTER_MODEL, uploads::registerModel);
         router.bind(
                 ModelEndpoints.SET_BASELINE, call -> models.setBaseline(call.context(), call.name(), call.request()));

@@ -10,7 +10,11 @@ final class RolloutRoutes {
     static void bindEndpoints(EndpointRouter router, RolloutApi rollouts) {
         router.bind(RolloutEndpoints.PLAN_ROLLOUT, call -> rollouts.planRollout(call.request()));
         router.bind(RolloutEndpoints.START_ROLLOUT, call -> rollouts.startRollout(call.context(), call.request()));
-        router.bindList(RolloutEndpoints.LIST_ROLLOUTS, call -> rollouts.listRollouts());
+        router.bindList(RolloutEndpoints.LIST_ROLLOUTS, call -> rollouts.listRollouts(call.request()));
+        router.bind(RolloutEndpoints.GET_SPEC, call -> rollouts.getSpec(call.name()));
+        router.bind(
+                RolloutEndpoints.ACKNOWLEDGE_ROLLBACKS,
+                call -> rollouts.acknowledgeRollbacks(call.context(), call.name(), call.request()));
         router.bind(RolloutEndpoints.GET_ROLLOUT, call -> rollouts.getStatus(call.name()));
         router.bind(RolloutEndpoints.GET_PLAN, call -> rollouts.getPlan(call.name()));
         router.bind(RolloutEndpoints.GET_PROGRESS, call -> rollouts.getProgress(call.name()));

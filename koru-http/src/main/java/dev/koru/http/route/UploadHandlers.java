@@ -7,6 +7,7 @@ import dev.koru.api.csv.InventoryCsv;
 import dev.koru.api.endpoint.NoParameters;
 import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.ImportOptions;
+import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
@@ -30,13 +31,11 @@ final class UploadHandlers {
     }
 
     synchronized CompletableFuture<FleetSummary> importInventory(ApiCall<ImportOptions> call) throws IOException {
-        return controller
-                .fleet()
-                .importInventory(
-                        call.context(),
-                        new InventoryImport(
-                                InventoryCsv.read(call.body(), MAX_INVENTORY_ROW_COUNT),
-                                call.request().replace()));
+        return controller.fleet().importInventory(call.context(), readImport(call));
+    }
+
+    synchronized CompletableFuture<ImportPreview> previewImport(ApiCall<ImportOptions> call) throws IOException {
+        return controller.fleet().previewImport(readImport(call));
     }
 
     synchronized CompletableFuture<HistorySummary> importHistory(ApiCall<NoParameters> call) throws IOException {
@@ -53,6 +52,13 @@ final class UploadHandlers {
             throw e;
         }
         return upload.commit(call.context());
+    }
+
+    private static InventoryImport readImport(ApiCall<ImportOptions> call) throws IOException {
+        return new InventoryImport(
+                InventoryCsv.read(call.body(), MAX_INVENTORY_ROW_COUNT),
+                call.request().replace(),
+                call.request().confirm());
     }
 
     private static void copyContent(InputStream body, ModelUpload upload, long sizeBytes) throws IOException {

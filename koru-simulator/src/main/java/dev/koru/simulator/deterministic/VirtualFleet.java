@@ -56,7 +56,8 @@ final class VirtualFleet {
         return new InventoryImport(
                 List.of(new InventoryRow(
                         simulation.choose(inventory).robotId(), target.site(), HARDWARE_REVISION, target.task())),
-                false);
+                false,
+                true);
     }
 
     void markBad(VirtualModel model) {

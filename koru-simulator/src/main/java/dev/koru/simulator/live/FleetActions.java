@@ -135,7 +135,7 @@ record FleetActions(RunContext context, LoadFigures figures, String rollout, Sta
                             layout, robotIndex, cohorts.get((cohorts.indexOf(original) + offset) % cohorts.size()));
                 })
                 .toList();
-        context.operator().getClient().fleet().importInventory(new InventoryImport(rows, false));
+        context.operator().getClient().fleet().importInventory(new InventoryImport(rows, false, true));
     }
 
     /** Every second robot is also isolated from later epochs. */

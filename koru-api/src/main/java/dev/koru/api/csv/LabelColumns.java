@@ -1,0 +1,65 @@
+package dev.koru.api.csv;
+
+import dev.koru.api.Labels;
+import dev.koru.api.fleet.InventoryRow;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Collects the values of an inventory's extra columns by cohort. A column that describes single robots, such as a serial
+ * number or a comment, is dropped as a whole.
+ */
+final class LabelColumns {
+    private static final int MAX_VALUES_PER_COHORT = 8;
+
+    private final List<String> keys;
+    private final Map<String, Map<List<String>, Set<String>>> labelsByKeyAndCohort = new TreeMap<>();
+
+    LabelColumns(List<String> extraColumns) {
+        keys = extraColumns.stream()
+                .filter(column -> !column.contains("="))
+                .distinct()
+                .limit(Labels.MAX_KEY_COUNT)
+                .toList();
+        keys.forEach(key -> labelsByKeyAndCohort.put(key, new HashMap<>()));
+    }
+
+    void addRow(CsvRow row, List<String> cohortKey) {
+        for (String key : keys) {
+            Map<List<String>, Set<String>> labelsByCohort = labelsByKeyAndCohort.get(key);
+            if (labelsByCohort != null && !row.getText(key).isEmpty()) {
+                String label = key + "=" + row.getText(key);
+                Set<String> labels = labelsByCohort.computeIfAbsent(cohortKey, absent -> new TreeSet<>());
+                if (labels.add(label) && (labels.size() > MAX_VALUES_PER_COHORT || !Labels.isValid(label))) {
+                    labelsByKeyAndCohort.remove(key);
+                }
+            }
+        }
+    }
+
+    /** Gives each row the labels of its whole cohort, as one shared list. */
+    List<InventoryRow> labelRows(List<InventoryRow> rows) {
+        if (labelsByKeyAndCohort.isEmpty()) {
+            return rows;
+        }
+        Map<List<String>, List<String>> labelsByCohort = new HashMap<>();
+        return rows.stream()
+                .map(row -> new InventoryRow(
+                        row.robotId(),
+                        row.site(),
+                        row.hardwareRevision(),
+                        row.task(),
+                        labelsByCohort.computeIfAbsent(row.toCohortKey(), this::listLabels)))
+                .toList();
+    }
+
+    private List<String> listLabels(List<String> cohortKey) {
+        return labelsByKeyAndCohort.values().stream()
+                .flatMap(labelsByCohort -> labelsByCohort.getOrDefault(cohortKey, Set.of()).stream())
+                .toList();
+    }
+}

@@ -1,0 +1,73 @@
+package dev.koru.controller.api;
+
+import dev.koru.api.ApiException;
+import dev.koru.controller.gate.PartitionTracker;
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.Lineages;
+import dev.koru.controller.state.ModelChanges;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.Assignments;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Compares a baseline with the models that robots report. A baseline is not gated, so a switch needs a confirmation. */
+final class BaselineCheck {
+    private final RequestExecutor requests;
+    private final PartitionTracker tracker;
+
+    BaselineCheck(RequestExecutor requests, PartitionTracker tracker) {
+        this.requests = requests;
+        this.tracker = tracker;
+    }
+
+    /** Saves {@code command} unless it would switch robots without being confirmed. */
+    CompletableFuture<ControllerState> checkAndSave(Command.Builder command, Consumer<ControllerState> preparation) {
+        return requests.prepareAndSave(command, state -> {
+            preparation.accept(state);
+            return findChanges(state, command).thenApply(changes -> {
+                if (!command.getConfirmed() && !changes.listChanges().isEmpty()) {
+                    throw ApiException.unconfirmed("the baseline", changes.describeChanges());
+                }
+                return command;
+            });
+        });
+    }
+
+    CompletableFuture<ModelChanges> findChanges(ControllerState before, Command.Builder command) {
+        ControllerState after = Commands.applyCommand(before, command.build());
+        Assignments assignments = DesiredStates.buildAssignments(after);
+        BitSet assigned = Cohorts.subtract(findCohortsWithoutModel(before), findCohortsWithoutModel(after));
+        Map<Long, String> namesByModelId = new HashMap<>();
+        after.getModelsList()
+                .forEach(model -> namesByModelId.put(
+                        ModelDigests.toModelId(model.getManifest().getDigest()),
+                        model.getManifest().getName()));
+        return requests.callOnReplica(tracker::listObservedModels).thenApply(partitions -> {
+            ModelChanges changes = new ModelChanges(after.getInventory().getTable());
+            partitions.stream()
+                    .flatMap(observed -> observed.getCountsList().stream())
+                    .filter(count -> count.getModelId() != 0 && assigned.get(count.getCohortId()))
+                    .forEach(count -> changes.addRobots(
+                            namesByModelId.getOrDefault(
+                                    count.getModelId(), HexFormat.of().toHexDigits(count.getModelId())),
+                            DesiredStates.getState(assignments, count.getCohortId())
+                                    .getKnownGood()
+                                    .getName(),
+                            count.getCohortId(),
+                            count.getConnectedRobotCount() + count.getOfflineRobotCount()));
+            return changes;
+        });
+    }
+
+    private static BitSet findCohortsWithoutModel(ControllerState state) {
+        return Lineages.findCohorts(state.getLineages(), lineage -> lineage.getPromotionsCount() == 0);
+    }
+}

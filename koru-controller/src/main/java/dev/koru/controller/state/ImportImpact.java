@@ -1,0 +1,101 @@
+package dev.koru.controller.state;
+
+import dev.koru.api.fleet.ImportPreview;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.Inventory;
+import dev.koru.protocol.wire.Assignments;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The effect of an import on robots. An import is no decision, so one that changes their model needs a confirmation. */
+public final class ImportImpact {
+    private static final int MAX_UNCONFIRMED_RETIREMENTS = 100;
+    private static final int MAX_UNCONFIRMED_RETIREMENT_PERCENT = 10;
+
+    private final Inventory before;
+    private final Inventory after;
+    private final Assignments assignments;
+    private final ModelChanges changes;
+    private int addedCount;
+    private int movedCount;
+    private int retiredCount;
+
+    public ImportImpact(ControllerStateOrBuilder stateBefore, ControllerStateOrBuilder stateAfter) {
+        before = stateBefore.getInventory();
+        after = stateAfter.getInventory();
+        assignments = DesiredStates.buildAssignments(stateAfter);
+        changes = new ModelChanges(after.getTable());
+        compareRobots(DesiredStates.buildAssignments(stateBefore));
+    }
+
+    public ImportPreview createPreview() {
+        Map<String, BitSet> cohortsByModel = new TreeMap<>();
+        Cohorts.subtract(Cohorts.findOccupied(after), Cohorts.findOccupied(before)).stream()
+                .forEach(cohortId -> cohortsByModel
+                        .computeIfAbsent(getModelName(assignments, cohortId), absent -> new BitSet())
+                        .set(cohortId));
+        List<ImportPreview.NewCohorts> newCohorts = new ArrayList<>();
+        cohortsByModel.forEach((model, cohortIds) -> newCohorts.add(new ImportPreview.NewCohorts(
+                model.isEmpty() ? null : model,
+                cohortIds.cardinality(),
+                Cohorts.countRobots(after, cohortIds),
+                Cohorts.formatName(after.getTable(), cohortIds.nextSetBit(0)))));
+        return new ImportPreview(
+                Cohorts.summarizeFleet(after),
+                addedCount,
+                movedCount,
+                retiredCount,
+                newCohorts,
+                changes.listChanges(),
+                !listConsequences().isEmpty());
+    }
+
+    /** Lists the effects that need a confirmation, as verb phrases. */
+    List<String> listConsequences() {
+        List<String> consequences = new ArrayList<>(changes.describeChanges());
+        int robotCount = Cohorts.summarizeFleet(before).robotCount();
+        if (retiredCount
+                > Math.min(
+                        MAX_UNCONFIRMED_RETIREMENTS,
+                        Math.max(1, robotCount * MAX_UNCONFIRMED_RETIREMENT_PERCENT / 100))) {
+            consequences.add("retire " + retiredCount + " of " + robotCount + " robots");
+        }
+        return consequences;
+    }
+
+    private void compareRobots(Assignments previousAssignments) {
+        int[] sources = Cohorts.getLastCohortIds(before);
+        addedCount = after.getTable().getRobotCohortIdsCount() - sources.length;
+        for (int robotId = 0; robotId < sources.length; robotId++) {
+            int previousCohortId = before.getTable().getRobotCohortIds(robotId);
+            int cohortId = after.getTable().getRobotCohortIds(robotId);
+            if (cohortId == previousCohortId) {
+                continue;
+            }
+            if (cohortId == Cohorts.RETIRED) {
+                retiredCount++;
+                continue;
+            }
+            if (previousCohortId == Cohorts.RETIRED) {
+                addedCount++;
+            } else {
+                movedCount++;
+            }
+            if (sources[robotId] != Cohorts.RETIRED) {
+                changes.addRobots(
+                        getModelName(previousAssignments, sources[robotId]),
+                        getModelName(assignments, cohortId),
+                        cohortId,
+                        1);
+            }
+        }
+    }
+
+    private static String getModelName(Assignments assignments, int cohortId) {
+        return DesiredStates.getDesiredModel(DesiredStates.getState(assignments, cohortId))
+                .getName();
+    }
+}
