@@ -41,12 +41,14 @@ final class SimulatedDirectory implements Disk {
     }
 
     @Override
-    public boolean exists(String name) {
+    public boolean exists(String name) throws IOException {
+        disk.injectError();
         return entries.files.containsKey(name) || entries.directories.containsKey(name);
     }
 
     @Override
-    public List<String> listNames() {
+    public List<String> listNames() throws IOException {
+        disk.injectError();
         return Stream.concat(entries.files.keySet().stream(), entries.directories.keySet().stream())
                 .sorted()
                 .toList();
@@ -76,7 +78,8 @@ final class SimulatedDirectory implements Disk {
     }
 
     @Override
-    public long getFreeBytes() {
+    public long getFreeBytes() throws IOException {
+        disk.injectError();
         return disk.getFreeBytes();
     }
 
@@ -104,7 +107,7 @@ final class SimulatedDirectory implements Disk {
     long getUsedBytes() {
         long usedBytes = 0;
         for (SimulatedFile file : entries.files.values()) {
-            usedBytes += file.getSize();
+            usedBytes += file.getUsedBytes();
         }
         for (SimulatedDirectory directory : entries.directories.values()) {
             usedBytes += directory.getUsedBytes();

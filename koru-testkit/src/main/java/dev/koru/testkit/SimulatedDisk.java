@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 public final class SimulatedDisk {
     private final RandomGenerator random;
     private SimulatedDirectory root = new SimulatedDirectory(this);
+    private double errorProbability;
     private long capacityBytes = 1L << 40;
     private long operationsUntilPowerLoss = Long.MAX_VALUE;
 
@@ -45,6 +46,11 @@ public final class SimulatedDisk {
         operationsUntilPowerLoss = operationCount;
     }
 
+    /** Makes each call, whether it reads or writes, fail with this probability and without any effect. */
+    public void setErrorProbability(double probability) {
+        errorProbability = probability;
+    }
+
     public void wipe() {
         root = new SimulatedDirectory(this);
     }
@@ -61,7 +67,7 @@ public final class SimulatedDisk {
     public void corruptFile(Predicate<String> pathFilter) {
         List<SimulatedFile> files = new ArrayList<>();
         root.forEachFile("", (path, file) -> {
-            if (file.getSize() > 0 && pathFilter.test(path)) {
+            if (file.getUsedBytes() > 0 && pathFilter.test(path)) {
                 files.add(file);
             }
         });
@@ -87,7 +93,14 @@ public final class SimulatedDisk {
         return operationsUntilPowerLoss < 0;
     }
 
+    void injectError() throws IOException {
+        if (errorProbability > 0 && random.nextDouble() < errorProbability) {
+            throw new IOException("simulated input/output error");
+        }
+    }
+
     void beginOperation() throws IOException {
+        injectError();
         if (--operationsUntilPowerLoss < 0) {
             throw new IOException("simulated power loss");
         }

@@ -30,6 +30,7 @@ final class SimulatedFile implements DiskFile {
 
     @Override
     public void read(long position, ByteBuffer target) throws IOException {
+        disk.injectError();
         if (position + target.remaining() > size) {
             throw new EOFException("the file has " + size + " bytes");
         }
@@ -50,7 +51,12 @@ final class SimulatedFile implements DiskFile {
     }
 
     @Override
-    public long getSize() {
+    public long getSize() throws IOException {
+        disk.injectError();
+        return size;
+    }
+
+    long getUsedBytes() {
         return size;
     }
 

@@ -87,6 +87,27 @@ final class FaultCatalog {
         return () -> node.getMachine().getDisk().setFreeBytes(1L << 40);
     }
 
+    Runnable failNodeDiskCalls() {
+        VirtualNode node = chooseNode();
+        node.markDiskFaulty();
+        return failDiskCalls(node.getMachine().getDisk());
+    }
+
+    /** Half of these robots also restart, because an agent reads its files only at its start. */
+    Runnable failRobotDiskCalls() {
+        VirtualRobot robot = simulation.choose(fleet.listRobots());
+        Runnable release = robot.markDiskFaulty();
+        Runnable repair = failDiskCalls(robot.getMachine().getDisk());
+        if (random.nextBoolean()) {
+            robot.crash(false);
+            robot.start();
+        }
+        return () -> {
+            repair.run();
+            release.run();
+        };
+    }
+
     Runnable slowDisk() {
         SimulatedMachine machine = chooseNode().getMachine();
         machine.setWorkerDelay(Duration.ofMillis(random.nextLong(20, 1500)));
@@ -149,6 +170,11 @@ final class FaultCatalog {
         VirtualRobot robot = simulation.choose(fleet.listRobots());
         robot.getRobot().setLinkUp(false);
         return () -> robot.getRobot().setLinkUp(true);
+    }
+
+    private Runnable failDiskCalls(SimulatedDisk disk) {
+        disk.setErrorProbability(simulation.choose(List.of(0.002, 0.02, 0.2, 1.0)));
+        return () -> disk.setErrorProbability(0);
     }
 
     private Runnable stopNodes(List<VirtualNode> nodes) {

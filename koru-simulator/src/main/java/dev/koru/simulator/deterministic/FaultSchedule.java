@@ -58,6 +58,8 @@ final class FaultSchedule {
                         new Fault("power loss during a write", Scope.ONE_NODE, catalog::cutPowerDuringWrite),
                         new Fault("empty, old or corrupt disk", Scope.ONE_NODE, catalog::damageDisk),
                         new Fault("full disk", Scope.ONE_NODE, catalog::fillDisk),
+                        new Fault("disk errors", Scope.ONE_NODE, catalog::failNodeDiskCalls),
+                        new Fault("disk errors on a robot", Scope.NONE, catalog::failRobotDiskCalls),
                         new Fault("slow disk", Scope.ONE_NODE, catalog::slowDisk),
                         new Fault("slow links", Scope.ONE_NODE, catalog::slowLinks),
                         new Fault("isolated node", Scope.ONE_NODE, catalog::isolateNode),

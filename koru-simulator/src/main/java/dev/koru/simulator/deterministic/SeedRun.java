@@ -108,7 +108,7 @@ public final class SeedRun {
         waitUntil(
                 "activate a canary",
                 CONVERGENCE_TIMEOUT,
-                () -> robots.stream().anyMatch(robot -> robot.isRunning(model)));
+                () -> robots.stream().anyMatch(robot -> robot.isRunning(model.getDigest())));
         waitUntil("promote the model", RECOVERY_TIMEOUT, () -> {
             operator.findActiveRollout().ifPresent(operator::advance);
             return operator.findActiveRollout().isEmpty();
@@ -116,7 +116,7 @@ public final class SeedRun {
         waitUntil(
                 "run the promoted model on every robot",
                 CONVERGENCE_TIMEOUT,
-                () -> robots.stream().allMatch(robot -> robot.isRunning(model)));
+                () -> robots.stream().allMatch(robot -> robot.isRunning(model.getDigest())));
         waitUntil("observe the promoted model on every robot", RECOVERY_TIMEOUT, () -> {
             var progress = client.call(api -> api.rollouts().getProgress(model.getName()));
             return progress.divergentRobots().isEmpty() && progress.observedCandidateCount() == robots.size();
@@ -126,6 +126,11 @@ public final class SeedRun {
                 "acknowledge every report",
                 RECOVERY_TIMEOUT,
                 () -> robots.stream().allMatch(robot -> robot.getRobot().getUnacknowledgedReportCount() == 0));
+        VirtualRobot revoked = simulation.choose(robots);
+        retryCommand(
+                "revoke a robot",
+                () -> operator.revokeRobot(revoked.getMachine().getName()));
+        simulation.runFor(Duration.ofSeconds(4));
     }
 
     private boolean hasRecovered() {
@@ -158,6 +163,7 @@ public final class SeedRun {
                 client.listCalls(),
                 client.listLogReads(),
                 operator.listProgressReads(),
+                operator.getRevocationMillis(),
                 faults.listMajorityLosses(),
                 faults.listOutages(),
                 totals,

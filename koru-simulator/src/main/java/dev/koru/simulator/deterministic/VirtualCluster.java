@@ -61,7 +61,8 @@ final class VirtualCluster {
     }
 
     private VirtualNode startNode(NodeSpec nodeSpec) {
-        VirtualNode node = new VirtualNode(simulation, NodeConfig.create(CLUSTER_ID, nodeSpec, spec));
+        VirtualNode node = new VirtualNode(
+                simulation, NodeConfig.create(CLUSTER_ID, nodeSpec, spec), SharedCredentials.AUTHORITY.getTrustRoots());
         nodes.add(node);
         return node;
     }

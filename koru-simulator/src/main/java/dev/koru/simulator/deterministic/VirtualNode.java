@@ -9,6 +9,7 @@ import dev.koru.consensus.LogOptions;
 import dev.koru.ingest.IngestOptions;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
+import dev.koru.security.TrustRoots;
 import dev.koru.server.Node;
 import dev.koru.server.config.NodeConfig;
 import dev.koru.testkit.SimulatedMachine;
@@ -39,24 +40,29 @@ final class VirtualNode {
 
     private final Simulation simulation;
     private final NodeConfig config;
+    private final TrustRoots trustRoots;
     private final SimulatedMachine machine;
     private @Nullable Instance process;
     private int holdCount;
     private boolean diskFaulty;
 
-    VirtualNode(Simulation simulation, NodeConfig config) {
+    VirtualNode(Simulation simulation, NodeConfig config, TrustRoots trustRoots) {
+        this.trustRoots = trustRoots;
         this.simulation = simulation;
         this.config = config;
         machine = simulation.addMachine(config.node().name());
         machine.setClockRate(VirtualCluster.drawClockRate(simulation));
-        machine.setHaltHandler(cause -> {
-            if (!diskFaulty
-                    || Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
-                            .noneMatch(IOException.class::isInstance)) {
-                throw new IllegalStateException(getName() + " halted: " + cause, cause);
-            }
-        });
+        machine.setHaltHandler(cause -> requireDiskError(getName(), cause, diskFaulty));
         simulation.schedule(Duration.ZERO, this::supervise);
+    }
+
+    /** Fails the run unless an injected disk error is the {@code cause} of a halt. */
+    static void requireDiskError(String machineName, Throwable cause, boolean diskFaulty) {
+        if (!diskFaulty
+                || Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+                        .noneMatch(IOException.class::isInstance)) {
+            throw new IllegalStateException(machineName + " halted: " + cause, cause);
+        }
     }
 
     String getName() {
@@ -124,8 +130,7 @@ final class VirtualNode {
     private void startProcess() throws IOException {
         LOG.info("Starting {}", getName());
         Environment environment = machine.start();
-        Node node = new Node(
-                environment, config, SharedCredentials.AUTHORITY.getTrustRoots(), new CompositeMeterRegistry());
+        Node node = new Node(environment, config, trustRoots, new CompositeMeterRegistry());
         ControllerApi api = null;
         if (isController()) {
             api = node.startController(SharedCredentials.AUTHORITY.robots());

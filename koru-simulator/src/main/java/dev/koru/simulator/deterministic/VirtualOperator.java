@@ -1,6 +1,7 @@
 package dev.koru.simulator.deterministic;
 
 import dev.koru.api.ActionRequest;
+import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.Selector;
@@ -16,8 +17,10 @@ import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
 import dev.koru.testkit.Simulation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -36,6 +39,7 @@ final class VirtualOperator {
     private final VirtualClient client;
     private final RolloutSuspender suspender;
     private final List<History.ProgressRead> progressReads = new ArrayList<>();
+    private final Map<String, Long> revocationMillis = new HashMap<>();
     private final Set<String> movedRobots = new HashSet<>();
     private int modelCount;
     private int remainingNodeChanges;
@@ -66,6 +70,7 @@ final class VirtualOperator {
         } else if (choice == 1) {
             InventoryImport move = fleet.drawMove();
             move.robots().forEach(row -> movedRobots.add(row.robotId()));
+
             client.mutate((api, context) -> api.fleet().importInventory(context, move));
         } else if (choice == 2 && remainingNodeChanges-- > 0) {
             changeNodes();
@@ -86,6 +91,15 @@ final class VirtualOperator {
 
     List<History.ProgressRead> listProgressReads() {
         return progressReads;
+    }
+
+    void revokeRobot(String robotId) {
+        client.mutate((api, context) -> api.access().revokeRobot(context, new RobotRevocation(robotId, REASON)));
+        revocationMillis.put(robotId, simulation.getTimeMillis());
+    }
+
+    Map<String, Long> getRevocationMillis() {
+        return revocationMillis;
     }
 
     VirtualModel startRollout(boolean bad) {

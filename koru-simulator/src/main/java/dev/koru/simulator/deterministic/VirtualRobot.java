@@ -16,11 +16,17 @@ import java.util.Set;
 
 /** A robot on its own simulated machine. It reports once a second, and has takeovers only on a bad model. */
 final class VirtualRobot implements RobotHost {
+    private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
+    /** The time within which an agent repeats a failed write. */
+    private static final Duration WRITE_RETRY_TIME = Duration.ofSeconds(6);
+
     private final Simulation simulation;
     private final SimulatedMachine machine;
     private final SimulatedRobot robot;
     private final Set<Long> badModelIds;
     private long runningModelId;
+    private int diskFaultCount;
     private boolean reporting = true;
 
     VirtualRobot(Simulation simulation, String name, List<NodeAddress> gateways, Set<Long> badModelIds) {
@@ -42,6 +48,11 @@ final class VirtualRobot implements RobotHost {
                         true),
                 simulation::getTimeMillis,
                 this);
+        machine.setHaltHandler(cause -> {
+            VirtualNode.requireDiskError(name, cause, diskFaultCount > 0);
+            robot.recordCrash();
+            simulation.schedule(RESTART_DELAY, this::start);
+        });
         start();
     }
 
@@ -58,12 +69,18 @@ final class VirtualRobot implements RobotHost {
         return robot;
     }
 
-    boolean isRunning(VirtualModel model) {
-        return runningModelId == ModelDigests.toModelId(model.getDigest());
+    boolean isRunning(String digest) {
+        return runningModelId == ModelDigests.toModelId(digest);
     }
 
     void stopReporting() {
         reporting = false;
+    }
+
+    /** Expects disk errors until the result runs. */
+    Runnable markDiskFaulty() {
+        robot.recordDiskFaulty(++diskFaultCount > 0);
+        return () -> simulation.schedule(WRITE_RETRY_TIME, () -> robot.recordDiskFaulty(--diskFaultCount > 0));
     }
 
     void crash(boolean powerLoss) {

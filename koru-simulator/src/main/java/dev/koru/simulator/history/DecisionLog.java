@@ -1,5 +1,7 @@
 package dev.koru.simulator.history;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.koru.api.Stamp;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
@@ -8,7 +10,6 @@ import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.ReceivedGrant;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -22,12 +23,20 @@ import java.util.TreeMap;
 
 /** The final decision log of a history, with the time at which a client first saw each decision. */
 public final class DecisionLog {
-    private static final Set<DecisionKind> ASSIGNMENTS = EnumSet.of(DecisionKind.START, DecisionKind.ADVANCE);
+
     private static final Set<DecisionKind> ROLLBACKS =
             EnumSet.of(DecisionKind.ROLLBACK, DecisionKind.COHORT_ROLLBACK, DecisionKind.SUSPEND, DecisionKind.RECALL);
 
+    private record CohortStamp(int cohortId, Stamp stamp) {}
+
     private final List<Decision> decisions;
-    private final Map<Integer, List<Decision>> decisionsByCohort = new HashMap<>();
+    private final Map<CohortStamp, CohortAssignment> assignments = new HashMap<>();
+
+    /** The earliest time at which a robot had a revert order, by model id. */
+    private final Map<Long, Long> firstOrderMillis = new HashMap<>();
+
+    /** The directives that robots received, by cohort id and stamp. */
+    private final Map<Integer, NavigableMap<Stamp, ReceivedDirective>> directives = new HashMap<>();
     /** The earliest time at which a client held each stamp. */
     private final NavigableMap<Stamp, Long> firstSeenMillis = new TreeMap<>();
 
@@ -37,13 +46,7 @@ public final class DecisionLog {
             throw new IllegalArgumentException("logReads must end with a read of the final decision log");
         }
         decisions = reads.get(reads.size() - 1).decisions();
-        for (Decision decision : decisions) {
-            for (int cohortId : decision.cohortIds()) {
-                decisionsByCohort
-                        .computeIfAbsent(cohortId, unused -> new ArrayList<>())
-                        .add(decision);
-            }
-        }
+
         for (History.LogRead read : reads) {
             read.decisions()
                     .forEach(decision -> firstSeenMillis.merge(
@@ -51,9 +54,15 @@ public final class DecisionLog {
         }
         for (RobotHistory robot : history.robots()) {
             for (RobotEvent event : robot.getEventsList()) {
-                RobotTimeline.findDirective(event)
-                        .ifPresent(directive ->
-                                firstSeenMillis.merge(getStamp(directive), event.getTimeMillis(), Math::min));
+                RobotTimeline.findDirective(event).ifPresent(directive -> {
+                    firstSeenMillis.merge(getStamp(directive), event.getTimeMillis(), Math::min);
+                    directives
+                            .computeIfAbsent(directive.getCohortId(), absent -> new TreeMap<>())
+                            .putIfAbsent(getStamp(directive), directive);
+                });
+                if (event.hasOrder()) {
+                    firstOrderMillis.merge(event.getOrder().getModelId(), event.getTimeMillis(), Math::min);
+                }
             }
         }
     }
@@ -82,42 +91,42 @@ public final class DecisionLog {
         return firstSeenMillis.keySet();
     }
 
-    /** Returns an upper bound of the commit time: when a client first held the decision's stamp or a later one. */
-    public long getFirstSeenMillis(Decision decision) {
-        return Collections.min(firstSeenMillis.tailMap(decision.stamp()).values());
+    /** Returns an upper bound of the commit time: when a client first held {@code stamp} or a later one. */
+    public long getFirstSeenMillis(Stamp stamp) {
+        return Collections.min(firstSeenMillis.tailMap(stamp).values());
     }
 
-    /** Returns the candidate that the decisions through {@code stamp} assign to a cohort, or 0. */
-    long getCandidateModelId(int cohortId, Stamp stamp) {
-        long modelId = 0;
-        for (Decision decision : decisionsByCohort.getOrDefault(cohortId, List.of())) {
-            if (decision.stamp().compareTo(stamp) > 0) {
-                break;
-            }
-            if (ASSIGNMENTS.contains(decision.kind())) {
-                modelId = getModelId(decision);
-            } else if ((isRollback(decision) || decision.kind() == DecisionKind.PROMOTE)
-                    && modelId == getModelId(decision)) {
-                modelId = 0;
-            }
-        }
-        return modelId;
+    /** Returns when a robot first had a revert order for the model, or {@link Activation#NEVER}. */
+    public long getFirstOrderMillis(long modelId) {
+        return firstOrderMillis.getOrDefault(modelId, Activation.NEVER);
     }
 
-    /** Returns whether the decisions through {@code stamp} have promoted the model, and not withdrawn it from the cohort. */
-    boolean isPromoted(long modelId, int cohortId, Stamp stamp) {
-        boolean promoted = false;
-        boolean withdrawn = false;
-        for (Decision decision : decisions) {
-            if (getModelId(decision) == modelId && decision.stamp().compareTo(stamp) <= 0) {
-                promoted =
-                        decision.kind() == DecisionKind.PROMOTE || (promoted && decision.kind() != DecisionKind.RECALL);
-                if (decision.cohortIds().contains(cohortId)) {
-                    withdrawn = isRollback(decision) || (withdrawn && !ASSIGNMENTS.contains(decision.kind()));
-                }
-            }
+    CohortAssignment getAssignment(int cohortId, Stamp stamp) {
+        return assignments.computeIfAbsent(
+                new CohortStamp(cohortId, stamp), absent -> new CohortAssignment(decisions, cohortId, stamp));
+    }
+
+    /** Returns the stamp at which a probe or swap first took a leased {@code activation} off its robot's only cohort. */
+    Optional<Stamp> findOldArm(Activation activation) {
+        ReceivedGrant grant = activation.grant();
+        if (grant == null
+                || RobotTimeline.isKnownGoodGrant(grant)
+                || activation.cohortIds().size() > 1) {
+            return Optional.empty();
         }
-        return promoted && !withdrawn;
+        return requireNonNull(directives.get(grant.getDirective().getCohortId()))
+                .tailMap(getStamp(grant.getDirective()), false)
+                .values()
+                .stream()
+                .filter(directive -> directive.getCandidateModelId() != activation.modelId())
+                .findFirst()
+                .filter(directive -> directive.getKnownGoodModelId() != activation.modelId()
+                        && !directive.getRevokedModelIdsList().contains(activation.modelId()))
+                .map(DecisionLog::getStamp);
+    }
+
+    boolean hasRollback(long modelId) {
+        return decisions.stream().anyMatch(decision -> isRollback(decision) && getModelId(decision) == modelId);
     }
 
     /** Returns the first decision that withdraws the model of {@code activation} from its robot. */
@@ -132,13 +141,16 @@ public final class DecisionLog {
     /** A known-good grant can carry the id of a later rollout, namely that of the cohort's candidate. */
     private static boolean appliesTo(Decision decision, Activation activation) {
         ReceivedGrant grant = activation.grant();
-        return (grant != null && RobotTimeline.isKnownGoodGrant(grant))
+        if (grant == null) {
+            return activation.resumed() && getModelId(decision) == activation.modelId();
+        }
+        return RobotTimeline.isKnownGoodGrant(grant)
                 ? getModelId(decision) == activation.modelId()
                         && decision.stamp().compareTo(getStamp(grant.getDirective())) > 0
                 : HexFormat.fromHexDigitsToLong(decision.rolloutId()) == activation.getRolloutId();
     }
 
-    private static long getModelId(Decision decision) {
+    static long getModelId(Decision decision) {
         return ModelDigests.toModelId(decision.modelDigest());
     }
 }

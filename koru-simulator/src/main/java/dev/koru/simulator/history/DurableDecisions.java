@@ -110,22 +110,22 @@ record DurableDecisions(History history, DecisionLog log) implements Invariant {
 
     private void checkDirective(RobotTimeline robot, ReceivedDirective directive, Violations violations) {
         Stamp stamp = DecisionLog.getStamp(directive);
-        long expectedModelId = log.getCandidateModelId(directive.getCohortId(), stamp);
-        if (directive.getCandidateModelId() != expectedModelId) {
+        CohortAssignment assignment = log.getAssignment(directive.getCohortId(), stamp);
+        // For an agent that ignores revert orders, a gateway removes and revokes the candidate ahead of the log.
+        boolean masked = directive.getCandidateModelId() == 0
+                && directive.getRevokedModelIdsList().stream()
+                        .anyMatch(modelId -> assignment.allowsCandidate(modelId) && log.hasRollback(modelId));
+        if (!masked && !assignment.allowsCandidate(directive.getCandidateModelId())) {
             violations.add(
                     Rule.DIRECTIVE_NOT_SAVED,
-                    "%s got candidate %016x at %s, but the log gives cohort %d candidate %016x"
+                    "%s got candidate %016x at %s, which the log does not give to cohort %d"
                             .formatted(
-                                    robot.getName(),
-                                    directive.getCandidateModelId(),
-                                    stamp,
-                                    directive.getCohortId(),
-                                    expectedModelId));
+                                    robot.getName(), directive.getCandidateModelId(), stamp, directive.getCohortId()));
         }
         long knownGoodId = directive.getKnownGoodModelId();
         if (knownGoodId != 0
                 && knownGoodId != robot.getHistory().getInstalledModelId()
-                && !log.isPromoted(knownGoodId, directive.getCohortId(), stamp)) {
+                && !assignment.isPromoted(knownGoodId)) {
             violations.add(
                     Rule.DIRECTIVE_NOT_SAVED,
                     "%s got known-good model %016x at %s, where it is not promoted"

@@ -1,18 +1,20 @@
 package dev.koru.simulator.history;
 
 import dev.koru.api.Stamp;
+import dev.koru.api.rollout.Decision;
 import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.ReceivedGrant;
 import dev.koru.simulator.wire.RobotEvent;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * P2: robots reject outdated commands, and run no model that their cohort's last saved decision forbids.
  *
  * <p>A grant of the leader that saves a rollback may be used for {@code grant_ttl} after it. A grant of an earlier
- * leader may not be used after it at all.
+ * leader may not be used after it at all. The same holds for a period of a probe that returns the cohort to the old model.
  */
 record FencedActivations(DecisionLog log, Bounds bounds) implements Invariant {
     @Override
@@ -41,21 +43,26 @@ record FencedActivations(DecisionLog log, Bounds bounds) implements Invariant {
             return Optional.of("with a grant that it had requested " + grantAgeMillis + " ms earlier");
         }
         Stamp stamp = DecisionLog.getStamp(grant.getDirective());
+        CohortAssignment assignment = log.getAssignment(grant.getDirective().getCohortId(), stamp);
         boolean assigned = RobotTimeline.isKnownGoodGrant(grant)
-                ? log.isPromoted(activation.modelId(), grant.getDirective().getCohortId(), stamp)
-                : log.getCandidateModelId(grant.getDirective().getCohortId(), stamp) == activation.modelId();
+                ? assignment.isPromoted(activation.modelId())
+                : assignment.allowsCandidate(activation.modelId());
         if (!assigned) {
             return Optional.of("although no decision through " + stamp + " assigns it");
         }
-        return log.findRollback(activation).flatMap(rollback -> {
-            boolean sameLeader = rollback.stamp().generation() == stamp.generation()
-                    && rollback.stamp().epoch() == stamp.epoch();
-            long delayMillis = activation.startMillis() - log.getFirstSeenMillis(rollback);
-            return delayMillis > (sameLeader ? bounds.grantTtlMillis() : 0) + bounds.clockToleranceMillis()
-                    ? Optional.of("with a grant at %s, %d ms after the rollback at %s"
-                            .formatted(stamp, delayMillis, rollback.stamp()))
-                    : Optional.empty();
-        });
+        return Stream.concat(
+                        log.findRollback(activation).map(Decision::stamp).stream(), log.findOldArm(activation).stream())
+                .flatMap(withdrawal -> findLateUse(activation, stamp, withdrawal).stream())
+                .findFirst();
+    }
+
+    private Optional<String> findLateUse(Activation activation, Stamp grant, Stamp withdrawal) {
+        boolean sameLeader = withdrawal.generation() == grant.generation() && withdrawal.epoch() == grant.epoch();
+        long delayMillis = activation.startMillis() - log.getFirstSeenMillis(withdrawal);
+        return delayMillis > (sameLeader ? bounds.grantTtlMillis() : 0) + bounds.clockToleranceMillis()
+                ? Optional.of("with a grant at %s, %d ms after its withdrawal at %s"
+                        .formatted(grant, delayMillis, withdrawal))
+                : Optional.empty();
     }
 
     /** A request for a model that only an outdated directive names shows that the robot accepted that directive. */

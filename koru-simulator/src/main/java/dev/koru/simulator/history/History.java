@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param robots iterated more than once, so that a large fleet can stay serialized
  * @param logReads reads of the whole decision log; the last one began after the robots' histories ended
  * @param progressReads reads of the progress of rolled-back rollouts
+ * @param revocationMillis when the revocation of a robot was confirmed, by robot name
  * @param majorityLosses intervals in which no majority of the controllers could communicate
  * @param clusterOutages intervals in which faults may have left robots with no path to an up-to-date gateway
  * @param storedTotals totals by robot name, read after the robots had time to empty their spools; null skips P3
@@ -25,6 +26,7 @@ public record History(
         List<OperatorCall> operatorCalls,
         List<LogRead> logReads,
         List<ProgressRead> progressReads,
+        Map<String, Long> revocationMillis,
         List<Interval> majorityLosses,
         List<Interval> clusterOutages,
         @Nullable Map<String, ReportTotals.RobotTotals> storedTotals,

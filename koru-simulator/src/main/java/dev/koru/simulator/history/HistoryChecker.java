@@ -12,8 +12,11 @@ public final class HistoryChecker {
         List<Invariant> invariants = List.of(
                 new DurableDecisions(history, log),
                 new FencedActivations(log, bounds),
+                new DecidedModels(history, log, bounds),
+                new EndedAccess(history, bounds),
                 new ExactReportCounts(history),
                 new TimelyReverts(history, log, bounds),
+                new ObeyedOrders(history, log, bounds),
                 new SafetyWithoutMajority(history, bounds));
         Violations violations = new Violations();
         invariants.forEach(invariant -> invariant.checkOperators(violations));

@@ -56,8 +56,19 @@ public final class RobotTimeline {
         return offlineIntervals;
     }
 
+    /** Returns when the agent first died from {@code fromMillis} on, or {@link Activation#NEVER}. */
+    long findCrashMillis(long fromMillis) {
+        return getEvents().stream()
+                .filter(event -> event.hasAgentRunning() && !event.getAgentRunning())
+                .mapToLong(RobotEvent::getTimeMillis)
+                .filter(timeMillis -> timeMillis >= fromMillis)
+                .findFirst()
+                .orElse(Activation.NEVER);
+    }
+
     private void collectActivations() {
         Set<Long> acceptedModelIds = new HashSet<>();
+        Set<Long> fallbackModelIds = new HashSet<>();
         Map<Long, ReceivedGrant> grantsByModel = new HashMap<>();
         ReceivedDirective newest = ReceivedDirective.getDefaultInstance();
         long runningModelId = 0;
@@ -68,6 +79,7 @@ public final class RobotTimeline {
                 continue;
             }
             newest = event.getAgentRunning() ? ReceivedDirective.getDefaultInstance() : directive;
+            fallbackModelIds.addAll(directive.getFallbackModelIdsList());
             long nextModelId = event.getSwitchStartedModelId();
             if (event.getGrant().hasNonceSentMillis()) {
                 grantsByModel.merge(
@@ -77,8 +89,10 @@ public final class RobotTimeline {
             } else if (event.hasSwitchCompletedModelId()) {
                 runningModelId = event.getSwitchCompletedModelId();
             } else if (nextModelId != 0 && nextModelId != history.getInstalledModelId()) {
-                activations.add(createActivation(
-                        index, grantsByModel.get(nextModelId), acceptedModelIds.contains(nextModelId)));
+                ReceivedGrant grant = grantsByModel.get(nextModelId);
+                boolean resumed = fallbackModelIds.contains(nextModelId)
+                        || (acceptedModelIds.contains(nextModelId) && isKnownGoodGrant(grant));
+                activations.add(createActivation(index, grant, resumed));
             }
             if (isKnownGoodGrant(grantsByModel.get(runningModelId))) {
                 acceptedModelIds.add(runningModelId);
@@ -86,7 +100,7 @@ public final class RobotTimeline {
         }
     }
 
-    private Activation createActivation(int startIndex, @Nullable ReceivedGrant grant, boolean accepted) {
+    private Activation createActivation(int startIndex, @Nullable ReceivedGrant grant, boolean resumed) {
         RobotEvent start = history.getEvents(startIndex);
         long modelId = start.getSwitchStartedModelId();
         Set<Integer> cohortIds = new TreeSet<>();
@@ -110,7 +124,7 @@ public final class RobotTimeline {
         return new Activation(
                 modelId,
                 grant,
-                accepted && isKnownGoodGrant(grant),
+                resumed,
                 cohortIds,
                 start.getTimeMillis(),
                 revertStartMillis,

@@ -15,7 +15,7 @@ record TimelyReverts(History history, DecisionLog log, Bounds bounds) implements
         for (Activation activation : robot.getActivations()) {
             log.findRollback(activation).ifPresent(rollback -> {
                 checkProgressReads(robot, activation, rollback.rolloutId(), violations);
-                long savedMillis = log.getFirstSeenMillis(rollback);
+                long savedMillis = log.getFirstSeenMillis(rollback.stamp());
                 long deadlineMillis = computeDeadline(robot, savedMillis) + bounds.clockToleranceMillis();
                 if (Math.min(activation.endMillis(), history.endMillis()) > deadlineMillis) {
                     violations.add(

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -34,11 +35,15 @@ final class Operator {
     private static final String REASON = "scripted by the scenario";
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
 
+    /** The limit of the API's list of robots that have not confirmed a rollback. */
+    private static final int MAX_LISTED_ROBOTS = 1_000;
+
     private final KoruClient client;
     private final Identity identity;
     private final RunClock clock;
     private final List<History.OperatorCall> calls = new CopyOnWriteArrayList<>();
     private final List<History.LogRead> logReads = new CopyOnWriteArrayList<>();
+    private final List<History.ProgressRead> progressReads = new CopyOnWriteArrayList<>();
     private volatile List<Decision> decisions = List.of();
 
     Operator(KoruClient client, Identity identity, RunClock clock) {
@@ -102,6 +107,25 @@ final class Operator {
         return decisions.stream()
                 .filter(decision -> decision.rollout().equals(rollout))
                 .toList();
+    }
+
+    /** Reads the progress of a rolled-back rollout, and records it if it names every robot that has not confirmed. */
+    void readProgress(Decision rollback) {
+        try {
+            List<String> robotIds = client.rollouts().getProgress(rollback.rolloutId()).divergentRobots().stream()
+                    .map(robot -> robot.robotId())
+                    .toList();
+            if (robotIds.size() < MAX_LISTED_ROBOTS) {
+                progressReads.add(
+                        new History.ProgressRead(clock.getMillis(), rollback.rolloutId(), Set.copyOf(robotIds)));
+            }
+        } catch (ApiException e) {
+            clock.printProgress(rollback.rollout() + ": cannot read the progress: " + e.getMessage());
+        }
+    }
+
+    List<History.ProgressRead> listProgressReads() {
+        return List.copyOf(progressReads);
     }
 
     List<History.OperatorCall> listCalls() {

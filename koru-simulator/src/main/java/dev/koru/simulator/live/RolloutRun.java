@@ -168,6 +168,10 @@ final class RolloutRun {
             context.events().getTime(name, Action.Trigger.ROLLBACK).complete(clock.getMillis());
             clock.waitUntil(() -> countCandidateRobots() == 0, REVERT_TIMEOUT);
             clock.printProgress("%s: %d robots still run %s".formatted(name, countCandidateRobots(), modelName));
+            context.operator().listDecisions(name).stream()
+                    .filter(DecisionLog::isFullRollback)
+                    .findFirst()
+                    .ifPresent(context.operator()::readProgress);
         }
     }
 

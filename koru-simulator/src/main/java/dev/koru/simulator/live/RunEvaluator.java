@@ -50,7 +50,8 @@ record RunEvaluator(
                 robots,
                 context.operator().listCalls(),
                 context.operator().completeLogReads(),
-                List.of(),
+                context.operator().listProgressReads(),
+                Map.of(),
                 majorityLosses,
                 majorityLosses,
                 totals.map(stored -> stored.robots().stream()

@@ -26,6 +26,10 @@ public final class RolloutMeasurer {
     private final @Nullable Decision rollback;
     private final long firstSeenMillis;
     private final long savedMillis;
+
+    /** When the rollback was saved, or first reached a robot as an order if that was earlier. */
+    private final long issuedMillis;
+
     private final LongSummaryStatistics revertStarts = new LongSummaryStatistics();
     private final LongSummaryStatistics revertEnds = new LongSummaryStatistics();
     private final LongSummaryStatistics suspendDelays = new LongSummaryStatistics();
@@ -46,11 +50,12 @@ public final class RolloutMeasurer {
                 .filter(decision -> decision.rollout().equals(rollout.name()) && DecisionLog.isRollback(decision))
                 .findFirst()
                 .orElse(null);
-        firstSeenMillis = rollback == null ? Activation.NEVER : log.getFirstSeenMillis(rollback);
+        firstSeenMillis = rollback == null ? Activation.NEVER : log.getFirstSeenMillis(rollback.stamp());
         // The leader reads its clock before it replicates the entry, so the figure includes the commit.
         savedMillis = rollback == null
                 ? Activation.NEVER
                 : Math.min(firstSeenMillis, wallClock.applyAsLong(rollback.savedAt()));
+        issuedMillis = Math.min(savedMillis, log.getFirstOrderMillis(rollout.modelId()));
     }
 
     /** {@code wallClock} converts the servers' wall times to the reference clock. */
@@ -78,11 +83,11 @@ public final class RolloutMeasurer {
         long revertEndMillis = Math.min(activation.endMillis(), history.endMillis());
         candidateMillis += Math.min(revertEndMillis, activation.promotedMillis()) - activation.startMillis();
         if (rollback != null
-                && revertStartMillis >= savedMillis
+                && revertStartMillis >= issuedMillis
                 && log.findRollback(activation)
                         .filter(decision -> decision.sequence() == rollback.sequence())
                         .isPresent()) {
-            if (isReachable(robot, savedMillis, revertStartMillis)) {
+            if (isReachable(robot, issuedMillis, revertStartMillis)) {
                 revertStarts.accept(revertStartMillis);
                 revertDelays.accept(revertStartMillis - savedMillis);
                 revertEnds.accept(revertEndMillis);
@@ -125,7 +130,7 @@ public final class RolloutMeasurer {
         return new RolloutResult(
                 rollout.name(),
                 rollout.outcome(),
-                onsetMillis == null || onsetMillis > savedMillis ? null : computeDelay(onsetMillis, revertEnds),
+                onsetMillis == null || onsetMillis > issuedMillis ? null : computeDelay(onsetMillis, revertEnds),
                 computeDelay(findEvidenceMillis(), revertStarts),
                 computeDelay(savedMillis, revertStarts),
                 computePercentiles(revertDelays.build().sorted().toArray()),
@@ -146,7 +151,7 @@ public final class RolloutMeasurer {
         boolean falseAlarm = evidenceMillis != null
                 && onsetMillis != null
                 && evidenceMillis < onsetMillis
-                && onsetMillis <= savedMillis;
+                && onsetMillis <= issuedMillis;
         boolean afterReverts = evidenceMillis != null && evidenceMillis > revertStarts.getMax();
         return (falseAlarm || afterReverts) ? null : evidenceMillis;
     }

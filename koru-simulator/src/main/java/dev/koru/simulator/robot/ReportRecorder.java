@@ -32,6 +32,7 @@ final class ReportRecorder {
     private long periodEndMillis = Long.MIN_VALUE;
     private long currentPeriodCount;
     private long previousPeriodCount;
+    private boolean diskFaulty;
 
     ReportRecorder(RobotHost host) {
         this.host = host;
@@ -42,13 +43,18 @@ final class ReportRecorder {
     }
 
     void recordProduced(int reportCount, long nowMillis) {
-        if (nowMillis >= periodEndMillis) {
+        if (nowMillis >= periodEndMillis && !diskFaulty) {
             periodEndMillis = nowMillis + SYNC_PERIOD_MILLIS;
             previousPeriodCount = currentPeriodCount;
             currentPeriodCount = 0;
         }
         currentPeriodCount += reportCount;
         counts.setProducedCount(counts.getProducedCount() + reportCount);
+    }
+
+    /** A period lasts for as long as the disk may refuse to sync. */
+    void setDiskFaulty(boolean faulty) {
+        diskFaulty = faulty;
     }
 
     void recordCrash() {

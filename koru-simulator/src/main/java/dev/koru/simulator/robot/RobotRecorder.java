@@ -7,14 +7,17 @@ import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.ReceivedGrant;
+import dev.koru.simulator.wire.ReceivedOrder;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ final class RobotRecorder {
     private final Deque<SendTime> leaseNonces = new ArrayDeque<>(2);
     private final Deque<SendTime> summaries = new ArrayDeque<>(2);
     private @Nullable ReceivedDirective lastDirective;
+    private List<Long> lastOrderIds = List.of();
     private long lastRequestedModelId;
     private long lastContactMillis;
     private long lastSummarySequence;
@@ -64,6 +68,7 @@ final class RobotRecorder {
         if (!running) {
             reports.recordCrash();
             lastDirective = null;
+            lastOrderIds = List.of();
             lastSummarySequence = 0;
             leaseNonces.clear();
             summaries.clear();
@@ -76,6 +81,10 @@ final class RobotRecorder {
         summaries.clear();
     }
 
+    void recordControlProcessCrash() {
+        history.addEvents(createEvent().setControlProcessCrashed(true));
+    }
+
     void recordSwitchStarted(long modelId) {
         history.addEvents(createEvent().setSwitchStartedModelId(modelId));
     }
@@ -83,6 +92,10 @@ final class RobotRecorder {
     void recordSwitchCompleted(long modelId) {
         history.addEvents(createEvent().setSwitchCompletedModelId(modelId));
         host.onModelRunning(modelId);
+    }
+
+    void recordDiskFaulty(boolean faulty) {
+        reports.setDiskFaulty(faulty);
     }
 
     void recordProduced(int reportCount) {
@@ -121,7 +134,22 @@ final class RobotRecorder {
                 lastRequestedModelId = 0;
                 history.addEvents(createEvent().setDirective(directive));
             }
+            recordOrders(message.getDirectiveUpdate().getRevertOrdersList());
         }
+    }
+
+    private void recordOrders(List<RevertOrder> orders) {
+        for (RevertOrder order : orders) {
+            if (!lastOrderIds.contains(order.getOrderId())) {
+                history.addEvents(createEvent()
+                        .setOrder(ReceivedOrder.newBuilder()
+                                .setModelId(ModelDigests.toModelId(order.getDigest()))
+                                .setRolloutId(order.getRolloutId())
+                                .addAllCohortIds(order.getCohortIdsList())
+                                .setIdempotencyKey(order.getIdempotencyKey())));
+            }
+        }
+        lastOrderIds = orders.stream().map(RevertOrder::getOrderId).toList();
     }
 
     private void recordFrame(ReportFrame frame) {
@@ -193,6 +221,12 @@ final class RobotRecorder {
                 .setCandidateModelId(
                         ModelDigests.toModelId(desired.getCandidate().getDigest()))
                 .setRolloutId(desired.getRolloutId())
+                .addAllRevokedModelIds(desired.getRevokedDigestsList().stream()
+                        .map(ModelDigests::toModelId)
+                        .toList())
+                .addAllFallbackModelIds(desired.getFallbacksList().stream()
+                        .map(model -> ModelDigests.toModelId(model.getDigest()))
+                        .toList())
                 .build();
     }
 }

@@ -127,6 +127,11 @@ public final class SimulatedRobot {
         }
     }
 
+    /** Records whether disk calls may fail, in which case a crash may lose the reports since the first failure. */
+    public void recordDiskFaulty(boolean faulty) {
+        recorder.recordDiskFaulty(faulty);
+    }
+
     public void submitReport(HealthReport report) {
         if (boot.isPresent()) {
             recorder.recordProduced(1);
@@ -170,6 +175,7 @@ public final class SimulatedRobot {
     }
 
     public void crashControlProcess() {
+        recorder.recordControlProcessCrash();
         boot.ifPresent(current -> current.controlProcess().crash());
     }
 

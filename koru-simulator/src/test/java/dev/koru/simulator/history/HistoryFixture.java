@@ -6,6 +6,7 @@ import dev.koru.api.rollout.DecisionKind;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.ReceivedGrant;
+import dev.koru.simulator.wire.ReceivedOrder;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
 import java.time.Instant;
@@ -29,6 +30,7 @@ public final class HistoryFixture {
     final List<History.LogRead> logReads = new ArrayList<>();
     final List<History.OperatorCall> calls = new ArrayList<>();
     private final List<History.ProgressRead> progressReads = new ArrayList<>();
+    final Map<String, Long> revocationMillis = new HashMap<>();
     final List<Interval> majorityLosses = new ArrayList<>();
     final List<Interval> clusterOutages = new ArrayList<>();
     final Map<String, ReportTotals.RobotTotals> storedTotals = new HashMap<>();
@@ -107,6 +109,14 @@ public final class HistoryFixture {
                         .setDirective(directive));
     }
 
+    public void receiveOrder(long timeMillis) {
+        addEvent(timeMillis)
+                .setOrder(ReceivedOrder.newBuilder()
+                        .setModelId(CANDIDATE)
+                        .setRolloutId(ROLLOUT_ID)
+                        .setIdempotencyKey("order"));
+    }
+
     void switchModel(long timeMillis, long modelId) {
         addEvent(timeMillis).setSwitchStartedModelId(modelId);
         addEvent(timeMillis).setSwitchCompletedModelId(modelId);
@@ -124,6 +134,7 @@ public final class HistoryFixture {
                 calls,
                 logReads,
                 progressReads,
+                revocationMillis,
                 majorityLosses,
                 clusterOutages,
                 storedTotals,

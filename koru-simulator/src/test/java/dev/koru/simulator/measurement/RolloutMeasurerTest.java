@@ -36,6 +36,15 @@ class RolloutMeasurerTest {
     }
 
     @Test
+    void countsARevertThatAnOrderCausedBeforeTheCommit() {
+        history.receiveOrder(29_950);
+        history.addEvent(29_950).setSwitchStartedModelId(OLD_MODEL);
+
+        assertThat(measureRollout().evidenceToRevertMs()).isEqualTo(50);
+        assertThat(measureRollout().savedToRevertMs()).isEqualTo(-40);
+    }
+
+    @Test
     void ignoresAReferenceAlarmBeforeTheOnset() {
         evidenceMillis = ONSET_MILLIS - 1;
         assertThat(measureRollout().evidenceToRevertMs()).isNull();

@@ -1,0 +1,86 @@
+package dev.koru.simulator.history;
+
+import dev.koru.api.Stamp;
+import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.DecisionKind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What the decisions through one stamp allow in one cohort. It assumes that no two rollouts have the same model. */
+final class CohortAssignment {
+    private final Set<Long> promotedModelIds = new HashSet<>();
+    private final Set<Long> withdrawnModelIds = new HashSet<>();
+    private final Set<Long> probedModelIds = new HashSet<>();
+    private long canaryModelId;
+    private long drawnModelId;
+    private long swappingModelId;
+
+    CohortAssignment(List<Decision> decisions, int cohortId, Stamp stamp) {
+        decisions.stream()
+                .takeWhile(decision -> decision.stamp().compareTo(stamp) <= 0)
+                .forEach(
+                        decision -> applyDecision(decision, decision.cohortIds().contains(cohortId)));
+    }
+
+    /**
+     * Returns whether the cohort's candidate can be {@code modelId}, which is 0 for none. The periods of probes and swaps
+     * are no decisions, so either arm is allowed while one lasts.
+     */
+    boolean allowsCandidate(long modelId) {
+        if (modelId == 0) {
+            return canaryModelId == 0 || canaryModelId == swappingModelId || probedModelIds.contains(canaryModelId);
+        }
+        return modelId == canaryModelId || probedModelIds.contains(modelId) || modelId == drawnModelId;
+    }
+
+    /** Returns whether the model was promoted, and not withdrawn from the cohort. */
+    boolean isPromoted(long modelId) {
+        return promotedModelIds.contains(modelId) && !withdrawnModelIds.contains(modelId);
+    }
+
+    private void applyDecision(Decision decision, boolean listsCohort) {
+        long modelId = DecisionLog.getModelId(decision);
+        switch (decision.kind()) {
+            case NOTICE -> swappingModelId = modelId;
+            case ADVANCE -> endSwap();
+            case PROMOTE -> {
+                promotedModelIds.add(modelId);
+                endCandidate(modelId);
+            }
+            case RECALL -> promotedModelIds.remove(modelId);
+            default -> {}
+        }
+        if (listsCohort) {
+            applyToCohort(decision, modelId);
+        }
+    }
+
+    private void applyToCohort(Decision decision, long modelId) {
+        switch (decision.kind()) {
+            case START, ADVANCE -> {
+                canaryModelId = modelId;
+                withdrawnModelIds.remove(modelId);
+            }
+            case DRAW -> drawnModelId = modelId;
+            case PROBE_START -> probedModelIds.add(modelId);
+            case PROBE_CLEAR, PROBE_UNDECIDED -> probedModelIds.remove(modelId);
+            default -> {}
+        }
+        if (DecisionLog.isRollback(decision) || decision.kind() == DecisionKind.EXCLUDE) {
+            withdrawnModelIds.add(modelId);
+            probedModelIds.remove(modelId);
+            endCandidate(modelId);
+        }
+    }
+
+    private void endCandidate(long modelId) {
+        canaryModelId = canaryModelId == modelId ? 0 : canaryModelId;
+        drawnModelId = drawnModelId == modelId ? 0 : drawnModelId;
+    }
+
+    private void endSwap() {
+        swappingModelId = 0;
+        drawnModelId = 0;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.koru.simulator.history;
+
+import dev.koru.simulator.wire.ReceivedDirective;
+import dev.koru.simulator.wire.RobotEvent;
+
+/**
+ * Only a decision changes a robot's known-good model, no revoked model returns, a robot follows a probe to the old model,
+ * and no rollback leaves it without a model. No simulated operator orders a stop.
+ */
+record DecidedModels(History history, DecisionLog log, Bounds bounds) implements Invariant {
+    @Override
+    public void checkRobot(RobotTimeline robot, Violations violations) {
+        ReceivedDirective newest = ReceivedDirective.getDefaultInstance();
+        boolean crashed = false;
+        for (RobotEvent event : robot.getEvents()) {
+            ReceivedDirective directive = RobotTimeline.findDirective(event).orElse(newest);
+            if (event.hasAgentRunning()) {
+                newest = ReceivedDirective.getDefaultInstance();
+            } else if (DecisionLog.getStamp(directive).compareTo(DecisionLog.getStamp(newest)) > 0) {
+                checkOldArm(robot, newest, directive, event.getTimeMillis(), violations);
+                newest = directive;
+            }
+            if (event.hasAgentRunning() || event.hasControlProcessCrashed()) {
+                crashed = !event.getAgentRunning();
+            } else if (event.hasSwitchStartedModelId()) {
+                crashed &= event.getSwitchStartedModelId() == 0;
+                if (!crashed) {
+                    checkSwitch(robot, event, newest, violations);
+                }
+            }
+        }
+    }
+
+    private void checkSwitch(
+            RobotTimeline robot, RobotEvent event, ReceivedDirective directive, Violations violations) {
+        long modelId = event.getSwitchStartedModelId();
+        Rule brokenRule = null;
+        if (modelId == 0) {
+            brokenRule = Rule.ROBOT_STOPPED;
+        } else if (namesModel(directive, modelId)) {
+            return;
+        } else if (directive.getRevokedModelIdsList().contains(modelId)) {
+            brokenRule = Rule.REVOKED_MODEL_ACTIVATED;
+        } else if (robot.getActivations().stream()
+                .anyMatch(activation -> activation.revertStartMillis() == event.getTimeMillis()
+                        && activation.promotedMillis() < event.getTimeMillis() - bounds.revertMillis()
+                        && activation.modelId() == directive.getKnownGoodModelId()
+                        && !log.hasRollback(activation.modelId()))) {
+            brokenRule = Rule.SWITCH_WITHOUT_DECISION;
+        }
+        if (brokenRule != null) {
+            violations.add(
+                    brokenRule,
+                    "%s switched to model %016x at %d ms, with its directive at %s"
+                            .formatted(
+                                    robot.getName(), modelId, event.getTimeMillis(), DecisionLog.getStamp(directive)));
+        }
+    }
+
+    /** A robot must leave a model that its directive no longer names, unless a later one names it again. */
+    private void checkOldArm(
+            RobotTimeline robot,
+            ReceivedDirective previous,
+            ReceivedDirective next,
+            long timeMillis,
+            Violations violations) {
+        long deadlineMillis = timeMillis + bounds.revertMillis();
+        for (Activation activation : robot.getActivations()) {
+            long modelId = activation.modelId();
+            if (activation.startMillis() <= timeMillis
+                    && Math.min(activation.revertStartMillis(), history.endMillis()) > deadlineMillis
+                    && namesModel(previous, modelId)
+                    && !namesModel(next, modelId)
+                    && log.getAssignment(next.getCohortId(), DecisionLog.getStamp(next))
+                            .allowsCandidate(modelId)
+                    && robot.getEvents().stream()
+                            .noneMatch(event -> event.getTimeMillis() >= timeMillis
+                                    && event.getTimeMillis() <= deadlineMillis
+                                    && namesModel(event.getDirective(), modelId))) {
+                violations.add(
+                        Rule.OLD_ARM_IGNORED,
+                        "%s kept model %016x after a probe withdrew it at %d ms"
+                                .formatted(robot.getName(), modelId, timeMillis));
+            }
+        }
+    }
+
+    private static boolean namesModel(ReceivedDirective directive, long modelId) {
+        return modelId == directive.getKnownGoodModelId() || modelId == directive.getCandidateModelId();
+    }
+}

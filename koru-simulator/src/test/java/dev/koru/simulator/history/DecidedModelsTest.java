@@ -1,0 +1,106 @@
+package dev.koru.simulator.history;
+
+import static dev.koru.simulator.history.HistoryFixture.CANDIDATE;
+import static dev.koru.simulator.history.HistoryFixture.OLD_MODEL;
+import static dev.koru.simulator.history.HistoryFixture.createDirective;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.api.rollout.DecisionKind;
+import org.junit.jupiter.api.Test;
+
+class DecidedModelsTest {
+    private final HistoryFixture history = new HistoryFixture();
+
+    @Test
+    void acceptsBothArmsOfAProbe() {
+        history.activateCandidate(100);
+        history.saveDecision(5_000, DecisionKind.PROBE_START, 1, 11);
+        history.addEvent(5_000).setDirective(createDirective(1, 11, 0));
+        history.switchModel(5_000, OLD_MODEL);
+        history.receiveGrant(70_000, 70_020, createDirective(1, 12, CANDIDATE));
+        history.switchModel(70_020, CANDIDATE);
+
+        assertThat(history.findBrokenRules()).isEmpty();
+    }
+
+    @Test
+    void rejectsAnOldArmWithoutAProbe() {
+        history.activateCandidate(100);
+        history.addEvent(5_000).setDirective(createDirective(1, 11, 0));
+        history.switchModel(5_000, OLD_MODEL);
+
+        assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.DIRECTIVE_NOT_SAVED);
+    }
+
+    @Test
+    void rejectsAnOldArmAfterTheProbeCleared() {
+        history.activateCandidate(100);
+        history.saveDecision(5_000, DecisionKind.PROBE_START, 1, 11);
+        history.saveDecision(5_000, DecisionKind.PROBE_CLEAR, 1, 12);
+        history.addEvent(5_000).setDirective(createDirective(1, 12, 0));
+        history.switchModel(5_000, OLD_MODEL);
+
+        assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.DIRECTIVE_NOT_SAVED);
+    }
+
+    @Test
+    void rejectsARobotThatStaysOnTheNewArm() {
+        history.activateCandidate(100);
+        history.saveDecision(5_000, DecisionKind.PROBE_START, 1, 11);
+        history.addEvent(5_000).setDirective(createDirective(1, 11, 0));
+
+        assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.OLD_ARM_IGNORED);
+    }
+
+    @Test
+    void rejectsAGrantOfAnEarlierLeaderOnTheOldArm() {
+        history.saveDecision(5_000, DecisionKind.PROBE_START, 2, 11);
+        history.activateCandidate(5_100);
+        history.addEvent(5_200).setDirective(createDirective(2, 11, 0));
+        history.switchModel(5_200, OLD_MODEL);
+
+        assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.STALE_ACTIVATION);
+    }
+
+    @Test
+    void rejectsAStopAfterARollback() {
+        history.activateCandidate(100);
+        history.saveDecision(90_000, DecisionKind.ROLLBACK, 2, 12);
+        history.switchModel(90_000, 0);
+
+        assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.ROBOT_STOPPED);
+    }
+
+    @Test
+    void acceptsTheStopOfACrash() {
+        history.activateCandidate(100);
+        history.addEvent(5_000).setAgentRunning(false);
+        history.switchModel(5_000, 0);
+
+        assertThat(history.findBrokenRules()).isEmpty();
+    }
+
+    @Test
+    void rejectsLeavingAPromotedModelWithoutADecision() {
+        history.activateCandidate(100);
+        history.saveDecision(1_000, DecisionKind.PROMOTE, 1, 11);
+        history.receiveGrant(1_000, 1_020, createDirective(1, 11, 0).setKnownGoodModelId(CANDIDATE));
+        history.switchModel(60_000, OLD_MODEL);
+
+        assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.SWITCH_WITHOUT_DECISION);
+    }
+
+    @Test
+    void rejectsAFallbackToARecalledModel() {
+        history.activateCandidate(100);
+        history.saveDecision(1_000, DecisionKind.PROMOTE, 1, 11);
+        history.receiveGrant(1_000, 1_020, createDirective(1, 11, 0).setKnownGoodModelId(CANDIDATE));
+        history.saveDecision(5_000, DecisionKind.RECALL, 1, 12);
+        history.addEvent(5_000).setDirective(createDirective(1, 12, 0).addRevokedModelIds(CANDIDATE));
+        history.switchModel(5_000, OLD_MODEL);
+        history.switchModel(6_000, CANDIDATE);
+        history.switchModel(7_000, OLD_MODEL);
+
+        assertThat(history.findBrokenRules()).containsExactlyInAnyOrder(Rule.REVOKED_MODEL_ACTIVATED);
+    }
+}
