@@ -207,6 +207,7 @@ public final class CohortCounts {
         if (!known) {
             known = true;
             recentTotals.reset(fleet.getTimeMillis());
+            announceRobotChange();
         }
     }
 

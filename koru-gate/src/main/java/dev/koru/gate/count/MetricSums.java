@@ -9,6 +9,7 @@ import java.util.Arrays;
  */
 public final class MetricSums {
     private static final double RECENT_MILLIS = 300_000;
+    private static final double CURRENT_MILLIS = 120_000;
     private static final int NUMERATOR = 0;
     private static final int DENOMINATOR = 1;
     private static final int RECENT_NUMERATOR = 2;
@@ -34,6 +35,11 @@ public final class MetricSums {
 
     public double getRecentDenominator(int metricId) {
         return getValue(metricId, RECENT_DENOMINATOR);
+    }
+
+    /** Returns whether anything was added to the metric in the last two minutes. */
+    public boolean isCurrent(int metricId, long nowMillis) {
+        return (double) nowMillis - getValue(metricId, UPDATED_MILLIS) < CURRENT_MILLIS;
     }
 
     void addSums(int metricId, double numerator, double denominator, long nowMillis) {
@@ -64,6 +70,9 @@ public final class MetricSums {
             int metricId = row.getSumMetricIds(i);
             double numerator = row.getSums(2 * i);
             double denominator = row.getSums(2 * i + 1);
+            if (numerator == getNumerator(metricId) && denominator == getDenominator(metricId)) {
+                continue;
+            }
             boolean recent =
                     continues && numerator >= getNumerator(metricId) && denominator >= getDenominator(metricId);
             addSums(

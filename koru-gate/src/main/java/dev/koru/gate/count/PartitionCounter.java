@@ -311,9 +311,12 @@ public final class PartitionCounter {
             return;
         }
         CohortCounts cohort = robot.cohort.counts;
-        if (!isSummaryTimely()
-                || intervalMillis - (counts.getTimeMillis() - robot.lastArrivalMillis) > MAX_JITTER_MILLIS
-                || intervalMillis > 1000 + MAX_JITTER_MILLIS) {
+        long arrivalIntervalMillis = Math.min(SCAN_INTERVAL_MILLIS, counts.getTimeMillis() - robot.lastArrivalMillis);
+        if (!isSummaryTimely()) {
+            // Its events are untimed, so its work must not drain the fast detectors as a backlog does.
+            cohort.reserveModel(summaryModelId).addWorkingSeconds(workingMillis * 0.001);
+            cohort.reserveModel(summaryModelId).markChanged();
+        } else if (intervalMillis - arrivalIntervalMillis > MAX_JITTER_MILLIS) {
             cohort.addBacklog(summaryModelId, workingMillis * 0.001);
         } else {
             cohort.reserveModel(summaryModelId).addWorkingSeconds(workingMillis * 0.001);

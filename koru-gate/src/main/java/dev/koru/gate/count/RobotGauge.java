@@ -10,7 +10,9 @@ public enum RobotGauge {
     /** Stopped reporting while working, and has not returned. */
     SILENT,
     /** Lately crashed on the model more than once, or crashed and left it. */
-    FAILED;
+    FAILED,
+    /** Lately crashed on the model. */
+    CRASHED;
 
     static final List<RobotGauge> ALL = List.of(values());
 }

@@ -104,6 +104,9 @@ final class TrackedRobot {
         } else if (activity == Activity.SILENT) {
             cohort.counts.changeRobotCount(modelId, RobotGauge.SILENT, change);
         }
+        if (crashCount > 0) {
+            cohort.counts.changeRobotCount(crashedModelId, RobotGauge.CRASHED, change);
+        }
         if (crashCount > (modelId == crashedModelId ? 1 : 0)) {
             cohort.counts.changeRobotCount(crashedModelId, RobotGauge.FAILED, change);
         }

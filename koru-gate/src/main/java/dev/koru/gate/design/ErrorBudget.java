@@ -1,0 +1,85 @@
+package dev.koru.gate.design;
+
+import dev.koru.gate.proto.GateSpec;
+import java.util.List;
+
+/** Divides a rollout's false rollback budget among its tests. The levels sum to at most the budget, however many run. */
+public final class ErrorBudget {
+    /** The probability that a model at a certification limit passes. */
+    public static final double CERTIFICATION_LEVEL = 0.01;
+
+    private static final double LOOK_SHARE = 0.55;
+    private static final double COUNT_TEST_SHARE = 0.05;
+    private static final double DENSE_LOOK_SHARE = 0.05;
+    private static final double FIRST_METRIC_SHARE = 0.5;
+    private static final double FLEET_SHARE = 0.85;
+    private static final int MIN_NOMINAL_PROBE_COUNT = 10;
+
+    /** The kinds of probe, each with its own share. Ordinals are part of the stored format. */
+    public enum ProbeTier {
+        COHORT(0.1),
+        SITE(0.1),
+        POOLED(0.1),
+        DENSE(0.05);
+
+        private final double share;
+
+        ProbeTier(double share) {
+            this.share = share;
+        }
+    }
+
+    private final Layout layout;
+    private final double budget;
+    private final int classCount;
+
+    public ErrorBudget(Layout layout) {
+        this.layout = layout;
+        budget = layout.getSpec().getFalseRollbackBudget();
+        classCount = layout.listPooledScopes().length - 1;
+    }
+
+    /** Returns the share of the {@code number}-th test, from 1, of an endless series whose first {@code halfCount} get half. */
+    public static double getSeriesShare(double number, double halfCount) {
+        return halfCount / ((halfCount + number) * (halfCount + number - 1));
+    }
+
+    /** Returns the level of all looks at one pooled scope and metric in the draw of one stage. */
+    public double getLookLevel(int stageIndex, int scope, int metric) {
+        List<GateSpec.Stage> stages =
+                layout.getSpec().getStagesList().subList(0, layout.getSpec().getStagesCount() - 1);
+        if (layout.isDense(metric)) {
+            return budget
+                    * DENSE_LOOK_SHARE
+                    * getScopeShare(scope)
+                    / stages.size()
+                    / (layout.getMetricCount() - layout.getIncidentMetricCount());
+        }
+        // A narrow stage collects evidence slowly, so a larger share saves more time there.
+        double stageShare = 1
+                / stages.get(stageIndex).getFraction()
+                / stages.stream().mapToDouble(stage -> 1 / stage.getFraction()).sum();
+        return budget * LOOK_SHARE * stageShare * getScopeShare(scope) * getMetricShare(metric);
+    }
+
+    public double getCountTestLevel(int scope, int metric) {
+        return budget * COUNT_TEST_SHARE * getScopeShare(scope) * getMetricShare(metric);
+    }
+
+    /** Returns the level of a tier's {@code number}-th probe, from 1. */
+    public double getProbeLevel(ProbeTier tier, int number) {
+        boolean local = tier == ProbeTier.COHORT || tier == ProbeTier.SITE;
+        return budget
+                * tier.share
+                * getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, local ? layout.getSiteCount() : 0));
+    }
+
+    private double getScopeShare(int scope) {
+        return scope == layout.getFleetScope() ? FLEET_SHARE : (1 - FLEET_SHARE) / classCount;
+    }
+
+    /** The first metric is takeovers, unless the rollout ignores them. */
+    private double getMetricShare(int metric) {
+        return metric == 0 ? FIRST_METRIC_SHARE : (1 - FIRST_METRIC_SHARE) / (layout.getIncidentMetricCount() - 1);
+    }
+}

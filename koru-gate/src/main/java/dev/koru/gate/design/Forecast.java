@@ -1,0 +1,157 @@
+package dev.koru.gate.design;
+
+import dev.koru.gate.proto.GatePlan;
+import dev.koru.gate.proto.GateSpec;
+import dev.koru.protocol.wire.Scope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a plan implies for a good model, for {@code rollout plan}. The gate sets each stage's length and limits again when
+ * the stage begins, from what it has seen by then.
+ *
+ * @param notes sentences for the operator
+ */
+public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<String> notes) {
+    private static final List<Double> FORECAST_RATIOS = List.of(2.0, 3.0, 10.0);
+
+    /** The looks lose about this many nats of evidence to their number and to the coarseness of their scores. */
+    private static final double LOOK_PENALTY = 3;
+
+    /** One stage. A duration is {@code null} if the stage cannot pass without an operator. */
+    public record Stage(
+            int cohortCount,
+            int robotCount,
+            @Nullable Duration expectedDuration,
+            List<Limit> limits,
+            List<Detection> detections) {}
+
+    /** One metric in one pooled scope. */
+    public record Test(Scope scope, String metricName) {}
+
+    /** The stage passes once the candidate's ratio over the old model is shown to be better than {@code ratio}. */
+    public record Limit(Test test, double ratio) {}
+
+    /** The typical time until the stage's draw proves that the first metric rose by {@code rateRatio} on all canaries. */
+    public record Detection(double rateRatio, Duration expectedDelay) {}
+
+    public static Forecast fromPlan(GatePlan plan) {
+        Layout layout = new Layout(plan);
+        Baselines baselines = new Baselines(layout);
+        // Less than a day of history understates the usual work.
+        double[] workingCounts = plan.getCohortsList().stream()
+                .mapToDouble(cohort ->
+                        plan.getHistoryDayCount() > 1 ? cohort.getUsualWorkingCount() : cohort.getRobotCount())
+                .toArray();
+        List<Stage> stages = IntStream.range(0, plan.getSpec().getStagesCount())
+                .mapToObj(index -> forecastStage(layout, baselines, workingCounts, index))
+                .toList();
+        Set<Test> certified = stages.stream()
+                .flatMap(stage -> stage.limits().stream())
+                .map(Limit::test)
+                .collect(Collectors.toSet());
+        List<Test> uncertified = Arrays.stream(layout.listPooledScopes())
+                .boxed()
+                .flatMap(scope -> IntStream.range(0, layout.getIncidentMetricCount())
+                        .filter(metric -> !layout.isAvailability(metric))
+                        .mapToObj(metric -> describeTest(layout, scope, metric)))
+                .filter(test -> !certified.contains(test))
+                .toList();
+        return new Forecast(stages, uncertified, listNotes(plan, stages));
+    }
+
+    private static Stage forecastStage(Layout layout, Baselines baselines, double[] workingCounts, int index) {
+        StageSchedule schedule = new StageSchedule(layout, index);
+        List<Limit> limits = new ArrayList<>();
+        schedule.listLimits(baselines, workingCounts)
+                .forEach(limit ->
+                        limits.add(new Limit(describeTest(layout, limit.scope(), limit.metric()), limit.ratio())));
+        long millis = Math.max(
+                schedule.getSoakMillis(),
+                schedule.computePeriodMillis(baselines, workingCounts)
+                        * (limits.isEmpty() ? 1 : StageSchedule.HORIZON_PERIOD_COUNT));
+        boolean needsOperator = !limits.isEmpty()
+                && !schedule.isLargeFleet()
+                && layout.getSpec().getProbesOff();
+        for (int metric : schedule.isNarrow() ? layout.listDenseMetrics() : new int[0]) {
+            limits.add(new Limit(
+                    describeTest(layout, layout.getFleetScope(), metric),
+                    Tolerances.getLimitRatio(layout.getMetric(metric), index == 0)));
+        }
+        long robotCount =
+                (long) layout.streamCohorts().map(layout::getRobotCount).sum()
+                        * schedule.getCanaryCount()
+                        / layout.getCohortCount();
+        return new Stage(
+                schedule.getCanaryCount(),
+                (int) robotCount,
+                needsOperator ? null : Duration.ofMillis(millis),
+                limits,
+                schedule.isLast() ? List.of() : listDetections(layout, baselines, workingCounts, index));
+    }
+
+    private static List<Detection> listDetections(
+            Layout layout, Baselines baselines, double[] workingCounts, int index) {
+        int drawnCount = new StageSchedule(layout, index).getCanaryCount()
+                - (index == 0 ? 0 : new StageSchedule(layout, index - 1).getCanaryCount());
+        double share = (double) drawnCount / layout.getCohortCount();
+        double neededEvidence =
+                LOOK_PENALTY - Math.log(new ErrorBudget(layout).getLookLevel(index, layout.getFleetScope(), 0));
+        double fleetRate = layout.streamCohorts()
+                .mapToDouble(cohort ->
+                        baselines.getRate(0, cohort) * baselines.getDebouncedRatio(0, cohort) * workingCounts[cohort])
+                .sum();
+        if (drawnCount == 0 || fleetRate == 0 || -drawnCount * Math.log(share) < neededEvidence) {
+            return List.of();
+        }
+        return FORECAST_RATIOS.stream()
+                .map(ratio -> {
+                    double level = 1 + share * (ratio - 1);
+                    double evidencePerSecond = fleetRate * (share * ratio * Math.log(ratio) - level * Math.log(level));
+                    return new Detection(
+                            ratio,
+                            Duration.ofMillis(layout.getSpec().getWarmUpMillis()
+                                    + Math.round(1000 * Math.max(1, neededEvidence / evidencePerSecond))));
+                })
+                .toList();
+    }
+
+    private static Test describeTest(Layout layout, int scope, int metric) {
+        return new Test(layout.describeScope(scope), layout.getMetric(metric).getName());
+    }
+
+    private static List<String> listNotes(GatePlan plan, List<Stage> stages) {
+        GateSpec spec = plan.getSpec();
+        List<String> notes = new ArrayList<>();
+        notes.add(
+                plan.getHistoryDayCount() == 0
+                        ? "There is no history, so durations assume one incident per robot-hour. The gate learns baselines from the controls, and sets the limits from them."
+                        : "Baselines cover " + plan.getHistoryDayCount() + " day(s) of history.");
+        if (spec.getShadow()) {
+            notes.add("In shadow mode the gate reports alarms, and neither advances, probes nor rolls back.");
+        } else if (spec.getProbesOff()) {
+            notes.add(
+                    "Probes are off. A rise that no stage's controls can confirm pages an operator, unless it is gross and spans four sites.");
+        } else {
+            notes.add("To confirm a suspicion, a probe switches cohorts between the two models, at most "
+                    + spec.getSwitchLimit() + " times per cohort in 7 days.");
+        }
+        if (stages.size() > 1 && stages.get(0).detections().isEmpty()) {
+            notes.add(
+                    "Stage 1 has too few canaries for its draw to prove harm. The cohort test and probes decide there.");
+        }
+        if (stages.stream().anyMatch(stage -> stage.expectedDuration() == null)) {
+            notes.add(
+                    "A fleet of under 100 cohorts is certified by swapping its arms, which is off together with probes. An operator may have to advance it.");
+        }
+        notes.add("After the promotion, the watch continues for "
+                + Duration.ofMillis(spec.getWatchMillis()).toHours() + " h.");
+        return notes;
+    }
+}

@@ -1,0 +1,142 @@
+package dev.koru.gate.design;
+
+import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.CohortDay;
+import dev.koru.gate.proto.GatePlan;
+import dev.koru.gate.proto.GateSpec;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.MetricDefinition;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/** Creates a rollout's plan. A pure function that may run on any thread. */
+public final class Planner {
+    public static final int FORMAT_VERSION = 3;
+
+    /** 1%, 10%, 50% and 100%. */
+    public static final List<GateSpec.Stage> DEFAULT_STAGES = DoubleStream.of(0.01, 0.1, 0.5, 1)
+            .mapToObj(fraction ->
+                    GateSpec.Stage.newBuilder().setFraction(fraction).build())
+            .toList();
+
+    private static final GateSpec DEFAULTS = GateSpec.newBuilder()
+            .setWatchMillis(7 * FleetHistory.DAY_MILLIS)
+            .setSwitchLimit(60)
+            .setFalseRollbackBudget(0.01)
+            .build();
+    private static final double MAX_LIMIT = 100;
+    private static final long MAX_DURATION_MILLIS = 365 * FleetHistory.DAY_MILLIS;
+
+    private Planner() {}
+
+    /**
+     * Returns the plan for {@code cohorts}. They need no history.
+     *
+     * @param seed reproduces the first stage's draw
+     * @throws IllegalArgumentException if {@code spec} is invalid or {@code cohorts} is empty
+     */
+    public static GatePlan createPlan(GateSpec spec, List<GateCohort> cohorts, FleetHistory history, long seed) {
+        require(!cohorts.isEmpty(), "cohorts must not be empty");
+        GatePlan.Builder plan = GatePlan.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setSeed(seed)
+                .setSpec(completeSpec(spec));
+        checkSpec(plan.getSpec());
+        cohorts.stream()
+                .sorted(Comparator.comparingInt(GateCohort::siteId).thenComparingInt(GateCohort::id))
+                .forEach(cohort -> plan.addCohorts(describeCohort(cohort, history.getDays(cohort.id()))));
+        Layout layout = new Layout(plan.build());
+        double[][] columns = IntStream.range(0, layout.getIncidentMetricCount())
+                .mapToObj(metric -> new TrimmedHistory(
+                        layout, history, layout.getMetric(metric).getId()))
+                .flatMap(TrimmedHistory::streamColumns)
+                .toArray(double[][]::new);
+        return plan.setHistory(NumberTables.encodeColumns(columns, cohorts.size()))
+                .setHistoryDayCount(cohorts.stream()
+                        .mapToInt(cohort -> history.getDays(cohort.id()).size())
+                        .max()
+                        .orElse(0))
+                .build();
+    }
+
+    private static GatePlan.Cohort describeCohort(GateCohort cohort, List<CohortDay> days) {
+        double busiestSeconds =
+                days.stream().mapToDouble(CohortDay::getWorkingSeconds).max().orElse(0);
+        return GatePlan.Cohort.newBuilder()
+                .setId(cohort.id())
+                .setSiteId(cohort.siteId())
+                .setHardwareRevision(cohort.hardwareRevision())
+                .setTask(cohort.task())
+                .setRobotCount(cohort.robotCount())
+                .setUsualWorkingCount(
+                        (float) Math.min(cohort.robotCount(), busiestSeconds * 1000 / FleetHistory.DAY_MILLIS))
+                .build();
+    }
+
+    private static GateSpec completeSpec(GateSpec spec) {
+        Map<Integer, MetricDefinition> metrics = new TreeMap<>();
+        (spec.getMetricsCount() == 0 ? BuiltInMetrics.ALL : spec.getMetricsList())
+                .forEach(metric -> metrics.put(metric.getId(), metric));
+        IntStream.of(BuiltInMetrics.SILENCE, BuiltInMetrics.CRASH)
+                .forEach(id -> metrics.put(id, BuiltInMetrics.ALL.get(id)));
+        return DEFAULTS.toBuilder()
+                .mergeFrom(spec)
+                .addAllStages(spec.getStagesCount() == 0 ? DEFAULT_STAGES : List.of())
+                .clearMetrics()
+                .addAllMetrics(metrics.values().stream()
+                        .sorted(Comparator.comparing(metric -> Layout.isDense(metric)))
+                        .toList())
+                .build();
+    }
+
+    private static void checkSpec(GateSpec spec) {
+        double previousWidth = 0;
+        for (GateSpec.Stage stage : spec.getStagesList()) {
+            require(
+                    stage.getFraction() > 0 && stage.getFraction() <= 1,
+                    "fraction must be in (0, 1], but is " + stage.getFraction());
+            double width = stage.getFraction() == 1 && !stage.getHoldback() ? 2 : stage.getFraction();
+            require(
+                    width > previousWidth,
+                    "each stage must be wider than the last, but one has fraction " + stage.getFraction());
+            previousWidth = width;
+            checkDuration("soak_millis", stage.getSoakMillis());
+            checkLimit("fleet_limit", stage.hasFleetLimit(), stage.getFleetLimit());
+            checkLimit("class_limit", stage.hasClassLimit(), stage.getClassLimit());
+        }
+        require(previousWidth == 2, "the last stage must have fraction 1 and no holdback");
+        checkDuration("warm_up_millis", spec.getWarmUpMillis());
+        checkDuration("watch_millis", spec.getWatchMillis());
+        require(
+                spec.getFalseRollbackBudget() > 0 && spec.getFalseRollbackBudget() < 1,
+                "false_rollback_budget must be in (0, 1), but is " + spec.getFalseRollbackBudget());
+        for (GateSpec.CriticalEvent event : spec.getCriticalEventsList()) {
+            require(
+                    event.getCount() > 0 && !Layout.isDense(event.getMetric()),
+                    "critical event '" + event.getMetric().getName()
+                            + "' needs a positive count, and a metric of incidents or failures");
+        }
+    }
+
+    private static void checkLimit(String name, boolean present, double limit) {
+        require(
+                !present || (limit > 1 && limit <= MAX_LIMIT),
+                name + " must be in (1, " + MAX_LIMIT + "], but is " + limit);
+    }
+
+    private static void checkDuration(String name, long millis) {
+        require(
+                millis >= 0 && millis <= MAX_DURATION_MILLIS,
+                name + " must be between 0 and 365 days, but is " + millis);
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

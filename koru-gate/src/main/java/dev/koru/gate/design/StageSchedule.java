@@ -1,0 +1,212 @@
+package dev.koru.gate.design;
+
+import dev.koru.gate.proto.GateSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** How many canaries one stage has, how long it counts, and which rate ratios it certifies. No draw affects any of it. */
+public final class StageSchedule {
+    public static final long MAX_PERIOD_MILLIS = Duration.ofHours(3).toMillis();
+
+    /** The variance of the logarithm of a cohort's rate around its baseline. */
+    public static final double DRIFT_VARIANCE = 0.02;
+
+    /** A good model is expected to be certified within this many periods. */
+    public static final int HORIZON_PERIOD_COUNT = 6;
+
+    private static final long DEFAULT_SOAK_MILLIS = Duration.ofMinutes(10).toMillis();
+    private static final long DEFAULT_LAST_SOAK_MILLIS = Duration.ofMinutes(30).toMillis();
+    private static final double MIN_PERIOD_SECONDS = 2;
+    private static final double MAX_HORIZON_SECONDS = 48 * 3600;
+    private static final double EARLY_STAGE_EVENT_COUNT = 30;
+    private static final double FLEET_LIMIT = 1.2;
+    private static final double CLASS_LIMIT = 1.5;
+    private static final double MAX_USEFUL_LIMIT = 3;
+    private static final double CLASS_VARIANCE = 0.2;
+
+    /** Certifying a ratio takes about (this / ln ratio)² events in two equal arms. */
+    private static final double LIMIT_SCALE = 12;
+
+    /** With fewer cohorts, one draw cannot separate the candidate from the drift of its canaries. */
+    private static final int LARGE_FLEET_COHORT_COUNT = 100;
+
+    private static final int FIXED_DRAW_PERIOD_COUNT = 12;
+
+    /** A test that the rate ratio of {@code metric} in {@code scope} is below {@code ratio}. */
+    public record Limit(int scope, int metric, double ratio) {}
+
+    private final Layout layout;
+    private final int stageIndex;
+    private final GateSpec.Stage stage;
+
+    public StageSchedule(Layout layout, int stageIndex) {
+        this.layout = layout;
+        this.stageIndex = stageIndex;
+        stage = layout.getSpec().getStages(stageIndex);
+    }
+
+    public GateSpec.Stage getStage() {
+        return stage;
+    }
+
+    public boolean isLast() {
+        return stageIndex == layout.getSpec().getStagesCount() - 1;
+    }
+
+    /** Returns whether few enough cohorts are canaries that their controls barely feel them. */
+    public boolean isNarrow() {
+        return !isLast() && (stageIndex == 0 || stage.getFraction() <= 0.25);
+    }
+
+    public boolean isCertifying() {
+        return !isLast()
+                && (stage.hasFleetLimit()
+                        || stage.hasClassLimit()
+                        || stageIndex == layout.getSpec().getStagesCount() - 2);
+    }
+
+    public boolean isLargeFleet() {
+        return layout.getCohortCount() >= LARGE_FLEET_COHORT_COUNT;
+    }
+
+    /** Returns the number of periods for which a certifying stage keeps its first draw. */
+    public int getFixedPeriodCount() {
+        return isLargeFleet() ? FIXED_DRAW_PERIOD_COUNT : 1;
+    }
+
+    public long getSoakMillis() {
+        if (stage.hasSoakMillis()) {
+            return stage.getSoakMillis();
+        }
+        return isLast() ? DEFAULT_LAST_SOAK_MILLIS : DEFAULT_SOAK_MILLIS;
+    }
+
+    /** Returns the planned number of canaries. Every stage has one, and every stage but the last leaves a control. */
+    public int getCanaryCount() {
+        int cohortCount = layout.getCohortCount();
+        if (isLast()) {
+            return cohortCount;
+        }
+        long count = stage.getFraction() == 1
+                ? Math.max(cohortCount / 2, cohortCount - layout.getSiteCount())
+                : Math.round(stage.getFraction() * cohortCount);
+        return (int) Math.max(1, Math.min(cohortCount - 1, count));
+    }
+
+    /** Returns the planned counting time, or the length of one period if the stage certifies. */
+    public long computePeriodMillis(Baselines baselines, double[] workingCounts) {
+        if (isCertifying()) {
+            return Math.min(
+                    MAX_PERIOD_MILLIS,
+                    Math.round(1000 * computeHorizonSeconds(baselines, workingCounts) / HORIZON_PERIOD_COUNT));
+        }
+        if (isLast()
+                || (stageIndex > 0 && getCanaryCount() == new StageSchedule(layout, stageIndex - 1).getCanaryCount())) {
+            return getSoakMillis();
+        }
+        double seconds = EARLY_STAGE_EVENT_COUNT / (computeLeadingRate(baselines, workingCounts) * getCanaryShare());
+        return Math.max(getSoakMillis(), Math.round(1000 * Math.min(MAX_HORIZON_SECONDS, seconds)));
+    }
+
+    /** Gives each pooled scope and metric its stated limit, or the tightest one that its events can show. */
+    public List<Limit> listLimits(Baselines baselines, double[] workingCounts) {
+        List<Limit> limits = new ArrayList<>();
+        double horizonSeconds = computeHorizonSeconds(baselines, workingCounts);
+        for (int scope : isCertifying() ? layout.listPooledScopes() : new int[0]) {
+            for (int metric = 0; metric < layout.getIncidentMetricCount(); metric++) {
+                if (layout.isAvailability(metric) || !hasEvents(baselines, scope, metric)) {
+                    continue;
+                }
+                double eventCount = countEffectiveEvents(baselines, workingCounts, scope, metric, horizonSeconds);
+                double ratio = chooseLimit(
+                        scope, metric, toLimit(eventCount), toLimit(eventCount * MAX_HORIZON_SECONDS / horizonSeconds));
+                if (Double.isFinite(ratio)) {
+                    limits.add(new Limit(scope, metric, ratio));
+                }
+            }
+        }
+        return limits;
+    }
+
+    boolean hasEvents(Baselines baselines, int scope, int metric) {
+        return Arrays.stream(layout.getMembers(scope)).anyMatch(cohort -> baselines.getEventCount(metric, cohort) > 0);
+    }
+
+    /** Returns infinity for a test that is left to the watch. */
+    private double chooseLimit(int scope, int metric, double horizonLimit, double longestHorizonLimit) {
+        boolean fleet = scope == layout.getFleetScope();
+        if (fleet ? stage.hasFleetLimit() : stage.hasClassLimit()) {
+            double stated = fleet ? stage.getFleetLimit() : stage.getClassLimit();
+            boolean testable = (fleet && metric == 0)
+                    || (fleet ? longestHorizonLimit : horizonLimit) <= Math.max(stated, MAX_USEFUL_LIMIT);
+            return testable ? stated : Double.POSITIVE_INFINITY;
+        }
+        double limit = Math.max(horizonLimit, fleet ? FLEET_LIMIT : CLASS_LIMIT);
+        if (fleet) {
+            limit = Math.min(limit, Math.max(CLASS_LIMIT, metric == 0 ? 1 : longestHorizonLimit));
+        } else {
+            limit = Math.max(limit, stage.getFleetLimit());
+        }
+        return limit <= MAX_USEFUL_LIMIT
+                ? limit * Tolerances.getToleratedRatio(layout.getMetric(metric))
+                : Double.POSITIVE_INFINITY;
+    }
+
+    private static double toLimit(double eventCount) {
+        return Math.exp(LIMIT_SCALE / Math.sqrt(eventCount));
+    }
+
+    /** Discounts the events of one cohort in one draw by its drift, and all events by the imbalance of the arms. */
+    private double countEffectiveEvents(
+            Baselines baselines, double[] workingCounts, int scope, int metric, double horizonSeconds) {
+        boolean fleet = scope == layout.getFleetScope();
+        double drawSeconds = isLargeFleet() && !fleet
+                ? horizonSeconds
+                : Math.min(MAX_PERIOD_MILLIS / 1000.0, horizonSeconds / HORIZON_PERIOD_COUNT);
+        double eventCount = 0;
+        for (int cohort : layout.getMembers(scope)) {
+            double drawCount = baselines.getRate(metric, cohort) * workingCounts[cohort] * drawSeconds;
+            eventCount += drawCount / (1 + drawCount * (fleet ? DRIFT_VARIANCE : CLASS_VARIANCE));
+        }
+        return eventCount * horizonSeconds / drawSeconds * getBalance();
+    }
+
+    private double computeHorizonSeconds(Baselines baselines, double[] workingCounts) {
+        double eventCount =
+                Math.pow(LIMIT_SCALE / Math.log(stage.hasFleetLimit() ? stage.getFleetLimit() : FLEET_LIMIT), 2);
+        double seconds = eventCount / getBalance() / computeLeadingRate(baselines, workingCounts);
+        double minSeconds = Math.max(MIN_PERIOD_SECONDS * HORIZON_PERIOD_COUNT, 3 * (double) getSoakMillis() / 1000);
+        return Math.min(MAX_HORIZON_SECONDS, Math.max(minSeconds, seconds));
+    }
+
+    /**
+     * Returns the fleet's events per second in the first metric that has any. If none has, a stated soak alone sets the
+     * length of the stage; otherwise the default rate does.
+     */
+    private double computeLeadingRate(Baselines baselines, double[] workingCounts) {
+        return IntStream.range(0, layout.getIncidentMetricCount())
+                .filter(metric ->
+                        !layout.isAvailability(metric) && hasEvents(baselines, layout.getFleetScope(), metric))
+                .mapToDouble(metric -> layout.streamCohorts()
+                        .mapToDouble(cohort -> baselines.getRate(metric, cohort) * workingCounts[cohort])
+                        .sum())
+                .findFirst()
+                .orElse(
+                        stage.hasSoakMillis()
+                                ? Double.POSITIVE_INFINITY
+                                : Baselines.DEFAULT_RATE
+                                        * Arrays.stream(workingCounts).sum());
+    }
+
+    private double getCanaryShare() {
+        return (double) getCanaryCount() / layout.getCohortCount();
+    }
+
+    /** Returns the information per event, relative to two equal arms. A lone cohort alternates between them. */
+    private double getBalance() {
+        return layout.getCohortCount() == 1 ? 1 : 4 * getCanaryShare() * (1 - getCanaryShare());
+    }
+}

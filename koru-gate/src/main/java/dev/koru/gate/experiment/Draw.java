@@ -1,0 +1,270 @@
+package dev.koru.gate.experiment;
+
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.proto.PeriodRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A random assignment. The cohorts form blocks, and one uniformly drawn slot of each block runs the candidate, or is the
+ * only one that does not if the draw is <em>inverted</em>. A lone cohort has an empty second slot. A <em>row</em> is a
+ * position in the draw's list of cohorts. Immutable.
+ */
+public final class Draw {
+    /** The share of its wealth that a bet keeps out of each block, so that one odd block costs a bounded amount. */
+    private static final double HEDGE = 0.05;
+
+    /** Up to this many cohorts per canary, blocks are pairs within a site. */
+    private static final double MAX_PAIRED_BLOCK_SIZE = 2.3;
+
+    private static final double MAX_LOG_LIKELIHOOD = 99;
+
+    private final int[] cohorts;
+
+    /** Block {@code b} has the rows from {@code blockStarts[b]} up to {@code blockStarts[b + 1]}. */
+    private final int[] blockStarts;
+
+    private final int[] drawnSlots;
+    private final boolean inverted;
+    private final boolean[] canaries;
+
+    private Draw(int[] cohorts, int[] blockSizes, int[] drawnSlots, boolean inverted) {
+        this.cohorts = cohorts;
+        this.drawnSlots = drawnSlots;
+        this.inverted = inverted;
+        blockStarts = new int[blockSizes.length + 1];
+        canaries = new boolean[cohorts.length];
+        for (int block = 0; block < blockSizes.length; block++) {
+            blockStarts[block + 1] = blockStarts[block] + blockSizes[block];
+            for (int slot = 0; slot < blockSizes[block]; slot++) {
+                canaries[blockStarts[block] + slot] = (slot == drawnSlots[block]) != inverted;
+            }
+        }
+    }
+
+    /** Draws about {@code canaryShare} of {@code candidates}, in blocks of neighbors in the order of sites. */
+    public static Draw drawShare(Layout layout, int[] candidates, double canaryShare, RandomGenerator random) {
+        int[] cohorts = shuffleWithinSites(layout, candidates, random);
+        double blockSize = 1 / Math.min(canaryShare, 1 - canaryShare);
+        if (blockSize <= MAX_PAIRED_BLOCK_SIZE) {
+            return drawSlots(cohorts, cutPairs(layout, cohorts), false, random);
+        }
+        int blockCount = (int) Math.min(cohorts.length, Math.max(1, Math.round(cohorts.length / blockSize)));
+        int[] blockSizes = IntStream.range(0, blockCount)
+                .map(block -> (cohorts.length + block) / blockCount)
+                .toArray();
+        return drawSlots(cohorts, blockSizes, canaryShare > 0.5, random);
+    }
+
+    /** Draws one control at each site. A site's only candidate shares a block with the next site. */
+    public static Draw drawHoldback(Layout layout, int[] candidates, RandomGenerator random) {
+        int[] cohorts = shuffleWithinSites(layout, candidates, random);
+        IntStream.Builder blockSizes = IntStream.builder();
+        int start = 0;
+        for (int end = 1; end <= cohorts.length; end++) {
+            if (end == cohorts.length
+                    || (end - start > 1
+                            && end < cohorts.length - 1
+                            && layout.getSite(cohorts[end]) != layout.getSite(cohorts[end - 1]))) {
+                blockSizes.add(end - start);
+                start = end;
+            }
+        }
+        return drawSlots(cohorts, blockSizes.build().toArray(), true, random);
+    }
+
+    /**
+     * Returns blocks of neighbors from which the given canaries could have been drawn; empty if one arm is.
+     *
+     * @param cohorts in the order of sites
+     */
+    public static Optional<Draw> fromCanaries(int[] cohorts, IntPredicate isCanary) {
+        boolean inverted = 2 * Arrays.stream(cohorts).filter(isCanary).count() > cohorts.length;
+        int[] drawn = Arrays.stream(cohorts)
+                .filter(inverted ? isCanary.negate() : isCanary)
+                .toArray();
+        int[] others = Arrays.stream(cohorts)
+                .filter(inverted ? isCanary : isCanary.negate())
+                .toArray();
+        if (drawn.length == 0) {
+            return Optional.empty();
+        }
+        IntUnaryOperator firstOther = block -> (int) ((long) block * others.length / drawn.length);
+        int[] rows = IntStream.range(0, drawn.length)
+                .flatMap(block -> IntStream.concat(
+                        IntStream.of(drawn[block]),
+                        Arrays.stream(others, firstOther.applyAsInt(block), firstOther.applyAsInt(block + 1))))
+                .toArray();
+        int[] blockSizes = IntStream.range(0, drawn.length)
+                .map(block -> 1 + firstOther.applyAsInt(block + 1) - firstOther.applyAsInt(block))
+                .toArray();
+        return Optional.of(new Draw(rows, blockSizes, new int[drawn.length], inverted));
+    }
+
+    /** Returns {@code values} in random order. */
+    public static List<Integer> shuffleValues(int[] values, RandomGenerator random) {
+        List<Integer> shuffled = Arrays.stream(values).boxed().collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(shuffled, new Random(random.nextLong()));
+        return shuffled;
+    }
+
+    static Draw fromRecord(PeriodRecord record) {
+        return new Draw(
+                toArray(record.getCohortsList()),
+                toArray(record.getBlockSizesList()),
+                toArray(record.getDrawnSlotsList()),
+                record.getInverted());
+    }
+
+    /** Returns this draw with further rows, which are in no block and only serve for comparison. */
+    public Draw addReferences(IntStream references) {
+        return new Draw(
+                IntStream.concat(Arrays.stream(cohorts), references).toArray(),
+                IntStream.range(0, getBlockCount()).map(this::getBlockSize).toArray(),
+                drawnSlots,
+                inverted);
+    }
+
+    /** Returns the cohort of each row. Callers must not change it. */
+    public int[] getCohorts() {
+        return cohorts;
+    }
+
+    /** Returns the number of rows that are in a block. They come first. */
+    public int getDrawnCount() {
+        return blockStarts[getBlockCount()];
+    }
+
+    public boolean isCanary(int row) {
+        return canaries[row];
+    }
+
+    public IntStream streamCanaryCohorts() {
+        return IntStream.range(0, getDrawnCount()).filter(this::isCanary).map(row -> cohorts[row]);
+    }
+
+    /** Returns the mean, over all possible draws, of the canaries' sum of {@code values}. */
+    public double computeExpectedSum(double[] values) {
+        double sum = 0;
+        for (int block = 0; block < getBlockCount(); block++) {
+            double probability = inverted ? 1 - 1.0 / getSlotCount(block) : 1.0 / getSlotCount(block);
+            for (int row = blockStarts[block]; row < blockStarts[block + 1]; row++) {
+                sum += probability * values[row];
+            }
+        }
+        return sum;
+    }
+
+    /**
+     * Returns the share of all possible draws whose canaries score at least as high as the drawn ones. This is Fisher's
+     * randomization test: if {@code scores} do not depend on the draw, it is a p-value whatever their distribution.
+     */
+    public double computeUpperTail(int[] scores) {
+        ScoreDistribution distribution = new ScoreDistribution();
+        for (int block = 0; block < getBlockCount(); block++) {
+            int[] slotScores = new int[getSlotCount(block)];
+            for (int slot = 0; slot < getBlockSize(block); slot++) {
+                slotScores[slot] = (inverted ? -1 : 1) * scores[blockStarts[block] + slot];
+            }
+            distribution.addBlock(slotScores, drawnSlots[block]);
+        }
+        return distribution.computeUpperTail();
+    }
+
+    /**
+     * Bets in each block on its drawn slot, in proportion to the likelihoods, and returns the logarithm of the payoff. If
+     * the likelihoods do not depend on the draw, the payoff has mean 1. An empty slot has likelihood 1.
+     */
+    double computeLogPayoff(double[] logLikelihoods) {
+        double logPayoff = 0;
+        for (int block = 0; block < getBlockCount(); block++) {
+            double sum = getSlotCount(block) - getBlockSize(block);
+            double drawn = 1;
+            for (int slot = 0; slot < getBlockSize(block); slot++) {
+                double logLikelihood = logLikelihoods[blockStarts[block] + slot];
+                double likelihood = logLikelihood == 0
+                        ? 1
+                        : Math.exp(Math.max(-MAX_LOG_LIKELIHOOD, Math.min(MAX_LOG_LIKELIHOOD, logLikelihood)));
+                sum += likelihood;
+                drawn = slot == drawnSlots[block] ? likelihood : drawn;
+            }
+            logPayoff += Math.log(HEDGE + (1 - HEDGE) * drawn * getSlotCount(block) / sum);
+        }
+        return logPayoff;
+    }
+
+    boolean isInverted() {
+        return inverted;
+    }
+
+    int getBlockCount() {
+        return drawnSlots.length;
+    }
+
+    int getBlockStart(int block) {
+        return blockStarts[block];
+    }
+
+    int getSlotCount(int block) {
+        return Math.max(2, getBlockSize(block));
+    }
+
+    PeriodRecord.Builder toRecord() {
+        PeriodRecord.Builder record = PeriodRecord.newBuilder().setInverted(inverted);
+        Arrays.stream(cohorts).forEach(record::addCohorts);
+        IntStream.range(0, getBlockCount())
+                .forEach(block -> record.addBlockSizes(getBlockSize(block)).addDrawnSlots(drawnSlots[block]));
+        return record;
+    }
+
+    private int getBlockSize(int block) {
+        return blockStarts[block + 1] - blockStarts[block];
+    }
+
+    private static Draw drawSlots(int[] cohorts, int[] blockSizes, boolean inverted, RandomGenerator random) {
+        return new Draw(
+                cohorts,
+                blockSizes,
+                Arrays.stream(blockSizes)
+                        .map(size -> random.nextInt(Math.max(2, size)))
+                        .toArray(),
+                inverted);
+    }
+
+    /** The odd cohort of a site joins that site's last pair. */
+    private static int[] cutPairs(Layout layout, int[] cohorts) {
+        IntUnaryOperator siteOfRow = row -> row < cohorts.length ? layout.getSite(cohorts[row]) : -1;
+        IntStream.Builder blockSizes = IntStream.builder();
+        int start = 0;
+        while (start < cohorts.length) {
+            int end = cohorts.length - start <= 3 ? cohorts.length : start + 2;
+            if (siteOfRow.applyAsInt(end) == siteOfRow.applyAsInt(end - 1)
+                    && siteOfRow.applyAsInt(end) != siteOfRow.applyAsInt(end + 1)) {
+                end++;
+            }
+            blockSizes.add(end - start);
+            start = end;
+        }
+        return blockSizes.build().toArray();
+    }
+
+    private static int[] shuffleWithinSites(Layout layout, int[] cohorts, RandomGenerator random) {
+        List<Integer> shuffled = shuffleValues(cohorts, random);
+        shuffled.sort(Comparator.comparingInt(layout::getSite));
+        return toArray(shuffled);
+    }
+
+    private static int[] toArray(List<Integer> values) {
+        return values.stream().mapToInt(Integer::intValue).toArray();
+    }
+}

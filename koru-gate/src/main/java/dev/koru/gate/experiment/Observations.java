@@ -1,0 +1,93 @@
+package dev.koru.gate.experiment;
+
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.count.FleetCounts;
+import dev.koru.gate.count.IncidentKind;
+import dev.koru.gate.count.ModelCounts;
+import dev.koru.gate.count.RecentTotals;
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.design.Layout;
+
+/** The current counts of a rollout's cohorts, by the indexes of its {@link Layout}. */
+public final class Observations {
+    /** A cumulative count of one cohort and metric. Ordinals are part of the stored format. */
+    public enum Field {
+        COUNTED,
+        CANDIDATE_COUNTED,
+        DEBOUNCED,
+        CANDIDATE_DEBOUNCED,
+        RECOUNTED,
+        RAW,
+        CANDIDATE_RAW,
+        NUMERATOR,
+        DENOMINATOR
+    }
+
+    private final Layout layout;
+    private final FleetCounts counts;
+    private final CohortCounts[] cohorts;
+    private final long candidateModelId;
+
+    public Observations(Layout layout, FleetCounts counts) {
+        this.layout = layout;
+        this.counts = counts;
+        cohorts = layout.streamCohorts()
+                .mapToObj(cohort -> counts.getCohort(layout.getCohortId(cohort)))
+                .toArray(CohortCounts[]::new);
+        candidateModelId = layout.getSpec().getCandidateModelId();
+    }
+
+    public Layout getLayout() {
+        return layout;
+    }
+
+    public long getTimeMillis() {
+        return counts.getTimeMillis();
+    }
+
+    public CohortCounts getCohort(int cohort) {
+        return cohorts[cohort];
+    }
+
+    public ModelCounts getCandidate(int cohort) {
+        return cohorts[cohort].getModel(candidateModelId);
+    }
+
+    public int getWorkingCount(int cohort) {
+        return cohorts[cohort].getRobotCount(RobotGauge.WORKING);
+    }
+
+    /** Returns how many of the cohort's robots usually work: in its history, or in the last hour if that is more. */
+    public double getUsualWorkingCount(int cohort) {
+        RecentTotals recent = cohorts[cohort].getRecentTotals();
+        double recentCount = recent.getWorkingSeconds() < 600
+                ? getWorkingCount(cohort)
+                : recent.getMeanWorkingCount(getTimeMillis());
+        return Math.min(
+                layout.getRobotCount(cohort),
+                Math.max(layout.getPlan().getCohorts(cohort).getUsualWorkingCount(), recentCount));
+    }
+
+    /** Returns whether more than half of the usual number of robots work. */
+    public boolean isFleetWorking() {
+        return layout.streamCohorts()
+                        .mapToDouble(cohort -> getWorkingCount(cohort) - getUsualWorkingCount(cohort) / 2)
+                        .sum()
+                > 0;
+    }
+
+    double readField(Field field, int metric, int cohort) {
+        int metricId = layout.getMetric(metric).getId();
+        return switch (field) {
+            case COUNTED -> (double) cohorts[cohort].getEventCount(metricId);
+            case CANDIDATE_COUNTED -> (double) getCandidate(cohort).getEventCount(metricId);
+            case DEBOUNCED -> (double) cohorts[cohort].getDebouncedCount(metricId);
+            case CANDIDATE_DEBOUNCED -> (double) getCandidate(cohort).getDebouncedCount(metricId);
+            case RECOUNTED -> (double) cohorts[cohort].getCount(metricId, IncidentKind.RECOUNT);
+            case RAW -> (double) cohorts[cohort].getRawCount(metricId);
+            case CANDIDATE_RAW -> (double) getCandidate(cohort).getRawCount(metricId);
+            case NUMERATOR -> cohorts[cohort].getSums().getNumerator(metricId);
+            case DENOMINATOR -> cohorts[cohort].getSums().getDenominator(metricId);
+        };
+    }
+}

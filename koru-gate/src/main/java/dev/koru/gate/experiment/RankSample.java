@@ -1,0 +1,214 @@
+package dev.koru.gate.experiment;
+
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.Observations.Field;
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.MetricDefinition;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/**
+ * The change of one dense metric in each row of a period, against the row's own minutes before the draw and against its
+ * site. Tests use only the ranks of the changes, so they need no model of the noise, and no cohort can dominate them.
+ */
+public final class RankSample {
+    private static final double MIN_EXPECTED_EVENT_COUNT = 5;
+    private static final double SCORE_SCALE = 4;
+    private static final double[] BET_SLOPES = {1, 3, 9, 27};
+
+    private final Period period;
+    private final Draw draw;
+    private final MetricDefinition definition;
+    private final int[] memberRows;
+    private final double[] numerators;
+    private final double[] denominators;
+    private final double[] expectedNumerators;
+    private final double[] weights;
+
+    /** Reads the sums since {@code origin}. Only rows with a baseline whose cohort passes {@code cohortFilter} are ranked. */
+    public RankSample(Period period, Origin origin, int metric, IntPredicate cohortFilter) {
+        this.period = period;
+        draw = period.getDraw();
+        definition = period.getLayout().getMetric(metric);
+        int rowCount = draw.getCohorts().length;
+        numerators = new double[rowCount];
+        denominators = new double[rowCount];
+        expectedNumerators = new double[rowCount];
+        weights = new double[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            double baselineDenominator = period.getRecentDenominator(metric, row);
+            if (baselineDenominator > 0) {
+                // A share that was 0 must still be able to rise.
+                double baselineNumerator =
+                        period.getRecentNumerator(metric, row) + (Tolerances.isShare(definition) ? 1 : 0);
+                numerators[row] = origin.getIncrease(Field.NUMERATOR, metric, row);
+                denominators[row] = origin.getIncrease(Field.DENOMINATOR, metric, row);
+                expectedNumerators[row] = denominators[row] * baselineNumerator / baselineDenominator;
+                weights[row] = Math.sqrt(isMean() ? baselineDenominator : baselineNumerator);
+            }
+        }
+        memberRows = IntStream.range(0, rowCount)
+                .filter(row -> expectedNumerators[row] > 0 && cohortFilter.test(draw.getCohorts()[row]))
+                .toArray();
+    }
+
+    /** Returns whether the median cohort has enough events for a division by the tolerated ratio to cancel it. */
+    public boolean hasEnoughEvents() {
+        long richCount = Arrays.stream(memberRows)
+                .filter(row -> (definition.getKind() == MetricDefinition.Kind.KIND_VALUES
+                                ? denominators[row]
+                                : expectedNumerators[row])
+                        >= MIN_EXPECTED_EVENT_COUNT)
+                .count();
+        return 2 * richCount > memberRows.length;
+    }
+
+    public int countCohorts(boolean canary) {
+        return (int) streamArm(canary).count();
+    }
+
+    /** Returns the p-value for a candidate that is worse than {@code ratio} ({@code sign} 1), or better (-1). */
+    public double computePValue(double ratio, int sign, RandomGenerator random) {
+        return draw.computeUpperTail(Arrays.stream(computeRanks(ratio, random))
+                .mapToInt(rank -> sign * (int) Math.round(SCORE_SCALE * Math.log((0.5 + rank) / (0.5 - rank))))
+                .toArray());
+    }
+
+    /** Returns the log payoffs of bets that the candidate is worse than {@code ratio} ({@code sign} 1), or better (-1). */
+    public double[] computePayoffs(double ratio, int sign, RandomGenerator random) {
+        double[] ranks = computeRanks(ratio, random);
+        int direction = draw.isInverted() ? -sign : sign;
+        return Arrays.stream(BET_SLOPES)
+                .map(slope -> draw.computeLogPayoff(Arrays.stream(ranks)
+                        .map(rank -> direction * slope * rank)
+                        .toArray()))
+                .toArray();
+    }
+
+    /** Returns the canaries' change over the controls'; empty without canaries. */
+    public OptionalDouble estimateRatio() {
+        double controlLevel =
+                sumArm(false, numerators) > 0 ? sumArm(false, numerators) / sumArm(false, expectedNumerators) : 1;
+        return countCohorts(true) == 0
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(sumArm(true, numerators) / sumArm(true, expectedNumerators) / controlLevel);
+    }
+
+    public Evidence.Arm.Builder describeArm(boolean canary) {
+        boolean completions = definition.getKind() == MetricDefinition.Kind.KIND_COMPLETIONS;
+        long count = Math.round(sumArm(canary, isMean() ? denominators : numerators));
+        Evidence.Arm.Builder arm = Evidence.Arm.newBuilder()
+                .setEventCount(count)
+                .setRawEventCount(count)
+                .setExpectedCount(sumArm(canary, isMean() ? denominators : expectedNumerators));
+        return countCohorts(canary) == 0
+                ? arm
+                : arm.setValue((completions ? 3600 : 1) * sumArm(canary, numerators) / sumArm(canary, denominators));
+    }
+
+    /** Returns the change of the canaries in each group that {@code scopeOfCohort} forms. */
+    public List<Evidence.Contribution> listContributions(IntUnaryOperator scopeOfCohort) {
+        Map<Integer, List<Integer>> groups = streamArm(true)
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        row -> scopeOfCohort.applyAsInt(draw.getCohorts()[row]), TreeMap::new, Collectors.toList()));
+        return groups.entrySet().stream()
+                .map(group -> {
+                    double numerator = group.getValue().stream()
+                            .mapToDouble(row -> numerators[row])
+                            .sum();
+                    double expected = group.getValue().stream()
+                            .mapToDouble(row -> expectedNumerators[row])
+                            .sum();
+                    return Evidence.Contribution.newBuilder()
+                            .setScope(period.getLayout().describeScope(group.getKey()))
+                            .setEventCount(Math.round(numerator))
+                            .setExpectedCount(expected)
+                            .setRatio(numerator / expected)
+                            .build();
+                })
+                .toList();
+    }
+
+    private boolean isMean() {
+        return definition.getKind() == MetricDefinition.Kind.KIND_VALUES && !Tolerances.isShare(definition);
+    }
+
+    private IntStream streamArm(boolean canary) {
+        return Arrays.stream(memberRows).filter(row -> draw.isCanary(row) == canary);
+    }
+
+    private double sumArm(boolean canary, double[] values) {
+        return streamArm(canary).mapToDouble(row -> values[row]).sum();
+    }
+
+    /** Returns the midrank of each member, from -1/2 (best) to 1/2, after canceling {@code ratio}. Other rows get 0. */
+    private double[] computeRanks(double ratio, RandomGenerator random) {
+        double[] scores = computeScores(ratio, random);
+        // The score of no change is ranked too, so that a lone cohort has a rank.
+        double[] sorted = DoubleStream.concat(
+                        DoubleStream.of(0), Arrays.stream(memberRows).mapToDouble(row -> scores[row]))
+                .sorted()
+                .toArray();
+        double[] ranks = new double[scores.length];
+        for (int row : memberRows) {
+            ranks[row] = (countBelow(sorted, scores[row]) + countBelow(sorted, Math.nextUp(scores[row])))
+                            / (2.0 * sorted.length)
+                    - 0.5;
+        }
+        return ranks;
+    }
+
+    private double[] computeScores(double ratio, RandomGenerator random) {
+        Layout layout = period.getLayout();
+        double[] adjusted = numerators.clone();
+        double[] siteNumerators = new double[layout.getSiteCount()];
+        double[] siteExpected = new double[layout.getSiteCount()];
+        int[] sites = Arrays.stream(draw.getCohorts())
+                .map(cohort -> layout.getSite(cohort) - layout.getCohortCount())
+                .toArray();
+        for (int row : memberRows) {
+            if (draw.isCanary(row)) {
+                // Division cannot cancel a ratio in counts that are mostly 0.
+                adjusted[row] = Tolerances.isShare(definition)
+                        ? CountSample.thinCount(numerators[row], 1 / ratio, random)
+                        : numerators[row] / ratio;
+            }
+            siteNumerators[sites[row]] += adjusted[row];
+            siteExpected[sites[row]] += expectedNumerators[row];
+        }
+        double[] scores = new double[adjusted.length];
+        for (int row : memberRows) {
+            double siteLevel = (expectedNumerators[row] + Math.max(0, siteNumerators[sites[row]] - adjusted[row]))
+                    / siteExpected[sites[row]];
+            scores[row] = Tolerances.getHarmSign(definition)
+                    * (Math.sqrt(adjusted[row] / (expectedNumerators[row] * siteLevel)) - 1)
+                    * weights[row];
+        }
+        return scores;
+    }
+
+    private static int countBelow(double[] sorted, double value) {
+        int low = 0;
+        int high = sorted.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (sorted[middle] < value) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

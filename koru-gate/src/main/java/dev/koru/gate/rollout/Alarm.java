@@ -1,0 +1,52 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.protocol.wire.Evidence;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rule's finding of harm. One of {@link Evidence.Rule#RULE_DETECTOR} is a suspicion, which starts a probe; any other rolls
+ * its scope back.
+ *
+ * @param observedCount with {@code expectedCount}, what caused a suspicion
+ * @param experiment the arms from which a dense metric's evidence comes
+ * @param note a sentence for the evidence, or empty
+ */
+record Alarm(
+        Evidence.Rule rule,
+        int scope,
+        int metric,
+        double observedCount,
+        double expectedCount,
+        @Nullable Experiment experiment,
+        String note) {
+    static Alarm ofRule(Evidence.Rule rule, int scope, int metric, String note) {
+        return new Alarm(rule, scope, metric, 1, 1, null, note);
+    }
+
+    static Alarm ofExperiment(Evidence.Rule rule, int scope, int metric, Experiment experiment) {
+        return new Alarm(rule, scope, metric, 1, 1, experiment, "");
+    }
+
+    static Alarm ofSuspicion(int scope, int metric, double observedCount, double expectedCount) {
+        return new Alarm(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, "");
+    }
+
+    boolean isSuspicion() {
+        return rule == Evidence.Rule.RULE_DETECTOR;
+    }
+
+    double getRatio() {
+        return observedCount / expectedCount;
+    }
+
+    double getStrength() {
+        return computeStrength(observedCount, expectedCount);
+    }
+
+    /** Returns the Poisson log likelihood ratio of a rise; 0 if there is none. */
+    static double computeStrength(double observedCount, double expectedCount) {
+        return observedCount > expectedCount && expectedCount > 0
+                ? observedCount * Math.log(observedCount / expectedCount) - observedCount + expectedCount
+                : 0;
+    }
+}

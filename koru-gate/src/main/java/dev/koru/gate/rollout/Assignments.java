@@ -1,0 +1,301 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.experiment.Observations;
+import dev.koru.gate.proto.AssignmentsRecord;
+import dev.koru.protocol.wire.GateStep;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Which model each cohort is assigned, and when it switched. A probe's arm overrides a swap's, and that the stage. */
+final class Assignments {
+    private static final String KEY_PREFIX = "cohorts/";
+    private static final int COHORTS_PER_RECORD = 32;
+    private static final long SWITCH_WINDOW_MILLIS = Duration.ofDays(7).toMillis();
+
+    /** For this long after a switch, each robot that starts the candidate restarts its cohort's washout. */
+    private static final long MAX_SWITCH_MILLIS = Duration.ofHours(1).toMillis();
+
+    private static final long MIN_PROBE_WASHOUT_MILLIS = 60_000;
+
+    /** Ordinals are part of the stored format. */
+    enum Arm {
+        NONE,
+        OLD,
+        CANDIDATE;
+
+        static Arm ofModel(boolean candidate) {
+            return candidate ? CANDIDATE : OLD;
+        }
+    }
+
+    private static final class State {
+        Arm swapArm = Arm.NONE;
+        Arm probeArm = Arm.NONE;
+        Arm savedArm = Arm.NONE;
+        long[] switchMillis = new long[0];
+        boolean canary;
+        boolean revertedByGate;
+        boolean rolledBack;
+        boolean excluded;
+        boolean onCandidate;
+        boolean switchedByProbe;
+        long washoutEndMillis;
+        int peakCandidateRobotCount;
+
+        boolean isEligible() {
+            return !revertedByGate && !rolledBack && !excluded;
+        }
+
+        Arm getArm() {
+            return probeArm == Arm.NONE ? swapArm : probeArm;
+        }
+
+        boolean assignsCandidate(Arm arm) {
+            return isEligible() && (arm == Arm.NONE ? canary : arm == Arm.CANDIDATE);
+        }
+    }
+
+    private final Layout layout;
+    private final Observations observations;
+    private final Records records;
+    private final State[] states;
+    private final BitSet changedCohorts = new BitSet();
+    private IntConsumer listener = cohort -> {};
+
+    Assignments(Observations observations, Records records) {
+        layout = observations.getLayout();
+        this.observations = observations;
+        this.records = records;
+        states = layout.streamCohorts().mapToObj(cohort -> new State()).toArray(State[]::new);
+    }
+
+    /** Sets the receiver of each cohort whose assignment changes. */
+    void setListener(IntConsumer newListener) {
+        listener = newListener;
+    }
+
+    boolean isCanary(int cohort) {
+        return states[cohort].canary;
+    }
+
+    /** Returns whether the rollout may still assign the candidate to {@code cohort}. */
+    boolean isEligible(int cohort) {
+        return states[cohort].isEligible();
+    }
+
+    boolean isExcluded(int cohort) {
+        return states[cohort].excluded;
+    }
+
+    boolean isOnCandidate(int cohort) {
+        return states[cohort].onCandidate;
+    }
+
+    boolean isProbed(int cohort) {
+        return states[cohort].probeArm != Arm.NONE;
+    }
+
+    boolean isSwapped(int cohort) {
+        return states[cohort].swapArm != Arm.NONE;
+    }
+
+    /** Returns whether the end of its probe would move {@code cohort} to the candidate. */
+    boolean isHeldBackByProbe(int cohort) {
+        return !isOnCandidate(cohort) && states[cohort].assignsCandidate(states[cohort].swapArm);
+    }
+
+    boolean isInWashout(int cohort) {
+        return observations.getTimeMillis() < states[cohort].washoutEndMillis;
+    }
+
+    long getProbeWashoutMillis() {
+        return Math.max(MIN_PROBE_WASHOUT_MILLIS, layout.getSpec().getWarmUpMillis());
+    }
+
+    /** Returns the time since the gate last switched {@code cohort}; {@link Long#MAX_VALUE} if it never has. */
+    long getMillisSinceSwitch(int cohort) {
+        long[] times = states[cohort].switchMillis;
+        return times.length == 0 ? Long.MAX_VALUE : observations.getTimeMillis() - times[times.length - 1];
+    }
+
+    int countRemainingSwitches(int cohort) {
+        return layout.getSpec().getSwitchLimit()
+                - (int) streamRecentSwitches(states[cohort]).count();
+    }
+
+    void addCanary(int cohort) {
+        states[cohort].canary = true;
+        applyChange(cohort, false);
+    }
+
+    void setSwapArm(int cohort, Arm arm) {
+        if (states[cohort].swapArm != arm) {
+            states[cohort].swapArm = arm;
+            applyChange(cohort, false);
+        }
+    }
+
+    void setProbeArm(int cohort, Arm arm) {
+        if (states[cohort].probeArm != arm) {
+            states[cohort].probeArm = arm;
+            applyChange(cohort, true);
+        }
+    }
+
+    /** Puts {@code cohort} on the old model for good. */
+    void revertCohort(int cohort) {
+        states[cohort].revertedByGate = true;
+        clearArms(cohort);
+    }
+
+    boolean hasChanges() {
+        return !changedCohorts.isEmpty();
+    }
+
+    /** Adds the changes of arms to {@code step}, and writes the changed records. */
+    void moveChanges(GateStep.Builder step) {
+        changedCohorts.stream()
+                .filter(cohort -> states[cohort].getArm() != states[cohort].savedArm)
+                .forEach(cohort -> {
+                    states[cohort].savedArm = states[cohort].getArm();
+                    switch (states[cohort].savedArm) {
+                        case NONE -> step.addClearedArmCohortIds(layout.getCohortId(cohort));
+                        case OLD -> step.addOldArmCohortIds(layout.getCohortId(cohort));
+                        case CANDIDATE -> step.addCandidateArmCohortIds(layout.getCohortId(cohort));
+                    }
+                });
+        changedCohorts.stream()
+                .map(cohort -> cohort / COHORTS_PER_RECORD)
+                .distinct()
+                .forEach(this::writeRecord);
+        changedCohorts.clear();
+    }
+
+    void restore(SavedRollout saved, Set<String> changedKeys) {
+        BitSet reloadedRecords = new BitSet();
+        IntStream.concat(
+                        Records.streamKeyNumbers(changedKeys, KEY_PREFIX),
+                        changedCohorts.stream().map(cohort -> cohort / COHORTS_PER_RECORD))
+                .forEach(reloadedRecords::set);
+        reloadedRecords.stream().forEach(this::readRecord);
+        changedCohorts.clear();
+        for (int cohort = 0; cohort < states.length; cohort++) {
+            State state = states[cohort];
+            int cohortId = layout.getCohortId(cohort);
+            state.canary = saved.canaryCohortIds().get(cohortId);
+            state.rolledBack = saved.rolledBackCohortIds().get(cohortId);
+            state.excluded = saved.excludedCohortIds().get(cohortId);
+            boolean switched = state.onCandidate != state.assignsCandidate(state.getArm());
+            if (switched) {
+                startWashout(cohort);
+            }
+            if (!state.isEligible() && state.getArm() != Arm.NONE) {
+                clearArms(cohort);
+            } else if (switched || reloadedRecords.get(cohort / COHORTS_PER_RECORD)) {
+                listener.accept(cohort);
+            }
+        }
+    }
+
+    /** Makes the washout follow the robots, which may switch long after the decision. */
+    void extendWashout(int cohort) {
+        State state = states[cohort];
+        if (state.onCandidate && getMillisSinceSwitch(cohort) < MAX_SWITCH_MILLIS) {
+            int robotCount = observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING);
+            if (robotCount > state.peakCandidateRobotCount) {
+                state.peakCandidateRobotCount = robotCount;
+                state.washoutEndMillis = observations.getTimeMillis() + getWashoutMillis(state);
+            }
+        }
+    }
+
+    private void clearArms(int cohort) {
+        states[cohort].swapArm = Arm.NONE;
+        states[cohort].probeArm = Arm.NONE;
+        applyChange(cohort, false);
+    }
+
+    private void applyChange(int cohort, boolean byProbe) {
+        State state = states[cohort];
+        if (state.onCandidate != state.assignsCandidate(state.getArm())) {
+            state.switchMillis = LongStream.concat(
+                            streamRecentSwitches(state), LongStream.of(observations.getTimeMillis()))
+                    .toArray();
+            state.switchedByProbe = byProbe;
+            startWashout(cohort);
+        }
+        changedCohorts.set(cohort);
+        listener.accept(cohort);
+    }
+
+    private void startWashout(int cohort) {
+        State state = states[cohort];
+        state.onCandidate = !state.onCandidate;
+        state.peakCandidateRobotCount = 0;
+        state.washoutEndMillis =
+                observations.getTimeMillis() + Math.max(0, getWashoutMillis(state) - getMillisSinceSwitch(cohort));
+    }
+
+    private long getWashoutMillis(State state) {
+        return state.switchedByProbe
+                ? getProbeWashoutMillis()
+                : layout.getSpec().getWarmUpMillis();
+    }
+
+    private LongStream streamRecentSwitches(State state) {
+        return Arrays.stream(state.switchMillis)
+                .filter(millis -> observations.getTimeMillis() - millis < SWITCH_WINDOW_MILLIS);
+    }
+
+    private List<State> listRecordStates(int recordNumber) {
+        return Arrays.asList(states)
+                .subList(
+                        recordNumber * COHORTS_PER_RECORD,
+                        Math.min(states.length, (recordNumber + 1) * COHORTS_PER_RECORD));
+    }
+
+    private void writeRecord(int recordNumber) {
+        AssignmentsRecord.Builder record = AssignmentsRecord.newBuilder();
+        for (State state : listRecordStates(recordNumber)) {
+            AssignmentsRecord.Cohort.Builder cohort = AssignmentsRecord.Cohort.newBuilder()
+                    .setSwapArm(state.swapArm.ordinal())
+                    .setProbeArm(state.probeArm.ordinal())
+                    .setReverted(state.revertedByGate)
+                    .setSwitchedByProbe(state.switchedByProbe);
+            for (long millis : state.switchMillis) {
+                cohort.addSwitchMillis(millis);
+            }
+            record.addCohorts(cohort);
+        }
+        records.writeRecord(KEY_PREFIX + recordNumber, record.build());
+    }
+
+    private void readRecord(int recordNumber) {
+        Iterator<AssignmentsRecord.Cohort> cohorts = records.readRecord(
+                        KEY_PREFIX + recordNumber, AssignmentsRecord.parser())
+                .orElseGet(AssignmentsRecord::getDefaultInstance)
+                .getCohortsList()
+                .iterator();
+        for (State state : listRecordStates(recordNumber)) {
+            AssignmentsRecord.Cohort cohort =
+                    cohorts.hasNext() ? cohorts.next() : AssignmentsRecord.Cohort.getDefaultInstance();
+            state.swapArm = Arm.values()[cohort.getSwapArm()];
+            state.probeArm = Arm.values()[cohort.getProbeArm()];
+            state.savedArm = state.getArm();
+            state.revertedByGate = cohort.getReverted();
+            state.switchedByProbe = cohort.getSwitchedByProbe();
+            state.switchMillis = cohort.getSwitchMillisList().stream()
+                    .mapToLong(Long::longValue)
+                    .toArray();
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.count.ModelCounts;
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.proto.OffsetRecord;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.Evidence;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Acts on cohorts that crashed off the candidate or went silent on it. They add no further events, so no test of rates
+ * might ever decide. The rules apply in every stage, in the watch and in probes.
+ */
+final class AvailabilityRules {
+    private static final long CHECK_INTERVAL_MILLIS = 1000;
+
+    /** Longer than robots take to reconnect, or to regain their model, after an outage. */
+    private static final long CONFIRMATION_MILLIS = 20_000;
+
+    /** Longer than the outage of an access point. */
+    private static final long LASTING_LOSS_MILLIS = 600_000;
+
+    /** A loss that begins this soon after a switch is blamed on it. A later one may be the end of a shift. */
+    private static final long MAX_BLAMED_DELAY_MILLIS = 1_800_000;
+
+    private static final int MIN_SITE_COUNT = 3;
+    private static final int MIN_FAILED_ROBOT_COUNT = 3;
+    private static final double MAX_CHANCE_PROBABILITY = 1e-6;
+
+    /** Among thousands of cohorts, some access point is nearly always down. */
+    private static final double MAX_LOST_SHARE = 0.002;
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final Assignments assignments;
+
+    // The cohorts on the candidate that are lost or have failed, with the time since which they have been.
+    private final Map<Integer, Long> lostSinceMillis = new TreeMap<>();
+    private final Map<Integer, Long> failedSinceMillis = new TreeMap<>();
+    private final BitSet changedCohorts = new BitSet();
+    private final BitSet judgedLosses = new BitSet();
+    private int[] checkedLostCohorts = new int[0];
+    private long nextCheckMillis;
+
+    AvailabilityRules(RolloutContext context) {
+        this.context = context;
+        layout = context.layout;
+        assignments = context.assignments;
+    }
+
+    void markChanged(int cohort) {
+        changedCohorts.set(cohort);
+    }
+
+    void runChecks() {
+        if (context.getTimeMillis() < nextCheckMillis) {
+            return;
+        }
+        nextCheckMillis = context.getTimeMillis() + CHECK_INTERVAL_MILLIS;
+        for (int cohort = changedCohorts.nextSetBit(0); cohort >= 0; cohort = changedCohorts.nextSetBit(cohort + 1)) {
+            ModelCounts candidate = context.observations.getCandidate(cohort);
+            boolean lost = assignments.isOnCandidate(cohort)
+                    && isMostlySilent(cohort, candidate.getRobotCount(RobotGauge.SILENT));
+            trackCohort(lostSinceMillis, cohort, lost);
+            trackCohort(
+                    failedSinceMillis,
+                    cohort,
+                    assignments.isOnCandidate(cohort)
+                            && hasMostlyFailed(cohort, candidate.getRobotCount(RobotGauge.FAILED)));
+            judgedLosses.set(cohort, lost && judgedLosses.get(cohort));
+        }
+        changedCohorts.clear();
+        if (!failedSinceMillis.isEmpty()) {
+            checkFailures();
+        }
+        if (!lostSinceMillis.isEmpty()) {
+            checkPooledLosses();
+            streamLasting(lostSinceMillis, LASTING_LOSS_MILLIS)
+                    .filter(cohort -> !judgedLosses.get(cohort))
+                    .forEach(this::judgeLoss);
+        }
+    }
+
+    /** Returns the lost canaries at sites that still report, if there are more than the controls explain. */
+    int[] listUnexplainedLosses() {
+        int[] lostCohorts =
+                streamLasting(lostSinceMillis, 0).filter(this::isSiteReachable).toArray();
+        double canaryCount = (double)
+                layout.streamCohorts().filter(assignments::isOnCandidate).count();
+        return lostCohorts.length
+                        > (MAX_LOST_SHARE
+                                        + 2
+                                                * computeLostControlShare(layout.getFleetScope())
+                                                        .orElse(0))
+                                * canaryCount
+                ? lostCohorts
+                : new int[0];
+    }
+
+    /** Returns whether most cohorts on the candidate have been lost for a long time. */
+    boolean isFleetLost() {
+        return !lostSinceMillis.isEmpty()
+                && isMajority(
+                        streamLasting(lostSinceMillis, LASTING_LOSS_MILLIS).toArray(), layout.getFleetScope());
+    }
+
+    private void trackCohort(Map<Integer, Long> sinceMillis, int cohort, boolean affected) {
+        if (affected) {
+            sinceMillis.putIfAbsent(cohort, context.getTimeMillis());
+        } else if (!sinceMillis.isEmpty()) {
+            sinceMillis.remove(cohort);
+        }
+    }
+
+    private boolean isMostlySilent(int cohort, int silentCount) {
+        return silentCount > 0
+                && silentCount > context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING)
+                && 2 * silentCount > context.observations.getUsualWorkingCount(cohort);
+    }
+
+    private boolean hasMostlyFailed(int cohort, int failedCount) {
+        // One or two robots can have faulty hardware, unless they fail just after they switched.
+        return failedCount > 0
+                && 2 * failedCount > context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING)
+                && (failedCount >= MIN_FAILED_ROBOT_COUNT
+                        || (failedCount >= layout.getRobotCount(cohort)
+                                && assignments.getMillisSinceSwitch(cohort) < MAX_BLAMED_DELAY_MILLIS));
+    }
+
+    private IntStream streamLasting(Map<Integer, Long> sinceMillis, long durationMillis) {
+        return sinceMillis.entrySet().stream()
+                .filter(entry -> context.getTimeMillis() - entry.getValue() >= durationMillis)
+                .mapToInt(Map.Entry::getKey);
+    }
+
+    private void checkFailures() {
+        int metric = layout.findMetric(BuiltInMetrics.CRASH);
+        int[] failedCohorts = streamLasting(failedSinceMillis, 2 * CHECK_INTERVAL_MILLIS)
+                .filter(cohort -> !haveControlsCrashed(cohort))
+                .toArray();
+        for (int scope : layout.listPooledScopes()) {
+            if (spansSites(failedCohorts, scope) && isMajority(failedCohorts, scope)) {
+                context.alarms.raiseAlarm(Alarm.ofRule(
+                        Evidence.Rule.RULE_CRASH,
+                        scope,
+                        metric,
+                        "Most robots of most cohorts crashed on the candidate, or could not load it."));
+                return;
+            }
+        }
+        for (int cohort : failedCohorts) {
+            context.alarms.raiseAlarm(Alarm.ofRule(
+                    Evidence.Rule.RULE_CRASH,
+                    cohort,
+                    metric,
+                    "Most of the cohort's robots crashed on the candidate, or could not load it."));
+        }
+    }
+
+    private boolean haveControlsCrashed(int cohort) {
+        return streamControls(layout.getSite(cohort))
+                .anyMatch(control -> 2
+                                * (context.observations.getCohort(control).getRobotCount(RobotGauge.CRASHED)
+                                        - context.observations
+                                                .getCandidate(control)
+                                                .getRobotCount(RobotGauge.CRASHED))
+                        > layout.getRobotCount(control));
+    }
+
+    private void checkPooledLosses() {
+        if (lostSinceMillis.size() < MIN_SITE_COUNT) {
+            return;
+        }
+        int[] lostCohorts = streamLasting(lostSinceMillis, CONFIRMATION_MILLIS).toArray();
+        if (Arrays.equals(lostCohorts, checkedLostCohorts)) {
+            return;
+        }
+        checkedLostCohorts = lostCohorts;
+        for (int scope : layout.listPooledScopes()) {
+            if (spansSites(lostCohorts, scope) && isMajority(lostCohorts, scope)) {
+                // A bound on the chance that most canaries are lost if each is as likely to be as a control.
+                double probability = Math.pow(4 * computeLostControlShare(scope).orElse(1), (double)
+                        streamMembers(lostCohorts, scope).count());
+                if (probability <= MAX_CHANCE_PROBABILITY
+                        && streamControls(scope).count() >= MIN_SITE_COUNT) {
+                    context.alarms.raiseAlarm(Alarm.ofRule(
+                            Evidence.Rule.RULE_SILENCE,
+                            scope,
+                            layout.findMetric(BuiltInMetrics.SILENCE),
+                            "Most cohorts on the candidate went silent, and their controls did not."));
+                }
+            }
+        }
+    }
+
+    private void judgeLoss(int cohort) {
+        judgedLosses.set(cohort);
+        int metric = layout.findMetric(BuiltInMetrics.SILENCE);
+        boolean sharedByControls = Arrays.stream(layout.getScopes(cohort))
+                .anyMatch(scope -> computeLostControlShare(scope).orElse(0) > 10 * MAX_LOST_SHARE);
+        if (!isSiteReachable(cohort) || sharedByControls) {
+            return;
+        }
+        if (assignments.getMillisSinceSwitch(cohort) - LASTING_LOSS_MILLIS <= MAX_BLAMED_DELAY_MILLIS
+                && streamControls(layout.getSite(cohort)).anyMatch(this::isReachable)) {
+            context.alarms.raiseAlarm(
+                    Alarm.ofRule(
+                            Evidence.Rule.RULE_SILENCE,
+                            cohort,
+                            metric,
+                            "The cohort went silent soon after it switched and stayed so for 10 minutes, while the controls at its site reported."));
+        } else if (context.offsets.getOffset(cohort).equals(OffsetRecord.getDefaultInstance())) {
+            context.alarms.raiseAlarm(Alarm.ofSuspicion(cohort, metric, Cusum.THRESHOLD, 1));
+        }
+    }
+
+    private OptionalDouble computeLostControlShare(int scope) {
+        return streamControls(scope)
+                .filter(control -> isReachable(control)
+                        || context.observations.getCohort(control).getRobotCount(RobotGauge.SILENT) > 0)
+                .map(control -> isReachable(control) ? 0 : 1)
+                .average();
+    }
+
+    private boolean isReachable(int cohort) {
+        CohortCounts counts = context.observations.getCohort(cohort);
+        return counts.getRobotCount(RobotGauge.REPORTING) > counts.getRobotCount(RobotGauge.SILENT);
+    }
+
+    private boolean isSiteReachable(int cohort) {
+        return Arrays.stream(layout.getMembers(layout.getSite(cohort))).anyMatch(this::isReachable);
+    }
+
+    private IntStream streamControls(int scope) {
+        return Arrays.stream(layout.getMembers(scope)).filter(cohort -> !assignments.isOnCandidate(cohort));
+    }
+
+    private IntStream streamMembers(int[] cohorts, int scope) {
+        return Arrays.stream(cohorts).filter(cohort -> layout.isMember(cohort, scope));
+    }
+
+    private boolean spansSites(int[] cohorts, int scope) {
+        return streamMembers(cohorts, scope).map(layout::getSite).distinct().count() >= MIN_SITE_COUNT;
+    }
+
+    private boolean isMajority(int[] cohorts, int scope) {
+        return 2 * streamMembers(cohorts, scope).count()
+                > Arrays.stream(layout.getMembers(scope))
+                        .filter(assignments::isOnCandidate)
+                        .count();
+    }
+}

@@ -1,0 +1,25 @@
+package dev.koru.gate.rollout;
+
+import java.util.Set;
+
+/**
+ * What the gate cannot see in the counts.
+ *
+ * @param dataAgeMillis the age of the least current partition that has one of the rollout's cohorts
+ * @param advanceAllowed false while the rollout is paused or awaits an approval
+ * @param paused also stops a swap from redrawing its arms
+ * @param rollbackUnacknowledged a cohort was rolled back, and no operator has chosen to continue
+ * @param frozenSiteIds sites in a freeze window; no step there assigns the candidate
+ */
+public record Conditions(
+        long dataAgeMillis,
+        boolean advanceAllowed,
+        boolean paused,
+        boolean rollbackUnacknowledged,
+        Set<Integer> frozenSiteIds) {
+    static final long MAX_DATA_AGE_MILLIS = 5000;
+
+    boolean isDataFresh() {
+        return dataAgeMillis <= MAX_DATA_AGE_MILLIS;
+    }
+}

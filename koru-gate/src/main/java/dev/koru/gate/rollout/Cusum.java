@@ -1,0 +1,65 @@
+package dev.koru.gate.rollout;
+
+/**
+ * A CUSUM test (Page, 1954) of a Poisson rate against twice that rate: each event adds ln 2, and the score drains at the
+ * lower rate. It is drained lazily. Times are in seconds.
+ */
+final class Cusum {
+    static final double THRESHOLD = 12;
+    static final double EVENT_SCORE = Math.log(2);
+
+    private float score;
+    private float drainRate;
+    private int eventCount;
+    private double updatedSeconds;
+    private double startSeconds;
+
+    /** Drains up to {@code nowSeconds}, and returns whether the score is 0. */
+    boolean advanceTime(double nowSeconds) {
+        drainScore(drainRate * (nowSeconds - updatedSeconds));
+        updatedSeconds = nowSeconds;
+        return score == 0;
+    }
+
+    void addEvent(double nowSeconds) {
+        if (advanceTime(nowSeconds)) {
+            startSeconds = nowSeconds;
+            eventCount = 0;
+        }
+        score += (float) EVENT_SCORE;
+        eventCount++;
+    }
+
+    void drainScore(double amount) {
+        score = amount < score ? (float) (score - amount) : 0;
+    }
+
+    void resetScore() {
+        score = 0;
+    }
+
+    /** Drains at the previous rate first. Otherwise a fall in exposure would cause an alarm. */
+    void setDrainRate(double newDrainRate, double nowSeconds) {
+        advanceTime(nowSeconds);
+        drainRate = (float) newDrainRate;
+    }
+
+    double getDrainRate() {
+        return drainRate;
+    }
+
+    /** Returns the score at the last update, less a second's drain, because a summary brings a second's events at once. */
+    double getScore() {
+        return score - drainRate;
+    }
+
+    /** Returns the number of events since the score was last 0. */
+    int getEventCount() {
+        return eventCount;
+    }
+
+    /** Returns the time that those events cover. */
+    double getDurationSeconds() {
+        return updatedSeconds - startSeconds + 1;
+    }
+}

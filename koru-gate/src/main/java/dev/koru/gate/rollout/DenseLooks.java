@@ -1,0 +1,156 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.ErrorBudget;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.experiment.RankSample;
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.MetricDefinition;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The looks at dense metrics in a narrow stage: at growing intervals, one test of harm on everything since the switch, and
+ * one that the harm is within the limit. Wider stages have none, because their controls take over the work that the
+ * canaries lose, which exaggerates a tolerated loss.
+ */
+final class DenseLooks {
+    private static final double FIRST_LOOK_MILLIS = 10_000;
+    private static final double LOOK_GROWTH = 1.5;
+    private static final int LOOK_COUNT = 15;
+
+    /** With fewer canaries, a draw can hardly certify anything, and the estimate decides whether to probe. */
+    private static final int MIN_CERTIFIED_CANARY_COUNT = 8;
+
+    /** After this long, drift outweighs what further counting adds. */
+    private static final long CERTIFICATION_TIMEOUT_MILLIS = 300_000;
+
+    /** An early probe needs a change of this many standard deviations of a Poisson count. */
+    private static final double MIN_SUSPICIOUS_DEVIATION = 4;
+
+    private final RolloutContext context;
+    private final Set<Integer> passedMetrics = new TreeSet<>();
+    private @Nullable Origin lookedOrigin;
+    private int lookCount;
+
+    DenseLooks(RolloutContext context) {
+        this.context = context;
+    }
+
+    void runDueLooks() {
+        Experiment experiment = context.stage.getExperiment();
+        Origin origin = experiment.findDenseOrigin();
+        if (!Objects.equals(origin, lookedOrigin)) {
+            lookedOrigin = origin;
+            lookCount = 0;
+            passedMetrics.clear();
+        }
+        if (origin == null || !isLookDue(origin)) {
+            return;
+        }
+        while (isLookDue(origin)) {
+            lookCount++;
+        }
+        for (int metric : context.layout.listDenseMetrics()) {
+            if (experiment.getPeriod().hasCanaryBaseline(metric)) {
+                testHarm(experiment, origin, metric);
+                testLimit(experiment, origin, metric);
+            }
+        }
+    }
+
+    /** Starts the stage's counting, and saves which metrics have passed. */
+    void saveProgress() {
+        StageState stage = context.stage;
+        if (hasLooks() && stage.getExperiment().findDenseOrigin() == null) {
+            stage.getExperiment().awaitDenseOrigin(false);
+        }
+        if (!stage.getRecord().getPassedDenseMetricsList().containsAll(passedMetrics)) {
+            passedMetrics.addAll(stage.getRecord().getPassedDenseMetricsList());
+            stage.setRecord(
+                    stage.getRecord().toBuilder().clearPassedDenseMetrics().addAllPassedDenseMetrics(passedMetrics));
+        }
+    }
+
+    /** Returns the metrics for which the stage still waits. */
+    IntStream streamPendingMetrics() {
+        return Arrays.stream(context.layout.listDenseMetrics())
+                .filter(metric -> hasLooks()
+                        && !context.stage
+                                .getRecord()
+                                .getPassedDenseMetricsList()
+                                .contains(metric)
+                        && context.stage.getExperiment().getPeriod().hasCanaryBaseline(metric));
+    }
+
+    private boolean hasLooks() {
+        return context.stage.getSchedule().isNarrow()
+                && !context.stage.isSwapping()
+                && context.stage.getExperiment().isDrawn();
+    }
+
+    private boolean isLookDue(Origin origin) {
+        return lookCount < LOOK_COUNT
+                && (double) (context.getTimeMillis() - origin.getTimeMillis())
+                        >= FIRST_LOOK_MILLIS * Math.pow(LOOK_GROWTH, lookCount);
+    }
+
+    private void testHarm(Experiment experiment, Origin origin, int metric) {
+        double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(metric));
+        for (int scope : context.layout.listPooledScopes()) {
+            RankSample sample = new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(scope));
+            if (sample.hasEnoughEvents()
+                    && sample.computePValue(toleratedRatio, 1, createRandom(origin, scope, metric))
+                            <= context.budget.getLookLevel(context.stage.getIndex(), scope, metric) / LOOK_COUNT) {
+                context.alarms.raiseAlarm(Alarm.ofExperiment(Evidence.Rule.RULE_LOOK, scope, metric, experiment));
+                return;
+            }
+        }
+    }
+
+    private void testLimit(Experiment experiment, Origin origin, int metric) {
+        int fleet = context.layout.getFleetScope();
+        MetricDefinition definition = context.layout.getMetric(metric);
+        RankSample sample = new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(fleet));
+        boolean timedOut = context.getTimeMillis() - origin.getTimeMillis() >= CERTIFICATION_TIMEOUT_MILLIS;
+        if (!sample.hasEnoughEvents()) {
+            if (timedOut) {
+                passedMetrics.add(metric);
+            }
+            return;
+        }
+        double limit = Tolerances.getLimitRatio(definition, context.stage.getIndex() == 0);
+        double tolerated = Tolerances.getToleratedRatio(definition);
+        double ratio = sample.estimateRatio().orElse(1);
+        // 0 at the tolerated ratio, and 1 at the limit.
+        double severity = (ratio - tolerated) / (limit - tolerated);
+        boolean certifiable = sample.countCohorts(true) >= MIN_CERTIFIED_CANARY_COUNT;
+        boolean certified = certifiable
+                ? sample.computePValue(limit, -1, createRandom(origin, fleet, metric))
+                        <= ErrorBudget.CERTIFICATION_LEVEL / LOOK_COUNT
+                : severity < 1;
+        boolean clearlyWorse = severity > 1
+                && Math.abs(ratio - tolerated)
+                                * Math.sqrt(sample.describeArm(true).getExpectedCount())
+                        >= MIN_SUSPICIOUS_DEVIATION;
+        boolean suspected = certifiable
+                ? timedOut && !certified && !passedMetrics.contains(metric) && severity > 0.5
+                : clearlyWorse && (!timedOut || !passedMetrics.contains(metric));
+        if (suspected) {
+            context.alarms.raiseAlarm(new Alarm(Evidence.Rule.RULE_DETECTOR, fleet, metric, ratio, 1, experiment, ""));
+        }
+        // A probe holds the stage in place of this test. Without probes, a suspected metric keeps holding it.
+        if (suspected ? !context.layout.getSpec().getProbesOff() : certified || timedOut) {
+            passedMetrics.add(metric);
+        }
+    }
+
+    private RandomGenerator createRandom(Origin origin, int scope, int metric) {
+        return context.createLookRandom(origin.getTimeMillis() + lookCount, scope, metric);
+    }
+}

@@ -1,0 +1,163 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.design.ErrorBudget;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.experiment.Period;
+import dev.koru.gate.experiment.RankSample;
+import dev.koru.gate.experiment.Wealth;
+import dev.koru.gate.proto.BetRecord;
+import dev.koru.gate.proto.ProbeRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A probe of all dense metrics at once. It takes whole sites: among scattered cohorts, the few on the old model would take
+ * over the work of all their neighbors, and a tolerated loss would look large.
+ */
+final class DenseProbe extends Probe {
+    /** A probe adds sites until it has this many cohorts. */
+    static final int COHORT_COUNT = 100;
+
+    private static final long MIN_PERIOD_MILLIS = 10_000;
+    private static final long MAX_PERIOD_MILLIS = 80_000;
+
+    /** A period ends after this long even if it has too few events. */
+    private static final long EVENT_TIMEOUT_MILLIS = 600_000;
+
+    private static final int MAX_PERIOD_COUNT = 12;
+
+    /** With fewer cohorts, certification takes too many switches, and a lost bet on gross harm clears instead. */
+    private static final int MIN_CERTIFIED_COHORT_COUNT = 16;
+
+    /** Periods stay short while each gains this share of the evidence that a rollback needs. */
+    private static final double MIN_PROGRESS_PER_PERIOD = 0.025;
+
+    DenseProbe(RolloutContext context, int number, ProbeRecord.Builder state) {
+        super(context, number, state);
+    }
+
+    /** Returns those of {@code cohorts} that are at random whole sites. */
+    static int[] selectCohorts(Layout layout, int[] cohorts, RandomGenerator random) {
+        Map<Integer, List<Integer>> sites = Arrays.stream(cohorts)
+                .boxed()
+                .collect(Collectors.groupingBy(layout::getSite, TreeMap::new, Collectors.toList()));
+        List<Integer> selected = new ArrayList<>();
+        for (int site : Draw.shuffleValues(
+                sites.keySet().stream().mapToInt(Integer::intValue).toArray(), random)) {
+            if (selected.size() < COHORT_COUNT) {
+                selected.addAll(sites.getOrDefault(site, List.of()));
+            }
+        }
+        return selected.stream().mapToInt(Integer::intValue).sorted().toArray();
+    }
+
+    @Override
+    void startFirstPeriod(Decision decision) {
+        // The suspected metric comes first, so that it leads until there is evidence.
+        IntStream.concat(IntStream.of(state.getMetric()), Arrays.stream(context.layout.listDenseMetrics()))
+                .distinct()
+                .forEach(metric -> {
+                    state.addHarmTests(Wealth.createTest(state.getScope(), metric));
+                    int metricId = context.layout.getMetric(metric).getId();
+                    if ((state.getScheduled() || metric == state.getMetric())
+                            && streamCohorts()
+                                    .anyMatch(cohort -> context.observations
+                                                    .getCohort(cohort)
+                                                    .getSums()
+                                                    .getRecentDenominator(metricId)
+                                            > 0)) {
+                        state.addCertifications(Wealth.createTest(state.getScope(), metric));
+                    }
+                });
+        state.setLevel(state.getLevel() / state.getHarmTestsCount());
+        startPeriod(decision);
+    }
+
+    @Override
+    Period drawPeriod(int[] cohorts, RandomGenerator random) {
+        boolean gaining = getHarmProgress() >= MIN_PROGRESS_PER_PERIOD * state.getFinishedPeriodCount()
+                && state.getCohortsCount() < MIN_CERTIFIED_COHORT_COUNT;
+        long periodMillis = state.getScheduled() ? MAX_PERIOD_MILLIS : state.getPeriodMillis() * (gaining ? 1 : 2);
+        state.setPeriodMillis(Math.max(MIN_PERIOD_MILLIS, Math.min(MAX_PERIOD_MILLIS, periodMillis)));
+        Draw draw = Draw.drawShare(context.layout, cohorts, 0.5, random);
+        if (cohorts.length < MIN_CERTIFIED_COHORT_COUNT) {
+            // Neighbors in the order of sites show how large a change is ordinary.
+            draw = draw.addReferences(
+                    IntStream.range(Math.max(0, cohorts[0] - COHORT_COUNT / 2), context.layout.getCohortCount())
+                            .filter(cohort -> !context.assignments.isProbed(cohort))
+                            .limit(COHORT_COUNT));
+        }
+        return new Period(context.observations, context.baselines, context.baselines::getRate, draw);
+    }
+
+    @Override
+    boolean isActive(int cohort) {
+        return context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING) > 0;
+    }
+
+    @Override
+    boolean awaitPeriodEnd() {
+        experiment.awaitDenseOrigin(true);
+        Origin origin = experiment.findDenseOrigin();
+        if (origin == null || context.getTimeMillis() - origin.getTimeMillis() < state.getPeriodMillis()) {
+            return false;
+        }
+        if (state.getPeriodMillis() < EVENT_TIMEOUT_MILLIS
+                && !readSample(state.getMetric()).hasEnoughEvents()) {
+            state.setPeriodMillis(state.getPeriodMillis() * 3 / 2);
+            return false;
+        }
+        return true;
+    }
+
+    @Override
+    boolean scorePeriod(RandomGenerator random) {
+        for (int index = 0; index < state.getHarmTestsCount(); index++) {
+            BetRecord test = state.getHarmTests(index);
+            state.setHarmTests(
+                    index,
+                    scoreTest(
+                            test, Tolerances.getToleratedRatio(context.layout.getMetric(test.getMetric())), 1, random));
+        }
+        List<BetRecord> pending = state.getCertificationsList().stream()
+                .map(test -> scoreTest(
+                        test,
+                        Tolerances.getLimitRatio(
+                                context.layout.getMetric(test.getMetric()), context.stage.getIndex() == 0),
+                        -1,
+                        random))
+                .filter(test -> Wealth.computeProgress(test, ErrorBudget.CERTIFICATION_LEVEL) < 1)
+                .toList();
+        state.clearCertifications().addAllCertifications(pending);
+        int periodLimit =
+                state.getCohortsCount() < MIN_CERTIFIED_COHORT_COUNT ? MAX_PERIOD_COUNT / 3 : MAX_PERIOD_COUNT;
+        // Beyond the limit, a probe continues only while it keeps gaining evidence.
+        int extraPeriodCount = state.getFinishedPeriodCount() + 2 - periodLimit;
+        return pending.isEmpty()
+                || (extraPeriodCount > 0 && getHarmProgress() < MIN_PROGRESS_PER_PERIOD * extraPeriodCount);
+    }
+
+    private BetRecord scoreTest(BetRecord test, double ratio, int sign, RandomGenerator random) {
+        RankSample sample = readSample(test.getMetric());
+        return sample.hasEnoughEvents() ? Wealth.addPayoffs(test, sample.computePayoffs(ratio, sign, random)) : test;
+    }
+
+    private RankSample readSample(int metric) {
+        return new RankSample(
+                experiment.getPeriod(),
+                Objects.requireNonNull(experiment.findDenseOrigin()),
+                metric,
+                context.selectTested(context.layout.getFleetScope()));
+    }
+}

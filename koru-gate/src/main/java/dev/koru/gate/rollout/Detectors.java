@@ -1,0 +1,338 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.IncidentKind;
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.Tolerances;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Raises suspicions about unprobed cohorts on the candidate, per scope and incident metric. A fast test reacts to single
+ * events, and a slow one to windows. Both compare with baselines, so they can only start probes.
+ */
+final class Detectors {
+    static final long WINDOW_MILLIS = 240_000;
+
+    /** A rate may exceed its baseline by this factor. */
+    private static final double MARGIN = 1.2;
+
+    /** The fast test also tolerates this many times the rate of the scope's largest site, for a shock there. */
+    private static final double SHOCK_EXCESS = 4;
+
+    private static final double SLOW_RATIO = 3;
+    private static final double SLOW_EVENT_SCORE = Math.log(SLOW_RATIO);
+
+    /** A site or pooled scope needs five windows for a slow alarm, so that a shock passes first. */
+    private static final double MAX_WINDOW_SCORE = Cusum.THRESHOLD / 4.999;
+
+    private static final double MAX_IGNORED_WORKING_CHANGE = 0.15;
+
+    private static final class Detector {
+        final Cusum fast = new Cusum();
+
+        /** Expected events per second. */
+        double rate;
+
+        float largestSiteRate;
+        int windowCount;
+        float windowExpectedCount;
+        float slowScore;
+        float slowObservedCount;
+        float slowExpectedCount;
+
+        void resetScores() {
+            fast.resetScore();
+            slowScore = 0;
+            slowObservedCount = 0;
+            slowExpectedCount = 0;
+        }
+    }
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final GrossHarmRule grossHarm;
+    private final int metricCount;
+    private final Detector[] detectors;
+    private final Set<Integer> fastAlarms = new TreeSet<>();
+    private final double[] toleratedRatios;
+
+    // By cohort: its robots in the rates, whether the detectors see it, and its working time in this window.
+    private final int[] workingCounts;
+    private final boolean[] watched;
+    private final double[] readCandidateSeconds;
+    private final double[] windowSeconds;
+
+    Detectors(RolloutContext context, GrossHarmRule grossHarm) {
+        this.context = context;
+        this.grossHarm = grossHarm;
+        layout = context.layout;
+        metricCount = layout.getIncidentMetricCount();
+        detectors = IntStream.range(0, layout.getScopeCount() * metricCount)
+                .mapToObj(index -> new Detector())
+                .toArray(Detector[]::new);
+        toleratedRatios = layout.getSpec().getMetricsList().stream()
+                .mapToDouble(Tolerances::getToleratedRatio)
+                .toArray();
+        workingCounts = new int[layout.getCohortCount()];
+        watched = new boolean[workingCounts.length];
+        readCandidateSeconds = new double[workingCounts.length];
+        windowSeconds = new double[workingCounts.length];
+    }
+
+    /** Adds an event that occurred on the candidate, outside a washout. */
+    void addEvent(int cohort, int metric, IncidentKind kind) {
+        if (kind == IncidentKind.TIMELY && context.assignments.isOnCandidate(cohort)) {
+            grossHarm.addCandidateEvent(cohort, metric);
+        }
+        if (!watched[cohort]) {
+            return;
+        }
+        if (kind.isCounted()) {
+            for (int scope : layout.getScopes(cohort)) {
+                addScopeEvent(scope, metric, kind == IncidentKind.TIMELY);
+            }
+        } else if (kind == IncidentKind.RECOUNT && !context.offsets.isActive(cohort)) {
+            addScopeEvent(cohort, metric, true);
+        }
+    }
+
+    void addBacklog(int cohort, double workingSeconds) {
+        for (int metric = 0; metric < metricCount; metric++) {
+            double expectedCount = getRobotRate(metric, cohort) * workingSeconds;
+            grossHarm.addBacklog(cohort, metric, expectedCount);
+            for (int scope : watched[cohort] ? layout.getScopes(cohort) : new int[0]) {
+                Detector detector = getDetector(scope, metric);
+                detector.fast.drainScore(expectedCount
+                        * (detector.rate > 0 ? detector.fast.getDrainRate() / detector.rate : MARGIN + SHOCK_EXCESS));
+            }
+        }
+    }
+
+    void checkWorkingCount(int cohort) {
+        if (context.assignments.isOnCandidate(cohort)
+                && Math.abs(context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING)
+                                - workingCounts[cohort])
+                        > MAX_IGNORED_WORKING_CHANGE * workingCounts[cohort]) {
+            updateCohort(cohort);
+        }
+    }
+
+    /** Recomputes the rates after a change in the cohort's assignment, offsets or working robots. */
+    void updateCohort(int cohort) {
+        double previousRate = getDetector(cohort, 0).rate;
+        updateRates(cohort);
+        boolean grew = getDetector(cohort, 0).rate > previousRate
+                && (previousRate == 0 || context.assignments.getMillisSinceSwitch(cohort) < WINDOW_MILLIS);
+        int[] scopes = layout.getScopes(cohort);
+        for (int position = 0; position < scopes.length; position++) {
+            if (grew && position >= Layout.FIRST_POOLED_POSITION) {
+                raiseLargestSiteRates(layout.getSite(cohort), scopes[position], position);
+            }
+            updateDrainRates(scopes[position]);
+        }
+    }
+
+    /** Recomputes all rates. */
+    void updateAllCohorts() {
+        layout.streamCohorts().forEach(this::updateRates);
+        for (int index = layout.getFirstPooledScope() * metricCount; index < detectors.length; index++) {
+            detectors[index].largestSiteRate = 0;
+        }
+        int[] lastSites = new int[layout.getScopeCount() - layout.getFirstPooledScope()];
+        for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
+            int[] scopes = layout.getScopes(cohort);
+            for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+                if (lastSites[scopes[position] - layout.getFirstPooledScope()] != layout.getSite(cohort)) {
+                    lastSites[scopes[position] - layout.getFirstPooledScope()] = layout.getSite(cohort);
+                    raiseLargestSiteRates(layout.getSite(cohort), scopes[position], position);
+                }
+            }
+        }
+        IntStream.range(0, layout.getScopeCount()).forEach(this::updateDrainRates);
+    }
+
+    /** Raises the fast alarms that still stand, now that the working time that came with their events has drained. */
+    void confirmFastAlarms() {
+        if (fastAlarms.isEmpty()) {
+            return;
+        }
+        for (int index : fastAlarms) {
+            Detector detector = detectors[index];
+            int scope = index / metricCount;
+            int metric = index % metricCount;
+            // A pooled probe would remove the data of the gross harm rule, so it waits while that is close to a
+            // decision.
+            if (detector.fast.getScore() >= Cusum.THRESHOLD
+                    && !(layout.isPooled(scope) && grossHarm.isClose(scope, metric))) {
+                raiseSuspicion(
+                        scope,
+                        metric,
+                        detector.fast.getEventCount(),
+                        detector.rate * detector.fast.getDurationSeconds());
+            }
+        }
+        fastAlarms.clear();
+    }
+
+    void finishWindow() {
+        for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
+            readWorkingTime(cohort);
+            for (int metric = 0; metric < metricCount && windowSeconds[cohort] > 0; metric++) {
+                float expectedCount = (float) (getRobotRate(metric, cohort) * windowSeconds[cohort]);
+                for (int scope : layout.getScopes(cohort)) {
+                    getDetector(scope, metric).windowExpectedCount += expectedCount;
+                }
+            }
+            windowSeconds[cohort] = 0;
+        }
+        // Cohorts come before their sites, whose windows they read.
+        for (int scope = 0; scope < layout.getScopeCount(); scope++) {
+            for (int metric = 0; metric < metricCount; metric++) {
+                finishSlowWindow(scope, metric);
+            }
+        }
+    }
+
+    /** Forgets the evidence of every scope of which {@code probedCohorts} are half or more. */
+    void resetCoveredScopes(List<Integer> probedCohorts) {
+        Map<Integer, Integer> probedCounts = new HashMap<>();
+        probedCohorts.forEach(cohort ->
+                Arrays.stream(layout.getScopes(cohort)).forEach(scope -> probedCounts.merge(scope, 1, Integer::sum)));
+        probedCounts.forEach((scope, count) -> {
+            for (int metric = 0; metric < metricCount && 2 * count >= layout.getMembers(scope).length; metric++) {
+                resetScores(scope, metric);
+            }
+        });
+    }
+
+    void resetScores(int scope, int metric) {
+        getDetector(scope, metric).resetScores();
+    }
+
+    private Detector getDetector(int scope, int metric) {
+        return detectors[scope * metricCount + metric];
+    }
+
+    private double getRobotRate(int metric, int cohort) {
+        return context.offsets.getRate(metric, cohort) * toleratedRatios[metric];
+    }
+
+    private void addScopeEvent(int scope, int metric, boolean timely) {
+        Detector detector = getDetector(scope, metric);
+        detector.windowCount++;
+        if (timely) {
+            detector.fast.addEvent(context.getTimeSeconds());
+            if (detector.fast.getScore() >= Cusum.THRESHOLD) {
+                fastAlarms.add(scope * metricCount + metric);
+            }
+        }
+    }
+
+    private void readWorkingTime(int cohort) {
+        double seconds = context.observations.getCandidate(cohort).getWorkingSeconds();
+        windowSeconds[cohort] += watched[cohort] ? seconds - readCandidateSeconds[cohort] : 0;
+        readCandidateSeconds[cohort] = seconds;
+    }
+
+    private void updateRates(int cohort) {
+        readWorkingTime(cohort);
+        boolean onCandidate = context.assignments.isOnCandidate(cohort);
+        workingCounts[cohort] =
+                onCandidate ? context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING) : 0;
+        watched[cohort] = onCandidate
+                && !context.assignments.isProbed(cohort)
+                && (workingCounts[cohort] > 0
+                        || context.observations.getCohort(cohort).isKnown());
+        for (int metric = 0; metric < metricCount; metric++) {
+            double rate = getRobotRate(metric, cohort) * workingCounts[cohort];
+            grossHarm.setRate(cohort, metric, rate);
+            double change = (watched[cohort] ? rate : 0) - getDetector(cohort, metric).rate;
+            if (change != 0) {
+                for (int scope : layout.getScopes(cohort)) {
+                    getDetector(scope, metric).rate += change;
+                }
+            }
+        }
+    }
+
+    private void raiseLargestSiteRates(int site, int pooledScope, int position) {
+        for (int metric = 0; metric < metricCount; metric++) {
+            double siteRate = 0;
+            for (int cohort : layout.getMembers(site)) {
+                siteRate += layout.getScopes(cohort)[position] == pooledScope ? getDetector(cohort, metric).rate : 0;
+            }
+            Detector detector = getDetector(pooledScope, metric);
+            detector.largestSiteRate = Math.max(detector.largestSiteRate, (float) siteRate);
+        }
+    }
+
+    private void updateDrainRates(int scope) {
+        for (int metric = 0; metric < metricCount; metric++) {
+            Detector detector = getDetector(scope, metric);
+            double shockRate = layout.isPooled(scope) && detector.largestSiteRate < detector.rate
+                    ? detector.largestSiteRate
+                    : detector.rate;
+            detector.fast.setDrainRate(
+                    detector.rate > 0 ? MARGIN * detector.rate + SHOCK_EXCESS * shockRate : 0,
+                    context.getTimeSeconds());
+        }
+    }
+
+    /** A CUSUM for {@link #SLOW_RATIO}. A cohort is compared with its site, so that a shock there cancels out. */
+    private void finishSlowWindow(int scope, int metric) {
+        Detector detector = getDetector(scope, metric);
+        int count = detector.windowCount;
+        float expectedCount = detector.windowExpectedCount;
+        detector.windowCount = 0;
+        detector.windowExpectedCount = 0;
+        if (count == 0 && detector.slowScore == 0) {
+            return;
+        }
+        double cost = (SLOW_RATIO - 1) * MARGIN * expectedCount;
+        double gain = Math.min(MAX_WINDOW_SCORE, count * SLOW_EVENT_SCORE - cost);
+        if (layout.isCohort(scope)) {
+            Detector site = getDetector(layout.getSite(scope), metric);
+            gain = count * SLOW_EVENT_SCORE
+                    - (site.windowCount == 0
+                            ? 0
+                            : site.windowCount * Math.log(1 + cost / (site.windowExpectedCount + 1e-9)));
+        }
+        detector.slowScore = (float) Math.max(0, detector.slowScore + gain);
+        detector.slowObservedCount = detector.slowScore > 0 ? detector.slowObservedCount + count : 0;
+        detector.slowExpectedCount = detector.slowScore > 0 ? detector.slowExpectedCount + expectedCount : 0;
+        if (detector.slowScore >= Cusum.THRESHOLD && count > 0) {
+            raiseSuspicion(scope, metric, detector.slowObservedCount, detector.slowExpectedCount);
+        }
+    }
+
+    /** Suspects one cohort of the scope instead, if it explains the rise better. */
+    private void raiseSuspicion(int scope, int metric, double observedCount, double expectedCount) {
+        // Robots that halt for good have events but no working time.
+        Alarm best = Alarm.ofSuspicion(scope, metric, observedCount, Math.max(expectedCount, 1e-3));
+        if (best.getStrength() == 0) {
+            return;
+        }
+        for (int cohort : layout.getMembers(scope)) {
+            Detector detector = getDetector(cohort, metric);
+            readWorkingTime(cohort);
+            double cohortCount = detector.slowObservedCount + detector.windowCount;
+            double cohortExpectedCount = detector.slowExpectedCount
+                    + detector.windowExpectedCount
+                    + getRobotRate(metric, cohort) * windowSeconds[cohort];
+            if (watched[cohort] && Alarm.computeStrength(cohortCount, cohortExpectedCount) > best.getStrength()) {
+                best = Alarm.ofSuspicion(cohort, metric, cohortCount, cohortExpectedCount);
+            }
+        }
+        if (best.scope() != scope) {
+            resetScores(scope, metric);
+        }
+        getDetector(scope, metric).fast.resetScore();
+        context.alarms.raiseAlarm(best);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.Layout;
+import java.util.Arrays;
+
+/** The latest events of each incident metric, by arrival. Each replica keeps its own; the oldest give way when it is full. */
+final class EventLog {
+    static final int ON_CANDIDATE = 1;
+    static final int COUNTED = 2;
+    static final int IN_WASHOUT = 4;
+
+    private static final int FLAG_BIT_COUNT = 3;
+    private static final int COHORT_BIT_COUNT = 21;
+    private static final int TIME_SHIFT = FLAG_BIT_COUNT + COHORT_BIT_COUNT;
+    private static final int INITIAL_CAPACITY = 64;
+    private static final int EVENTS_PER_COHORT = 128;
+    private static final int MIN_CAPACITY_LIMIT = 1 << 13;
+    private static final int MAX_CAPACITY_LIMIT = 1 << 20;
+
+    /** Receives events, newest first. */
+    interface Visitor {
+        void visitEvent(long timeMillis, int cohort, int flags);
+    }
+
+    private final long startMillis;
+    private final int capacityLimit;
+    private final long[][] rings;
+    private final long[] eventCounts;
+
+    EventLog(Layout layout, long startMillis) {
+        this.startMillis = startMillis;
+        capacityLimit =
+                Math.max(MIN_CAPACITY_LIMIT, Math.min(MAX_CAPACITY_LIMIT, EVENTS_PER_COHORT * layout.getCohortCount()));
+        rings = new long[layout.getIncidentMetricCount()][INITIAL_CAPACITY];
+        eventCounts = new long[rings.length];
+    }
+
+    void addEvent(int metric, long timeMillis, int cohort, int flags) {
+        long[] ring = rings[metric];
+        if (eventCounts[metric] == ring.length && 2 * ring.length <= capacityLimit) {
+            ring = Arrays.copyOf(ring, 2 * ring.length);
+            rings[metric] = ring;
+        }
+        ring[(int) eventCounts[metric]++ & (ring.length - 1)] =
+                ((timeMillis - startMillis) << TIME_SHIFT) | ((long) cohort << FLAG_BIT_COUNT) | flags;
+    }
+
+    /** Returns the time from which the log has every event of {@code metric}. */
+    long getCompleteSinceMillis(int metric) {
+        long[] ring = rings[metric];
+        return eventCounts[metric] <= ring.length
+                ? startMillis
+                : startMillis + (ring[(int) eventCounts[metric] & (ring.length - 1)] >>> TIME_SHIFT) + 1;
+    }
+
+    void visitEvents(int metric, long sinceMillis, Visitor visitor) {
+        long[] ring = rings[metric];
+        for (long index = eventCounts[metric] - 1; index >= Math.max(0, eventCounts[metric] - ring.length); index--) {
+            long entry = ring[(int) index & (ring.length - 1)];
+            long timeMillis = startMillis + (entry >>> TIME_SHIFT);
+            if (timeMillis < sinceMillis) {
+                return;
+            }
+            visitor.visitEvent(
+                    timeMillis,
+                    (int) (entry >>> FLAG_BIT_COUNT) & ((1 << COHORT_BIT_COUNT) - 1),
+                    (int) entry & ((1 << FLAG_BIT_COUNT) - 1));
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.StageSchedule;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.Observations.Field;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.experiment.RankSample;
+import dev.koru.protocol.wire.Evidence;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a scope and metric for operators. No decision depends on these figures. */
+final class EvidenceBuilder {
+    static final int MAX_WORST_COUNT = 5;
+
+    /** The 99.5th percentile of the standard normal distribution. */
+    private static final double INTERVAL_DEVIATIONS = 2.576;
+
+    /** Controls with fewer expected events say less than the baseline does. */
+    private static final double MIN_CONTROL_EVENT_COUNT = 3;
+
+    private static final long WARM_UP_HINT_MILLIS = 60_000;
+
+    private final RolloutContext context;
+    private final Layout layout;
+
+    EvidenceBuilder(RolloutContext context) {
+        this.context = context;
+        layout = context.layout;
+    }
+
+    /** Returns the level of the controls against their baseline, or 1 if they have too few events. */
+    static double computeControlLevel(double observedCount, double expectedCount) {
+        return expectedCount < MIN_CONTROL_EVENT_COUNT ? 1 : Math.max(0.5, observedCount) / expectedCount;
+    }
+
+    Evidence describeAlarm(Alarm alarm) {
+        Evidence.Builder evidence = describeTest(alarm.scope(), alarm.metric(), alarm.experiment(), true)
+                .setRule(alarm.rule())
+                .setHarmProgress(alarm.isSuspicion() ? 0 : 1);
+        if (layout.isDense(alarm.metric()) && !evidence.hasRatio() && alarm.getRatio() != 1) {
+            evidence.setRatio(alarm.getRatio());
+        }
+        if (!alarm.note().isEmpty()) {
+            evidence.addNotes(alarm.note());
+        }
+        long hintMillis = WARM_UP_HINT_MILLIS + layout.getSpec().getWarmUpMillis();
+        if (!alarm.isSuspicion()
+                && !layout.isAvailability(alarm.metric())
+                && Arrays.stream(layout.getMembers(alarm.scope()))
+                                .filter(context.assignments::isOnCandidate)
+                                .map(cohort -> context.assignments.getMillisSinceSwitch(cohort) <= hintMillis ? 1 : -1)
+                                .sum()
+                        > 0) {
+            evidence.addNotes(
+                    "The robots had switched less than a minute before. If the model is only worse while it warms up, declare warm_up_seconds.");
+        }
+        return evidence.build();
+    }
+
+    /**
+     * Returns one row.
+     *
+     * @param experiment the arms of a dense metric; an incident metric has all events of the stage, by model
+     * @param detailed whether to add the onset, the worst scopes and the series
+     */
+    Evidence.Builder describeTest(int scope, int metric, @Nullable Experiment experiment, boolean detailed) {
+        Evidence.Builder evidence = Evidence.newBuilder()
+                .setScope(layout.describeScope(scope))
+                .setMetricId(layout.getMetric(metric).getId())
+                .setMetricName(layout.getMetric(metric).getName());
+        if (!layout.isDense(metric)) {
+            // A cohort's controls are at its site.
+            int controlScope = layout.isCohort(scope) ? layout.getSite(scope) : scope;
+            addRatio(evidence.setCanary(describeArm(scope, metric, true))
+                    .setControl(describeArm(controlScope, metric, false)));
+            if (detailed) {
+                new IncidentTimeline(context, scope, controlScope, metric).addDetails(evidence);
+            }
+            return evidence;
+        }
+        Origin origin = experiment == null ? null : experiment.findDenseOrigin();
+        if (experiment != null && origin != null) {
+            RankSample sample = new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(scope));
+            evidence.setCanary(sample.describeArm(true)).setControl(sample.describeArm(false));
+            sample.estimateRatio().ifPresent(evidence::setRatio);
+            if (detailed) {
+                ToDoubleFunction<Evidence.Contribution> harm =
+                        contribution -> Tolerances.getHarmSign(layout.getMetric(metric)) * contribution.getRatio();
+                evidence.addAllWorstSites(selectWorst(sample.listContributions(layout::getSite), harm))
+                        .addAllWorstCohorts(selectWorst(sample.listContributions(cohort -> cohort), harm));
+            }
+        }
+        return evidence;
+    }
+
+    static List<Evidence.Contribution> selectWorst(
+            List<Evidence.Contribution> contributions, ToDoubleFunction<Evidence.Contribution> harm) {
+        return contributions.stream()
+                .sorted(Comparator.comparingDouble(harm).reversed())
+                .limit(MAX_WORST_COUNT)
+                .toList();
+    }
+
+    private Evidence.Arm describeArm(int scope, int metric, boolean candidate) {
+        Origin origin = context.stage.getOrigin();
+        double eventCount = 0;
+        double rawCount = 0;
+        double workingSeconds = 0;
+        double expectedCount = 0;
+        for (int cohort : layout.getMembers(scope)) {
+            if (candidate || !context.assignments.isExcluded(cohort)) {
+                double seconds =
+                        selectPart(origin.getWorkingSeconds(cohort), origin.getCandidateSeconds(cohort), candidate);
+                eventCount += selectPart(
+                        origin.getIncrease(Field.COUNTED, metric, cohort),
+                        origin.getIncrease(Field.CANDIDATE_COUNTED, metric, cohort),
+                        candidate);
+                rawCount += selectPart(
+                        origin.getIncrease(Field.RAW, metric, cohort),
+                        origin.getIncrease(Field.CANDIDATE_RAW, metric, cohort),
+                        candidate);
+                workingSeconds += seconds;
+                expectedCount += context.baselines.getRate(metric, cohort) * seconds;
+            }
+        }
+        return Evidence.Arm.newBuilder()
+                .setEventCount(Math.round(eventCount))
+                .setRawEventCount(Math.round(rawCount))
+                .setWorkingSeconds(workingSeconds)
+                .setExpectedCount(expectedCount)
+                .build();
+    }
+
+    private static double selectPart(double total, double candidatePart, boolean candidate) {
+        return candidate ? candidatePart : Math.max(0, total - candidatePart);
+    }
+
+    private static void addRatio(Evidence.Builder evidence) {
+        Evidence.Arm canary = evidence.getCanary();
+        Evidence.Arm control = evidence.getControl();
+        if (canary.getExpectedCount() > 0) {
+            double count = (double) canary.getEventCount();
+            double expectedCount = canary.getExpectedCount()
+                    * computeControlLevel((double) control.getEventCount(), control.getExpectedCount());
+            double variance = 1 / (count + 0.5)
+                    + (control.getExpectedCount() < MIN_CONTROL_EVENT_COUNT
+                            ? StageSchedule.DRIFT_VARIANCE
+                            : 1 / ((double) control.getEventCount() + 0.5));
+            double factor = Math.exp(INTERVAL_DEVIATIONS * Math.sqrt(variance));
+            evidence.setRatio(count / expectedCount)
+                    .setRatioLowerBound(count / expectedCount / factor)
+                    .setRatioUpperBound(Math.max(0.5, count) / expectedCount * factor);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Observations;
+import dev.koru.gate.experiment.Observations.Field;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.experiment.Period;
+import dev.koru.gate.proto.PeriodRecord;
+import dev.koru.gate.proto.TotalsRecord;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of one period: its draw, and the origins from which it counts. Counting starts once the robots have
+ * been seen to switch and a washout has passed, so it follows the fleet's real switch times.
+ */
+final class Experiment {
+    private static final double DENSE_SWITCHED_SHARE = 0.98;
+
+    /** Sums are published this much later at most, and those from before a switch must not follow the origin. */
+    private static final long SUM_DELAY_MILLIS = 2000;
+
+    /** After this long, some robots may never switch, and half of them suffice. */
+    private static final long STRAGGLER_TIMEOUT_MILLIS = 120_000;
+
+    /** After this long, a period that must end counts whether or not its robots have switched. */
+    private static final long SWITCH_TIMEOUT_MILLIS = 600_000;
+
+    /** One origin, and the wait for it. */
+    private final class Start {
+        final String key;
+        final Field[] fields;
+
+        @Nullable
+        Origin origin;
+
+        long switchedMillis = Long.MAX_VALUE;
+
+        Start(String key, Field... fields) {
+            this.key = key + Gate.ORIGIN_KEY_SUFFIX;
+            this.fields = fields;
+        }
+
+        void awaitOrigin(BooleanSupplier switched, long washoutMillis) {
+            if (period == null || origin != null) {
+                return;
+            }
+            if (switchedMillis == Long.MAX_VALUE && switched.getAsBoolean()) {
+                switchedMillis = observations.getTimeMillis();
+            }
+            if (observations.getTimeMillis() - washoutMillis >= switchedMillis) {
+                origin = new Origin(observations, getPeriod().getDraw().getCohorts(), fields);
+                records.writeRecord(key, origin.toRecord());
+            }
+        }
+
+        void readOrigin() {
+            switchedMillis = Long.MAX_VALUE;
+            origin = records.readRecord(key, TotalsRecord.parser())
+                    .filter(record -> period != null && record.getTimeMillis() >= period.getDrawMillis())
+                    .map(record ->
+                            new Origin(observations, getPeriod().getDraw().getCohorts(), record))
+                    .orElse(null);
+        }
+    }
+
+    private final String periodKey;
+    private final Observations observations;
+    private final Records records;
+    private final Start incidentStart;
+    private final Start denseStart;
+    private @Nullable Period period;
+
+    Experiment(String key, Observations observations, Records records) {
+        periodKey = key + "/period";
+        this.observations = observations;
+        this.records = records;
+        incidentStart = new Start(
+                key + "/incidents",
+                Field.COUNTED,
+                Field.CANDIDATE_COUNTED,
+                Field.DEBOUNCED,
+                Field.RECOUNTED,
+                Field.DENOMINATOR);
+        denseStart = new Start(key + "/sums", Field.NUMERATOR, Field.DENOMINATOR);
+    }
+
+    boolean isDrawn() {
+        return period != null;
+    }
+
+    Period getPeriod() {
+        return Objects.requireNonNull(period, "No period is drawn");
+    }
+
+    @Nullable
+    Origin findOrigin() {
+        return incidentStart.origin;
+    }
+
+    @Nullable
+    Origin findDenseOrigin() {
+        return denseStart.origin;
+    }
+
+    void startPeriod(Period newPeriod) {
+        endPeriod();
+        period = newPeriod;
+        records.writeRecord(periodKey, newPeriod.toRecord());
+    }
+
+    void endPeriod() {
+        period = null;
+        records.removeRecord(periodKey);
+        for (Start start : List.of(incidentStart, denseStart)) {
+            records.removeRecord(start.key);
+            start.readOrigin();
+        }
+    }
+
+    /**
+     * Starts to count incidents {@code washoutMillis} after {@code switchedShare} of each arm's robots run its model.
+     *
+     * @param mustEnd whether to start after a timeout even if they never do
+     */
+    void awaitOrigin(double switchedShare, long washoutMillis, boolean mustEnd) {
+        incidentStart.awaitOrigin(
+                () -> switchedShare == 0 || hasSwitched(switchedShare, RobotGauge.WORKING, mustEnd), washoutMillis);
+    }
+
+    /** The same for sums. A switch interrupts work, so nearly every robot must have finished it. */
+    void awaitDenseOrigin(boolean mustEnd) {
+        denseStart.awaitOrigin(
+                () -> hasSwitched(DENSE_SWITCHED_SHARE, RobotGauge.REPORTING, mustEnd),
+                SUM_DELAY_MILLIS + observations.getLayout().getSpec().getWarmUpMillis());
+    }
+
+    /** Reads those of its records whose key passes {@code changed}. */
+    void readRecords(Predicate<String> changed) {
+        boolean redrawn = changed.test(periodKey);
+        if (redrawn) {
+            period = records.readRecord(periodKey, PeriodRecord.parser())
+                    .map(record -> new Period(observations.getLayout(), record))
+                    .orElse(null);
+        }
+        Stream.of(incidentStart, denseStart)
+                .filter(start -> redrawn || changed.test(start.key))
+                .forEach(Start::readOrigin);
+    }
+
+    private boolean hasSwitched(double share, RobotGauge gauge, boolean mustEnd) {
+        Draw draw = getPeriod().getDraw();
+        long elapsedMillis = observations.getTimeMillis() - getPeriod().getDrawMillis();
+        if (mustEnd && elapsedMillis >= SWITCH_TIMEOUT_MILLIS) {
+            return true;
+        }
+        int[] robotCounts = new int[2];
+        int[] candidateCounts = new int[2];
+        for (int row = 0; row < draw.getDrawnCount(); row++) {
+            int arm = draw.isCanary(row) ? 1 : 0;
+            robotCounts[arm] += observations.getCohort(draw.getCohorts()[row]).getRobotCount(gauge);
+            candidateCounts[arm] +=
+                    observations.getCandidate(draw.getCohorts()[row]).getRobotCount(gauge);
+        }
+        double requiredShare = elapsedMillis < STRAGGLER_TIMEOUT_MILLIS ? share : Math.min(share, 0.5);
+        return (mustEnd || candidateCounts[1] > 0)
+                && candidateCounts[1] >= requiredShare * robotCounts[1]
+                && robotCounts[0] - candidateCounts[0] >= requiredShare * robotCounts[0];
+    }
+}

@@ -1,0 +1,316 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.FleetCounts;
+import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.GatePlan;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.GateHold;
+import dev.koru.protocol.wire.GateStep;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The gate of one rollout, from its first draw to the end of its watch.
+ *
+ * <p>Every controller replica has one, on the thread that owns its {@link FleetCounts}. All replicas run the tests, so a
+ * new leader has the evidence already. Only the leader turns them into steps. Draws, the counts from which they start and
+ * the spent error budget are in the steps' records; a restart of all replicas loses only the short windows in progress.
+ *
+ * <p>Times are milliseconds on one clock that all replicas share roughly. A clock error changes when tests run, but not
+ * their levels, and a stage passes only on working time that robots reported.
+ */
+public final class Gate implements AutoCloseable {
+    /** Operators are paged if most robots still lack the candidate this long after its stage began. */
+    private static final long ACTIVATION_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
+
+    static final String ORIGIN_KEY_SUFFIX = "/origin";
+
+    private static final long MIN_CHECK_INTERVAL_MILLIS = 250;
+    private static final long MAX_CHECK_INTERVAL_MILLIS = 10_000;
+
+    private final FleetCounts counts;
+    private final RolloutContext context;
+    private final StageState stage;
+    private final Monitors monitors;
+    private final EvidenceBuilder evidence;
+    private final Probes probes;
+    private final Stages stages;
+    private final StageTests stageTests;
+    private SavedRollout saved = SavedRollout.createInitial();
+    private boolean stepPending;
+    private boolean ended;
+    private long nextAdvanceCheckMillis;
+    private long nextPageCheckMillis;
+
+    /**
+     * Creates the gate of a rollout that has not started, and subscribes it to {@code counts}.
+     *
+     * @throws IllegalArgumentException if {@code plan} has another format version
+     */
+    public Gate(GatePlan plan, FleetCounts counts, long nowMillis) {
+        this.counts = counts;
+        counts.advanceTime(nowMillis);
+        context = new RolloutContext(plan, counts);
+        stage = context.stage;
+        monitors = new Monitors(context);
+        evidence = new EvidenceBuilder(context);
+        probes = new Probes(context, monitors.detectors, evidence);
+        stages = new Stages(context, probes);
+        stageTests = new StageTests(context, probes);
+        context.layout
+                .streamCohorts()
+                .forEach(cohort -> context.observations.getCohort(cohort).subscribe(monitors, cohort));
+    }
+
+    /** Returns whether a record holds cumulative counts, which have a meaning only for the partitions that they came from. */
+    public static boolean isOriginKey(String key) {
+        return key.endsWith(ORIGIN_KEY_SUFFIX);
+    }
+
+    /**
+     * Adopts the committed state. Call it after each commit that changes the rollout, and once a step has been refused or
+     * its outcome is unknown. It costs time in proportion to the cohorts, and parses only the records that changed.
+     */
+    public void restore(SavedRollout newSaved, long nowMillis) {
+        counts.advanceTime(nowMillis);
+        saved = newSaved;
+        stepPending = false;
+        Set<String> changedKeys = context.records.replaceRecords(saved.records());
+        ended = Decision.readNotices(context.records).getEnded();
+        monitors.learner.restore(changedKeys);
+        context.offsets.restore(changedKeys);
+        stage.restore(changedKeys);
+        context.assignments.restore(saved, changedKeys);
+        probes.restore(changedKeys);
+        monitors.criticalEvents.forEach(events -> events.restore(changedKeys));
+    }
+
+    /** Runs the tests that are due, as a follower. Call it about every 50 ms. */
+    public void observe(long nowMillis) {
+        counts.advanceTime(nowMillis);
+        if (!ended) {
+            monitors.runDueChecks();
+        }
+    }
+
+    /**
+     * Does the same as the leader, and returns a step if there is anything to save. After a step, it returns none until
+     * {@link #restore} has been called. Stale data can roll back or start a probe, but never advances or clears.
+     *
+     * @param seed fresh randomness for the draws that the step may hold
+     */
+    public Optional<GateStep> decide(long nowMillis, Conditions conditions, long seed) {
+        observe(nowMillis);
+        if (stepPending || ended || saved.stageIndex() < 0) {
+            return Optional.empty();
+        }
+        Decision decision = new Decision(context, evidence, conditions, seed);
+        actOnAlarms(decision);
+        if (conditions.isDataFresh() && !decision.isFinal()) {
+            adoptSavedStage();
+            probes.advanceProbes(decision);
+            if (!decision.isFinal()) {
+                advanceStage(decision);
+            }
+        }
+        Optional<GateStep> step = decision.buildStep(saved.stepCount());
+        stepPending = step.isPresent();
+        return step;
+    }
+
+    /**
+     * Returns the step that begins the next stage, or promotes from the last, whatever the holds. On a new gate that is the
+     * first stage, which the plan's seed draws. The gate itself changes only when the step is restored.
+     *
+     * @throws IllegalStateException if the rollout has been promoted
+     */
+    public GateStep forceAdvance(long nowMillis, Conditions conditions, long seed) {
+        if (saved.promoted()) {
+            throw new IllegalStateException("The rollout has been promoted, so it has no next stage");
+        }
+        restore(saved, nowMillis);
+        Decision decision = new Decision(context, evidence, conditions, seed);
+        monitors.criticalEvents.forEach(CriticalEvents::readChangedCohorts);
+        adoptSavedStage();
+        leaveStage(decision);
+        GateStep step = decision.buildStep(saved.stepCount()).orElseThrow();
+        restore(saved, nowMillis);
+        return step;
+    }
+
+    /**
+     * Returns the rollbacks that {@link #decide} would make for the alarms raised since {@code sinceMillis} on which no step
+     * of this replica has acted, and for saved critical events. It changes nothing, and also works on a follower.
+     */
+    public List<GateStep.Rollback> listRollbacks(long sinceMillis) {
+        if (ended || context.layout.getSpec().getShadow()) {
+            return List.of();
+        }
+        List<GateStep.Rollback> rollbacks = new ArrayList<>();
+        monitors.criticalEvents.forEach(events -> events.findEvidence()
+                .ifPresent(found -> rollbacks.add(
+                        GateStep.Rollback.newBuilder().setEvidence(found).build())));
+        for (Alarm alarm : context.alarms.listAlarms(sinceMillis)) {
+            if (!alarm.isSuspicion()
+                    && context.streamEligible(alarm.scope()).findAny().isPresent()) {
+                rollbacks.add(GateStep.Rollback.newBuilder()
+                        .setEvidence(evidence.describeAlarm(alarm))
+                        .addAllCohortIds(
+                                context.isWholeRollout(alarm.scope())
+                                        ? List.of()
+                                        : context.layout.listCohortIds(context.streamEligible(alarm.scope())))
+                        .build());
+            }
+        }
+        return rollbacks;
+    }
+
+    /** Returns whether shadow mode has prevented a rollback. */
+    public boolean hasShadowRollback() {
+        return Decision.readNotices(context.records).getShadowRollback();
+    }
+
+    /** Returns why the stage has not passed, most serious first. Cheaper than {@link #explain}. */
+    public List<GateHold> listHolds(long nowMillis, Conditions conditions) {
+        counts.advanceTime(nowMillis);
+        return saved.promoted() ? List.of() : new Holds(context).listHolds(conditions, monitors, probes);
+    }
+
+    public Explanation explain(long nowMillis, Conditions conditions) {
+        List<GateHold> holds = listHolds(nowMillis, conditions);
+        List<Explanation.OpenProbe> openProbes = probes.getProbes().stream()
+                .map(probe -> new Explanation.OpenProbe(
+                        probe.state.getStartMillis(),
+                        probe.state.getFinishedPeriodCount(),
+                        context.layout.listCohortIds(probe.streamCohorts()),
+                        probes.describeProbe(probe)))
+                .toList();
+        List<Evidence> rows = new StageRows(context, evidence).listRows(context.layout.listPooledScopes(), true);
+        monitors.cohortTest
+                .listWarnings()
+                .forEach(warning -> rows.add(evidence.describeTest(warning.cohort(), warning.metric(), null, false)
+                        .setHarmProgress(Math.min(1, warning.progress()))
+                        .build()));
+        return new Explanation(saved.stageIndex(), stage.getElapsedMillis(), holds, rows, openProbes);
+    }
+
+    /** Unsubscribes from the counts. */
+    @Override
+    public void close() {
+        context.layout
+                .streamCohorts()
+                .forEach(cohort -> context.observations.getCohort(cohort).unsubscribe(monitors));
+    }
+
+    private void actOnAlarms(Decision decision) {
+        for (CriticalEvents events : monitors.criticalEvents) {
+            events.readChangedCohorts();
+            events.findEvidence().ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
+        }
+        List<Alarm> alarms = context.alarms.takeAlarms();
+        if (!alarms.isEmpty()) {
+            alarms.stream()
+                    .filter(alarm -> !alarm.isSuspicion())
+                    .sorted(Comparator.comparingInt(Alarm::scope).reversed())
+                    .forEach(decision::actOnAlarm);
+            probes.startProbes(
+                    alarms.stream()
+                            .filter(alarm -> alarm.isSuspicion() && !decision.isFinal())
+                            .toList(),
+                    decision);
+        }
+    }
+
+    /** Catches up with a stage or promotion that was saved without a step of this gate. */
+    private void adoptSavedStage() {
+        if (stage.getIndex() != saved.stageIndex()) {
+            stages.adoptStage(saved.stageIndex());
+        }
+        if (saved.promoted() && !stage.isPromoted()) {
+            stages.promoteCandidate();
+        }
+    }
+
+    private void advanceStage(Decision decision) {
+        long nowMillis = context.getTimeMillis();
+        if (nowMillis >= nextPageCheckMillis) {
+            nextPageCheckMillis = nowMillis + Detectors.WINDOW_MILLIS;
+            reportOutages(decision);
+        }
+        if (stage.isPromoted()) {
+            if (nowMillis - stage.getRecord().getPromotionMillis()
+                            >= context.layout.getSpec().getWatchMillis()
+                    && probes.endAllProbes(decision)) {
+                decision.endWatch();
+            }
+            return;
+        }
+        monitors.denseLooks.saveProgress();
+        stageTests.runDueTests(decision);
+        monitors.looks.runDueLooks();
+        if (nowMillis < nextAdvanceCheckMillis || decision.isFinal()) {
+            return;
+        }
+        nextAdvanceCheckMillis = nowMillis
+                + Math.max(
+                        MIN_CHECK_INTERVAL_MILLIS, Math.min(MAX_CHECK_INTERVAL_MILLIS, stage.getElapsedMillis() / 200));
+        stage.completeOrigin();
+        if (mayLeaveStage(decision)
+                && listHolds(nowMillis, decision.getConditions()).isEmpty()) {
+            leaveStage(decision);
+        }
+    }
+
+    private boolean mayLeaveStage(Decision decision) {
+        // A draw at night would leave out most of the fleet. After a day, the fleet has shrunk instead.
+        return stage.getRecord().getScored()
+                && stage.getElapsedMillis() >= stage.getSchedule().getSoakMillis()
+                && decision.getConditions().advanceAllowed()
+                && !decision.hasRollback()
+                && !context.layout.getSpec().getShadow()
+                && stages.isClearOfFreezes(decision)
+                && (context.observations.isFleetWorking()
+                        || stage.getElapsedMillis() - stage.getRecord().getPeriodMillis() > FleetHistory.DAY_MILLIS);
+    }
+
+    private void leaveStage(Decision decision) {
+        if (stage.getIndex() >= 0 && stage.getSchedule().isLast()) {
+            stages.promoteCandidate();
+            decision.getStep().setPromote(true);
+            return;
+        }
+        GateStep.Advance.Builder advance = GateStep.Advance.newBuilder().setStageIndex(stage.getIndex() + 1);
+        if (stage.getIndex() >= 0) {
+            advance.addAllEvidence(
+                    new StageRows(context, evidence).listRows(new int[] {context.layout.getFleetScope()}, false));
+            monitors.learner.saveBaselines();
+        }
+        decision.getStep()
+                .setAdvance(advance.addAllAddedCohortIds(
+                        context.layout.listCohortIds(Arrays.stream(stages.beginNextStage(decision)))));
+    }
+
+    private void reportOutages(Decision decision) {
+        int fleet = context.layout.getFleetScope();
+        if (monitors.availability.isFleetLost()) {
+            decision.reportAlarm(
+                    Alarm.ofSuspicion(fleet, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
+                    "Most cohorts on the candidate have been silent for 10 minutes, and no controls show whether it is the cause.");
+        }
+        if (!stage.isPromoted()
+                && !stage.isSwapping()
+                && stage.getElapsedMillis() >= ACTIVATION_TIMEOUT_MILLIS
+                && probes.getProbes().isEmpty()
+                && new Holds(context).isCandidateMissing()) {
+            decision.reportAlarm(
+                    Alarm.ofSuspicion(fleet, context.layout.findMetric(BuiltInMetrics.CRASH), 1, 1),
+                    "An hour after the stage began, most of its robots do not run the candidate.");
+        }
+    }
+}

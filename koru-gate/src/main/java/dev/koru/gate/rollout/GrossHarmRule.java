@@ -1,0 +1,203 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.design.Baselines;
+import dev.koru.gate.design.Layout;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.Evidence;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Rolls back, without an experiment, when a pooled scope suddenly has several times its recent rate at four or more sites.
+ * It sees every cohort on the candidate, in every stage and in probes. It is outside the error budget: an unrelated rise
+ * of that size, at a time without controls, rolls back a good model.
+ */
+final class GrossHarmRule {
+    private static final double NULL_RATIO = 4;
+    private static final int MIN_SITE_EVENT_LIMIT = 5;
+    private static final int MANY_SITE_COUNT = 20;
+    private static final double CLOSE_SCORE = 4;
+
+    /** Controls excuse a rise if they have at least this many events, and a third of the candidate's ratio. */
+    private static final int MIN_EXCUSING_EVENT_COUNT = 4;
+
+    private final class Detector {
+        final Cusum cusum = new Cusum();
+
+        /** By site: the run in which it last had an event, and its events in that run. A run ends at a score of 0. */
+        final int[] siteCounts = new int[2 * layout.getSiteCount()];
+
+        int runNumber;
+        double rate;
+
+        /** The scope's observed over expected events in the last window, on all models; at least 1. */
+        double level = 1;
+
+        int windowCount;
+
+        void updateDrainRate() {
+            cusum.setDrainRate(NULL_RATIO * level * Math.max(0, rate), context.getTimeSeconds());
+        }
+    }
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final int metricCount;
+    private final int silenceMetric;
+    private final Detector[] detectors;
+    private final float[] cohortRates;
+    private final Set<Integer> alarms = new TreeSet<>(Comparator.reverseOrder());
+    private long windowStartMillis;
+
+    GrossHarmRule(RolloutContext context) {
+        this.context = context;
+        layout = context.layout;
+        metricCount = layout.getIncidentMetricCount();
+        silenceMetric = layout.findMetric(BuiltInMetrics.SILENCE);
+        detectors = IntStream.range(0, getIndex(layout.getScopeCount(), 0))
+                .mapToObj(index -> new Detector())
+                .toArray(Detector[]::new);
+        cohortRates = new float[layout.getCohortCount() * metricCount];
+        windowStartMillis = context.getTimeMillis();
+    }
+
+    /** Adds a counted event, on any model, to the levels. */
+    void addLevelEvent(int cohort, int metric) {
+        int[] scopes = layout.getScopes(cohort);
+        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+            detectors[getIndex(scopes[position], metric)].windowCount++;
+        }
+    }
+
+    void addCandidateEvent(int cohort, int metric) {
+        int[] scopes = layout.getScopes(cohort);
+        int siteIndex = 2 * (scopes[Layout.SITE_POSITION] - layout.getCohortCount());
+        // Outages of power and networks silence many sites at once.
+        for (int position = Layout.FIRST_POOLED_POSITION;
+                position < scopes.length && metric != silenceMetric;
+                position++) {
+            Detector detector = detectors[getIndex(scopes[position], metric)];
+            if (detector.cusum.advanceTime(context.getTimeSeconds())) {
+                detector.runNumber++;
+            }
+            int siteCount =
+                    detector.siteCounts[siteIndex] == detector.runNumber ? detector.siteCounts[siteIndex + 1] : 0;
+            // In a very busy fleet, five events from every site would not even cover a second's drain.
+            if (siteCount < MIN_SITE_EVENT_LIMIT
+                    || (layout.getSiteCount() >= MANY_SITE_COUNT
+                            && siteCount * layout.getSiteCount() < 6 * detector.cusum.getDrainRate())) {
+                detector.siteCounts[siteIndex] = detector.runNumber;
+                detector.siteCounts[siteIndex + 1] = siteCount + 1;
+                detector.cusum.addEvent(context.getTimeSeconds());
+                if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
+                    alarms.add(getIndex(scopes[position], metric));
+                }
+            }
+        }
+    }
+
+    void addBacklog(int cohort, int metric, double expectedCount) {
+        int[] scopes = layout.getScopes(cohort);
+        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+            Detector detector = detectors[getIndex(scopes[position], metric)];
+            detector.cusum.drainScore(NULL_RATIO * detector.level * expectedCount);
+        }
+    }
+
+    /** Sets the expected events per second of a cohort's robots on the candidate. */
+    void setRate(int cohort, int metric, double rate) {
+        double change = (double) (float) rate - cohortRates[cohort * metricCount + metric];
+        cohortRates[cohort * metricCount + metric] = (float) rate;
+        int[] scopes = layout.getScopes(cohort);
+        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length && change != 0; position++) {
+            Detector detector = detectors[getIndex(scopes[position], metric)];
+            detector.rate += change;
+            detector.updateDrainRate();
+        }
+    }
+
+    boolean isClose(int scope, int metric) {
+        return IntStream.of(scope, layout.getFleetScope())
+                        .mapToObj(tested -> detectors[getIndex(tested, metric)].cusum)
+                        .anyMatch(cusum -> cusum.getScore() >= CLOSE_SCORE)
+                && layout.getSiteCount() >= 4;
+    }
+
+    /** Raises the alarms that still stand, now that the working time that came with their events has drained. */
+    void confirmAlarms() {
+        if (alarms.isEmpty()) {
+            return;
+        }
+        for (int index : alarms) {
+            int scope = layout.getFirstPooledScope() + index / metricCount;
+            int metric = index % metricCount;
+            Detector detector = detectors[index];
+            if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
+                if (!isSharedByControls(detector, scope, metric)) {
+                    context.alarms.raiseAlarm(Alarm.ofRule(
+                            Evidence.Rule.RULE_GROSS_HARM,
+                            scope,
+                            metric,
+                            "The rate rose to several times its recent level at four or more sites."));
+                }
+                detector.cusum.resetScore();
+            }
+        }
+        alarms.clear();
+    }
+
+    void finishWindow() {
+        WorkLog.Interval window = context.workLog.getInterval(windowStartMillis);
+        windowStartMillis = context.getTimeMillis();
+        double[] expectedCounts = new double[detectors.length];
+        for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
+            double seconds = window.getWorkingSeconds(cohort);
+            int[] scopes = layout.getScopes(cohort);
+            for (int metric = 0; metric < metricCount; metric++) {
+                for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+                    expectedCounts[getIndex(scopes[position], metric)] +=
+                            context.baselines.getRate(metric, cohort) * seconds;
+                }
+            }
+        }
+        for (int index = 0; index < detectors.length; index++) {
+            Detector detector = detectors[index];
+            detector.level = Math.max(
+                    1,
+                    (detector.windowCount + Baselines.PRIOR_EVENT_COUNT)
+                            / (expectedCounts[index] + Baselines.PRIOR_EVENT_COUNT));
+            detector.windowCount = 0;
+            detector.updateDrainRate();
+            // A rise that takes this long is not sudden, and may be an error in a rare metric's baseline.
+            if (detector.cusum.getDurationSeconds() * 1000 > 2 * Detectors.WINDOW_MILLIS) {
+                detector.cusum.resetScore();
+            }
+        }
+    }
+
+    private int getIndex(int scope, int metric) {
+        return (scope - layout.getFirstPooledScope()) * metricCount + metric;
+    }
+
+    private boolean isSharedByControls(Detector detector, int scope, int metric) {
+        int[] counts = new int[2];
+        context.eventLog.visitEvents(
+                metric,
+                context.getTimeMillis() - Math.round(1000 * detector.cusum.getDurationSeconds()),
+                (timeMillis, cohort, flags) -> counts[flags & EventLog.ON_CANDIDATE] +=
+                        (flags & EventLog.COUNTED) != 0 && layout.isMember(cohort, scope) ? 1 : 0);
+        double controlRate = Arrays.stream(layout.getMembers(scope))
+                .mapToDouble(cohort -> context.baselines.getRate(metric, cohort)
+                        * (context.observations.getWorkingCount(cohort)
+                                - context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING)))
+                .sum();
+        // A few cohorts on the old model are no controls: at 100%, they are there because they were suspected.
+        return controlRate >= detector.rate / 10
+                && counts[0] >= MIN_EXCUSING_EVENT_COUNT
+                && 3 * counts[0] * detector.rate >= counts[1] * controlRate;
+    }
+}

@@ -1,0 +1,259 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.MetricSums;
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Observations;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.proto.BetRecord;
+import dev.koru.protocol.wire.GateHold;
+import dev.koru.protocol.wire.GateHold.Kind;
+import dev.koru.protocol.wire.Scope;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** Checks, once, the conditions that a stage must meet to pass. */
+final class Holds {
+    private static final int MAX_LISTED_COHORT_COUNT = 20;
+    private static final double MIN_CANDIDATE_SHARE = 0.8;
+
+    /** The canaries must work this share of their usual time during the planned length of the stage. */
+    private static final double MIN_WORK_SHARE = 0.5;
+
+    /** A metric has stopped if the canaries send less than this share of what their controls predict. */
+    private static final double MIN_ARRIVAL_SHARE = 0.1;
+
+    private static final double MIN_EXPECTED_ARRIVAL_COUNT = 20;
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final StageState stage;
+    private final List<GateHold> holds = new ArrayList<>();
+
+    Holds(RolloutContext context) {
+        this.context = context;
+        layout = context.layout;
+        stage = context.stage;
+    }
+
+    /** Returns the conditions that are not met, most serious first. */
+    List<GateHold> listHolds(Conditions conditions, Monitors monitors, Probes probes) {
+        if (conditions.rollbackUnacknowledged()) {
+            addHold(
+                    Kind.KIND_COHORT_ROLLED_BACK,
+                    "An operator must decide, because cohorts were rolled back",
+                    layout.streamCohorts()
+                            .filter(cohort -> !context.assignments.isEligible(cohort)
+                                    && !context.assignments.isExcluded(cohort)));
+        }
+        if (Decision.readNotices(context.records).getShadowRollback()) {
+            addHold(
+                    Kind.KIND_COHORT_ROLLED_BACK,
+                    "The gate would have rolled back, but the rollout is in shadow mode",
+                    IntStream.empty());
+        }
+        if (!conditions.isDataFresh()) {
+            addHold(
+                    Kind.KIND_STALE_DATA,
+                    "A partition's data is more than " + Conditions.MAX_DATA_AGE_MILLIS / 1000 + " s old",
+                    IntStream.empty());
+        }
+        // Among a thousand canaries some probe is always open, so only pooled ones hold a wide stage.
+        addCohortHold(
+                Kind.KIND_PROBE,
+                "A probe is testing whether the candidate caused a change",
+                probes.getProbes().stream()
+                        .filter(probe -> stage.getSchedule().isNarrow()
+                                || layout.isPooled(probe.state.getScope())
+                                || 2 * probe.state.getCohortsCount() > layout.getCohortCount())
+                        .flatMapToInt(Probe::streamCohorts)
+                        .toArray());
+        addCohortHold(
+                Kind.KIND_WARNING,
+                "Canary cohorts have far more incidents than the controls at their sites",
+                monitors.cohortTest.listWarnings().stream()
+                        .mapToInt(CohortTest.Warning::cohort)
+                        .distinct()
+                        .toArray());
+        addCohortHold(
+                Kind.KIND_COHORT_LOST,
+                "Canary cohorts are silent while the rest of their sites report",
+                monitors.availability.listUnexplainedLosses());
+        checkMetricsArrive();
+        checkCandidateRuns();
+        checkEvidence(monitors.denseLooks);
+        checkSoak();
+        holds.sort(Comparator.comparing(GateHold::getKind));
+        return holds;
+    }
+
+    /** Returns whether robots report but most of them do not run the candidate that they are assigned. */
+    boolean isCandidateMissing() {
+        return 2
+                        * sumCanaries(cohort ->
+                                context.observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING))
+                < sumCanaries(cohort -> context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING));
+    }
+
+    private void checkMetricsArrive() {
+        Experiment experiment = stage.getExperiment();
+        Origin origin = experiment.findOrigin();
+        for (int metric = 0; metric < layout.getMetricCount() && origin != null; metric++) {
+            if (experiment
+                                    .getPeriod()
+                                    .computeDenominatorRatio(metric, origin, MIN_EXPECTED_ARRIVAL_COUNT)
+                                    .orElse(1)
+                            < MIN_ARRIVAL_SHARE
+                    || hasStopped(
+                            experiment.getPeriod().getDraw(),
+                            layout.getMetric(metric).getId())) {
+                addHold(
+                        Kind.KIND_METRIC_MISSING,
+                        "The canaries have stopped reporting "
+                                + layout.getMetric(metric).getName() + ", and their controls have not",
+                        experiment.getPeriod().getDraw().streamCanaryCohorts());
+            }
+        }
+    }
+
+    /** Returns whether most working canaries that had the metric have sent none for minutes, unlike most controls. */
+    private boolean hasStopped(Draw draw, int metricId) {
+        int[] surplusCounts = new int[2];
+        for (int row = 0; row < draw.getDrawnCount(); row++) {
+            int cohort = draw.getCohorts()[row];
+            MetricSums sums = context.observations.getCohort(cohort).getSums();
+            if (sums.getRecentDenominator(metricId) >= MIN_EXPECTED_ARRIVAL_COUNT
+                    && context.observations.getWorkingCount(cohort) > 0) {
+                surplusCounts[draw.isCanary(row) ? 1 : 0] += sums.isCurrent(metricId, context.getTimeMillis()) ? 1 : -1;
+            }
+        }
+        return surplusCounts[0] > 0 && surplusCounts[1] < 0;
+    }
+
+    private void checkCandidateRuns() {
+        Observations observations = context.observations;
+        double runningCount =
+                sumCanaries(cohort -> observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING));
+        double presentCount =
+                sumCanaries(cohort -> observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING)
+                        + observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT));
+        double usualCount = stage.getSchedule().isLast()
+                ? stage.getRecord().getWorkingShare() * sumCanaries(layout::getRobotCount)
+                : 0;
+        double requiredCount = Math.ceil(Math.max(
+                presentCount * (stage.getSchedule().isLast() ? MIN_CANDIDATE_SHARE : MIN_WORK_SHARE),
+                usualCount * MIN_WORK_SHARE));
+        if (runningCount < requiredCount) {
+            addHold(
+                    Kind.KIND_NOT_ON_CANDIDATE,
+                    String.format(
+                            Locale.ROOT,
+                            "%.0f robots report that they run the candidate; %.0f are required",
+                            runningCount,
+                            requiredCount),
+                    layout.streamCohorts()
+                            .filter(cohort -> context.assignments.isOnCandidate(cohort)
+                                    && 2 * observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING)
+                                            < layout.getRobotCount(cohort)));
+        }
+    }
+
+    private void checkEvidence(DenseLooks denseLooks) {
+        List<BetRecord> pending = stage.listPendingCertifications();
+        if (!pending.isEmpty()) {
+            BetRecord slowest = Collections.min(pending, Comparator.comparingDouble(BetRecord::getProgress));
+            Scope scope = layout.describeScope(slowest.getScope());
+            addHold(
+                    Kind.KIND_INSUFFICIENT_EVIDENCE,
+                    String.format(
+                            Locale.ROOT,
+                            "%d tests need more events; the slowest has %.0f%% of the evidence that the rate ratio of %s in %s is below %.2f",
+                            pending.size(),
+                            100 * Math.max(0, slowest.getProgress()),
+                            layout.getMetric(slowest.getMetric()).getName(),
+                            scope.getName().isEmpty() ? "the fleet" : scope.getName(),
+                            slowest.getLimit()),
+                    IntStream.empty());
+        } else if (!stage.getRecord().getScored()
+                && (stage.getRecord().getPeriodMillis() > stage.getSchedule().getSoakMillis()
+                        || stage.getElapsedMillis() >= stage.getSchedule().getSoakMillis())) {
+            Origin origin = stage.getExperiment().findOrigin();
+            long remainingMillis = stage.getRecord().getPeriodMillis()
+                    - (origin == null ? 0 : context.getTimeMillis() - origin.getTimeMillis());
+            addHold(
+                    Kind.KIND_INSUFFICIENT_EVIDENCE,
+                    "The stage must count incidents on the candidate for another " + Math.max(1, remainingMillis / 1000)
+                            + " s",
+                    IntStream.empty());
+        }
+        denseLooks
+                .streamPendingMetrics()
+                .forEach(metric -> addHold(
+                        Kind.KIND_INSUFFICIENT_EVIDENCE,
+                        "The test of " + layout.getMetric(metric).getName() + " needs more data",
+                        IntStream.empty()));
+    }
+
+    private void checkSoak() {
+        long soakMillis = stage.getSchedule().getSoakMillis();
+        if (stage.getElapsedMillis() < soakMillis) {
+            addHold(
+                    Kind.KIND_SOAK,
+                    "The soak has " + (soakMillis - stage.getElapsedMillis() + 999) / 1000 + " s left",
+                    IntStream.empty());
+            return;
+        }
+        Origin origin = stage.getOrigin();
+        long plannedMillis = stage.getSchedule().isCertifying()
+                ? soakMillis
+                : stage.getRecord().getPeriodMillis();
+        double robotCount = layout.streamCohorts()
+                .filter(cohort -> context.assignments.isCanary(cohort) && context.assignments.isEligible(cohort))
+                .map(layout::getRobotCount)
+                .sum();
+        double requiredSeconds = Math.max(
+                1, MIN_WORK_SHARE * stage.getRecord().getWorkingShare() * robotCount * (double) plannedMillis / 1000);
+        double seconds = layout.streamCohorts()
+                .filter(context.assignments::isEligible)
+                .mapToDouble(origin::getCandidateSeconds)
+                .sum();
+        if (seconds < requiredSeconds && stage.getRecord().getScored()) {
+            addHold(
+                    Kind.KIND_LOW_WORKING_TIME,
+                    String.format(
+                            Locale.ROOT,
+                            "Robots have worked %.0f s on the candidate in this stage; %.0f s are required",
+                            seconds,
+                            requiredSeconds),
+                    IntStream.empty());
+        }
+    }
+
+    private double sumCanaries(IntToDoubleFunction value) {
+        return layout.streamCohorts()
+                .filter(context.assignments::isOnCandidate)
+                .mapToDouble(value)
+                .sum();
+    }
+
+    private void addCohortHold(Kind kind, String message, int[] cohorts) {
+        if (cohorts.length > 0) {
+            addHold(kind, message, Arrays.stream(cohorts));
+        }
+    }
+
+    private void addHold(Kind kind, String message, IntStream cohorts) {
+        holds.add(GateHold.newBuilder()
+                .setKind(kind)
+                .setMessage(message)
+                .addAllCohortIds(layout.listCohortIds(cohorts.limit(MAX_LISTED_COHORT_COUNT)))
+                .build());
+    }
+}

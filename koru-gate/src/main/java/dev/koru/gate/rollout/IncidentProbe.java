@@ -1,0 +1,245 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.Baselines;
+import dev.koru.gate.design.StageSchedule;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.CountSample;
+import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Observations.Field;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.experiment.Period;
+import dev.koru.gate.experiment.Wealth;
+import dev.koru.gate.proto.OffsetRecord;
+import dev.koru.gate.proto.ProbeRecord;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** A probe of one incident metric. Its first period runs all of its cohorts on the old model, which cuts the exposure. */
+final class IncidentProbe extends Probe {
+    private static final double[] LOCAL_BETS = {9, 3};
+    private static final double[] POOLED_BETS = {9, 3, Math.sqrt(3)};
+    private static final double LOG_CLEAR_LEVEL = Math.log(0.05);
+    private static final double SWITCHED_SHARE = 0.9;
+    private static final double PERIOD_EVENT_COUNT = 6;
+
+    /** Each final clear of a scope multiplies its periods and the lifetime of its offset by this. */
+    private static final double BACKOFF = 3;
+
+    private static final long OFFSET_LIFETIME_MILLIS = Duration.ofHours(6).toMillis();
+    private static final long MAX_OFFSET_LIFETIME_MILLIS = Duration.ofDays(7).toMillis();
+    private static final long RECURRENCE_WINDOW_MILLIS = Duration.ofHours(4).toMillis();
+    private static final long MIN_LONG_WASHOUT_MILLIS = Duration.ofMinutes(15).toMillis();
+
+    // A large probe shrinks its candidate arm to this many events per third of a washout, or to this many cohorts.
+    private static final double CANDIDATE_ARM_EVENT_COUNT = 30;
+    private static final double MIN_CANDIDATE_ARM_SIZE = 25;
+
+    IncidentProbe(RolloutContext context, int number, ProbeRecord.Builder state) {
+        super(context, number, state);
+    }
+
+    @Override
+    void startFirstPeriod(Decision decision) {
+        List<Double> zeros = Collections.nCopies(context.layout.getIncidentMetricCount(), 0.0);
+        state.addHarmTests(Wealth.createTest(state.getScope(), state.getMetric()))
+                .addAllObservedCounts(zeros)
+                .addAllExpectedCounts(zeros);
+        // Harm that needs a while to build up, such as a leak, vanishes with each switch and returns after the probe.
+        long gapMillis = context.getTimeMillis() - getOffset().getProvisionalMillis();
+        if (getOffset().hasProvisionalMillis() && gapMillis < RECURRENCE_WINDOW_MILLIS) {
+            state.setLongWashoutMillis(Math.max(gapMillis, MIN_LONG_WASHOUT_MILLIS));
+        }
+        streamCohorts().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
+        state.setNextDrawMillis(
+                context.getTimeMillis() + context.assignments.getProbeWashoutMillis() + computePeriodMillis());
+        saveState();
+    }
+
+    @Override
+    Period drawPeriod(int[] cohorts, RandomGenerator random) {
+        int scope = state.getScope();
+        long washoutMillis = context.assignments.getProbeWashoutMillis();
+        double blockSize = Math.floor(Math.min(
+                computeSuspectedRate() * (double) getWashoutMillis() / 3000 / CANDIDATE_ARM_EVENT_COUNT,
+                cohorts.length / MIN_CANDIDATE_ARM_SIZE));
+        state.setPeriodMillis(Math.max(
+                computePeriodMillis(),
+                Math.max(blockSize > 2 ? washoutMillis / 3 : washoutMillis, state.getLongWashoutMillis() / 3)));
+        Draw draw = Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
+        if (context.layout.isCohort(scope)) {
+            draw = draw.addReferences(Arrays.stream(context.layout.getMembers(context.layout.getSite(scope)))
+                    .filter(cohort -> cohort != scope));
+        }
+        return new Period(
+                context.observations,
+                context.baselines,
+                (metric, cohort) -> context.offsets.getRate(metric, cohort)
+                        / (context.layout.isMember(cohort, scope) ? context.offsets.getFactor(scope, metric) : 1),
+                draw);
+    }
+
+    @Override
+    boolean isActive(int cohort) {
+        return context.observations.getWorkingCount(cohort) > 0;
+    }
+
+    @Override
+    boolean awaitPeriodEnd() {
+        if (context.layout.isAvailability(state.getMetric())) {
+            // Crashes and silence often come with the switch itself.
+            experiment.awaitOrigin(0, 0, true);
+        } else {
+            experiment.awaitOrigin(SWITCHED_SHARE, getWashoutMillis(), true);
+        }
+        Origin origin = experiment.findOrigin();
+        return origin != null
+                && context.getTimeMillis() - state.getPeriodMillis()
+                        >= Math.max(
+                                origin.getTimeMillis(), experiment.getPeriod().getDrawMillis() + getWashoutMillis());
+    }
+
+    @Override
+    boolean scorePeriod(RandomGenerator random) {
+        Origin origin = Objects.requireNonNull(experiment.findOrigin());
+        Period period = experiment.getPeriod();
+        IntStream.range(0, context.layout.getIncidentMetricCount()).forEach(metric -> addTotals(origin, metric));
+        int metric = state.getMetric();
+        double referenceLevel = computeReferenceLevel(origin, metric);
+        CountSample sample = new CountSample(
+                period,
+                metric,
+                context.selectTested(state.getScope()),
+                row -> origin.getIncrease(Field.DEBOUNCED, metric, row) + countRecounts(origin, metric, row),
+                row -> referenceLevel * period.getDebouncedRate(metric, row) * origin.getWorkingSeconds(row));
+        double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(metric));
+        sample.cancelRatio(toleratedRatio, random);
+        sample.equalizeWork(period.computeWorkRatio(metric, origin, origin::getWorkingSeconds), random);
+        double[] bets = context.layout.isPooled(state.getScope()) ? POOLED_BETS : LOCAL_BETS;
+        double observedCount = state.getObservedCounts(metric);
+        double expectedCount = state.getExpectedCounts(metric) + 1e-9;
+        state.setHarmTests(
+                0,
+                Wealth.addPayoffs(
+                        state.getHarmTests(0),
+                        sample.computeProbePayoffs((observedCount + 2) / (expectedCount + 1), bets)));
+        // Clearing needs no exact test. It compares the candidate arm with the old arm, and with the baseline.
+        double bet = bets[bets.length - 1] * toleratedRatio;
+        double baselineCost =
+                (bet - 1) * state.getCandidateExpectedCount() * context.offsets.getFactor(state.getScope(), metric);
+        double armCost = observedCount * Math.log1p((bet - 1) * state.getCandidateExpectedCount() / expectedCount);
+        return state.getCandidateObservedCount() * Math.log(bet) - Math.max(baselineCost, armCost) <= LOG_CLEAR_LEVEL;
+    }
+
+    /** Makes the detectors accept the level that the probe saw, unless this is the scope's first, provisional clear. */
+    void saveOffset(boolean cleared) {
+        OffsetRecord.Builder offset = getOffset().toBuilder().clearFactors();
+        if (cleared && state.getLongWashoutMillis() == 0 && offset.getClearCount() == 0) {
+            offset.setProvisionalMillis(state.getStartMillis());
+        } else {
+            for (int metric = 0; metric < state.getObservedCountsCount(); metric++) {
+                double count =
+                        state.getObservedCounts(metric) - (metric == state.getMetric() ? state.getRecountCount() : 0);
+                offset.addFactors((float) Math.max(1, (count + 1) / (state.getExpectedCounts(metric) + 1)));
+            }
+            offset.setExpiryMillis(context.getTimeMillis()
+                            + Math.round(Math.min(
+                                    (double) MAX_OFFSET_LIFETIME_MILLIS,
+                                    (double) OFFSET_LIFETIME_MILLIS * getBackoff())))
+                    .setClearCount(offset.getClearCount() + 1);
+        }
+        context.offsets.setOffset(state.getScope(), offset.build());
+    }
+
+    private OffsetRecord getOffset() {
+        return context.offsets.getOffset(state.getScope());
+    }
+
+    private double getBackoff() {
+        return Math.pow(BACKOFF, getOffset().getClearCount());
+    }
+
+    private long getWashoutMillis() {
+        return Math.max(context.assignments.getProbeWashoutMillis(), state.getLongWashoutMillis());
+    }
+
+    /** Returns the candidate arm's rate ratio so far, shrunk toward that of the alarm; at least 2. */
+    private double estimateRatio() {
+        double expectedCount =
+                state.getCandidateExpectedCount() * context.offsets.getFactor(state.getScope(), state.getMetric());
+        return Math.max(
+                2,
+                (state.getCandidateObservedCount() + Baselines.PRIOR_EVENT_COUNT)
+                        / (expectedCount + Baselines.PRIOR_EVENT_COUNT / state.getSuspectedRatio()));
+    }
+
+    /** Returns the debounced events per second if all of the probe's cohorts had the estimated ratio. */
+    private double computeSuspectedRate() {
+        int metric = state.getMetric();
+        return 1e-9
+                + estimateRatio()
+                        * streamCohorts()
+                                .mapToDouble(cohort -> context.offsets.getRate(metric, cohort)
+                                        * context.baselines.getDebouncedRatio(metric, cohort)
+                                        * Math.max(
+                                                context.observations.getWorkingCount(cohort),
+                                                context.observations.getUsualWorkingCount(cohort)))
+                                .sum();
+    }
+
+    /** A period is longer for a smaller ratio, and for cohorts that have fewer switches left. */
+    private long computePeriodMillis() {
+        double pace = streamCohorts()
+                .mapToDouble(cohort -> context.layout.getSpec().getSwitchLimit()
+                        / Math.max(3.0, context.assignments.countRemainingSwitches(cohort)))
+                .average()
+                .orElse(1);
+        double eventCount = PERIOD_EVENT_COUNT
+                * Math.sqrt(state.getCohortsCount())
+                / Math.log(estimateRatio())
+                * pace
+                * getBackoff();
+        return Math.round(
+                Math.min((double) StageSchedule.MAX_PERIOD_MILLIS, 1000 * eventCount / computeSuspectedRate()));
+    }
+
+    /** Recounts count only in a probe of their own cohort, and in its metric. */
+    private double countRecounts(Origin origin, int metric, int row) {
+        return context.layout.isCohort(state.getScope()) && metric == state.getMetric()
+                ? origin.getIncrease(Field.RECOUNTED, metric, row)
+                : 0;
+    }
+
+    /** Returns the level of the rest of a lone cohort's site. */
+    private double computeReferenceLevel(Origin origin, int metric) {
+        Period period = experiment.getPeriod();
+        double observedCount = Baselines.PRIOR_EVENT_COUNT;
+        double expectedCount = Baselines.PRIOR_EVENT_COUNT;
+        for (int row = period.getDraw().getDrawnCount(); row < period.getDraw().getCohorts().length; row++) {
+            observedCount += origin.getIncrease(Field.COUNTED, metric, row);
+            expectedCount += period.getCountedRate(metric, row) * origin.getWorkingSeconds(row);
+        }
+        return observedCount / expectedCount;
+    }
+
+    private void addTotals(Origin origin, int metric) {
+        Period period = experiment.getPeriod();
+        double referenceLevel = computeReferenceLevel(origin, metric);
+        for (int row = 0; row < period.getDraw().getDrawnCount(); row++) {
+            double recountCount = countRecounts(origin, metric, row);
+            double observedCount = origin.getIncrease(Field.COUNTED, metric, row) + recountCount;
+            double expectedCount = referenceLevel * period.getCountedRate(metric, row) * origin.getWorkingSeconds(row);
+            state.setObservedCounts(metric, state.getObservedCounts(metric) + observedCount)
+                    .setExpectedCounts(metric, state.getExpectedCounts(metric) + expectedCount)
+                    .setRecountCount(state.getRecountCount() + recountCount);
+            if (metric == state.getMetric() && period.getDraw().isCanary(row)) {
+                state.setCandidateObservedCount(state.getCandidateObservedCount() + observedCount)
+                        .setCandidateExpectedCount(state.getCandidateExpectedCount() + expectedCount);
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.IncidentKind;
+import dev.koru.gate.experiment.Origin;
+import org.jspecify.annotations.Nullable;
+
+/** Logs the rollout's events, and keeps one {@link DrawLooks} for each stage draw that is counting. */
+final class Looks {
+    private static final long RECOUNT_INTERVAL_MILLIS = 60_000;
+
+    private final RolloutContext context;
+    private final @Nullable DrawLooks[] draws;
+
+    /** By metric and cohort. */
+    private final long[][] nextRecountMillis;
+
+    Looks(RolloutContext context) {
+        this.context = context;
+        draws = new DrawLooks[context.layout.getSpec().getStagesCount()];
+        nextRecountMillis = new long[context.layout.getIncidentMetricCount()][context.layout.getCohortCount()];
+    }
+
+    void addEvent(int cohort, int metric, IncidentKind kind, boolean onCandidate, boolean inWashout) {
+        long nowMillis = context.getTimeMillis();
+        if (kind == IncidentKind.RECOUNT) {
+            if (nowMillis < nextRecountMillis[metric][cohort]) {
+                return;
+            }
+            nextRecountMillis[metric][cohort] = nowMillis + RECOUNT_INTERVAL_MILLIS;
+        }
+        context.eventLog.addEvent(
+                metric,
+                nowMillis,
+                cohort,
+                (onCandidate ? EventLog.ON_CANDIDATE : 0)
+                        | (kind.isCounted() ? EventLog.COUNTED : 0)
+                        | (inWashout ? EventLog.IN_WASHOUT : 0));
+        for (DrawLooks draw : draws) {
+            if (draw != null) {
+                draw.addEvent(cohort, metric, inWashout);
+            }
+        }
+    }
+
+    /** Starts and ends looks to match the stages' draws, and runs those that are due. */
+    void runDueLooks() {
+        for (int stageIndex = 0; stageIndex < draws.length; stageIndex++) {
+            Origin origin = context.stage.getDraws().get(stageIndex).findOrigin();
+            DrawLooks draw = draws[stageIndex];
+            if (origin == null) {
+                draws[stageIndex] = null;
+            } else if (draw == null || !origin.equals(draw.getOrigin())) {
+                draws[stageIndex] = new DrawLooks(context, stageIndex, origin);
+            } else {
+                draw.runDueLooks();
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.CountListener;
+import dev.koru.gate.count.IncidentKind;
+import java.util.Arrays;
+import java.util.List;
+
+/** Feeds the counts to every rule that raises alarms. They change no durable state, so they run on every replica. */
+final class Monitors implements CountListener {
+    private static final long STAGE_SAMPLE_INTERVAL_MILLIS = 10_000;
+
+    final Detectors detectors;
+    final CohortTest cohortTest;
+    final AvailabilityRules availability;
+    final DenseLooks denseLooks;
+    final Looks looks;
+    final BaselineLearner learner;
+    final List<CriticalEvents> criticalEvents;
+    private final RolloutContext context;
+    private final long candidateModelId;
+    private final GrossHarmRule grossHarm;
+    private final List<DenseDetector> denseDetectors;
+    private long windowNumber;
+
+    Monitors(RolloutContext context) {
+        this.context = context;
+        candidateModelId = context.layout.getSpec().getCandidateModelId();
+        grossHarm = new GrossHarmRule(context);
+        detectors = new Detectors(context, grossHarm);
+        cohortTest = new CohortTest(context);
+        availability = new AvailabilityRules(context);
+        denseLooks = new DenseLooks(context);
+        looks = new Looks(context);
+        learner = new BaselineLearner(context);
+        criticalEvents = context.layout.getSpec().getCriticalEventsList().stream()
+                .map(spec -> new CriticalEvents(context, spec))
+                .toList();
+        denseDetectors = Arrays.stream(context.layout.listDenseMetrics())
+                .mapToObj(metric -> new DenseDetector(context, metric))
+                .toList();
+        windowNumber = context.getTimeMillis() / Detectors.WINDOW_MILLIS;
+        context.assignments.setListener(cohort -> {
+            detectors.updateCohort(cohort);
+            availability.markChanged(cohort);
+        });
+    }
+
+    @Override
+    public void onIncident(int cohort, int metricId, long modelId, IncidentKind kind) {
+        markCriticalEvents(cohort);
+        int metric = context.layout.findMetric(metricId);
+        if (kind == IncidentKind.DROPPED || metric < 0) {
+            return;
+        }
+        boolean onCandidate = modelId == candidateModelId;
+        boolean inWashout = context.assignments.isInWashout(cohort) && !context.layout.isAvailability(metric);
+        looks.addEvent(cohort, metric, kind, onCandidate, inWashout);
+        if (kind.isCounted()) {
+            grossHarm.addLevelEvent(cohort, metric);
+        }
+        if (onCandidate) {
+            cohortTest.addEvent(cohort, metric);
+        }
+        if (onCandidate && !inWashout) {
+            detectors.addEvent(cohort, metric, kind);
+        }
+    }
+
+    @Override
+    public void onBacklog(int cohort, long modelId, double workingSeconds) {
+        if (modelId == candidateModelId) {
+            detectors.addBacklog(cohort, workingSeconds);
+        }
+    }
+
+    @Override
+    public void onRobotChange(int cohort) {
+        context.assignments.extendWashout(cohort);
+        detectors.checkWorkingCount(cohort);
+        availability.markChanged(cohort);
+        markCriticalEvents(cohort);
+    }
+
+    void runDueChecks() {
+        context.workLog.recordSample(
+                context.stage.isPromoted() ? Detectors.WINDOW_MILLIS : STAGE_SAMPLE_INTERVAL_MILLIS);
+        looks.runDueLooks();
+        denseLooks.runDueLooks();
+        grossHarm.confirmAlarms();
+        cohortTest.runTests();
+        availability.runChecks();
+        detectors.confirmFastAlarms();
+        denseDetectors.forEach(DenseDetector::finishDueInterval);
+        boolean windowEnded = context.getTimeMillis() / Detectors.WINDOW_MILLIS > windowNumber;
+        if (windowEnded) {
+            windowNumber = context.getTimeMillis() / Detectors.WINDOW_MILLIS;
+            grossHarm.finishWindow();
+            detectors.finishWindow();
+            context.offsets.expireOffsets(context.getTimeMillis());
+        }
+        boolean refitDue = learner.isDue();
+        if (refitDue) {
+            learner.refitBaselines();
+        }
+        if (windowEnded || refitDue) {
+            detectors.updateAllCohorts();
+        }
+    }
+
+    private void markCriticalEvents(int cohort) {
+        for (int index = 0; index < criticalEvents.size(); index++) {
+            criticalEvents.get(index).markChanged(cohort);
+        }
+    }
+}

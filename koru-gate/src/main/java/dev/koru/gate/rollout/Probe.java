@@ -1,0 +1,133 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Period;
+import dev.koru.gate.experiment.Wealth;
+import dev.koru.gate.proto.BetRecord;
+import dev.koru.gate.proto.ProbeRecord;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * An experiment that confirms or clears a suspicion, by moving random cohorts between the two models period after period.
+ * A subclass sets the length of the periods and scores them.
+ */
+abstract sealed class Probe permits IncidentProbe, DenseProbe {
+    static final String KEY_PREFIX = "probe/";
+
+    private static final long TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long REDRAW_INTERVAL_MILLIS = 60_000;
+
+    enum Outcome {
+        OPEN,
+        HARM,
+        CLEAR,
+        UNDECIDED
+    }
+
+    final RolloutContext context;
+    final ProbeRecord.Builder state;
+    final Experiment experiment;
+    private final int number;
+
+    Probe(RolloutContext context, int number, ProbeRecord.Builder state) {
+        this.context = context;
+        this.number = number;
+        this.state = state;
+        experiment = new Experiment(KEY_PREFIX + number, context.observations, context.records);
+    }
+
+    static Probe fromRecord(RolloutContext context, int number, ProbeRecord.Builder state) {
+        return context.layout.isDense(state.getMetric())
+                ? new DenseProbe(context, number, state)
+                : new IncidentProbe(context, number, state);
+    }
+
+    /** Assigns the arms of the first period. */
+    abstract void startFirstPeriod(Decision decision);
+
+    /** Draws a period among {@code cohorts}, and sets its length. */
+    abstract Period drawPeriod(int[] cohorts, RandomGenerator random);
+
+    /** Returns whether a cohort has the robots that a period needs. */
+    abstract boolean isActive(int cohort);
+
+    /** Starts the counting when that is due, and returns whether the period is over. */
+    abstract boolean awaitPeriodEnd();
+
+    /** Adds the finished period to the tests, and returns whether the suspicion is cleared. */
+    abstract boolean scorePeriod(RandomGenerator random);
+
+    Outcome advanceProbe(Decision decision) {
+        if (experiment.isDrawn()) {
+            if (!awaitPeriodEnd()) {
+                return Outcome.OPEN;
+            }
+            boolean cleared = scorePeriod(decision.getRandom());
+            state.setFinishedPeriodCount(state.getFinishedPeriodCount() + 1);
+            if (getHarmProgress() >= 1) {
+                return Outcome.HARM;
+            }
+            if (cleared) {
+                return Outcome.CLEAR;
+            }
+        } else if (context.getTimeMillis() < state.getNextDrawMillis()) {
+            return Outcome.OPEN;
+        }
+        if (context.getTimeMillis() - state.getStartMillis() >= TIMEOUT_MILLIS
+                || streamCohorts().noneMatch(context::hasSwitchesForDraw)) {
+            return Outcome.UNDECIDED;
+        }
+        startPeriod(decision);
+        return Outcome.OPEN;
+    }
+
+    void startPeriod(Decision decision) {
+        int[] cohorts = streamCohorts()
+                .filter(cohort -> decision.canRedraw(cohort) && isActive(cohort))
+                .toArray();
+        if (cohorts.length == 0) {
+            experiment.endPeriod();
+            // The wait is not saved, so that a night without work adds nothing to the log.
+            state.setNextDrawMillis(0);
+            saveState();
+            state.setNextDrawMillis(context.getTimeMillis() + REDRAW_INTERVAL_MILLIS);
+            return;
+        }
+        experiment.startPeriod(drawPeriod(cohorts, decision.getRandom()));
+        Draw draw = experiment.getPeriod().getDraw();
+        for (int row = 0; row < draw.getDrawnCount(); row++) {
+            context.assignments.setProbeArm(draw.getCohorts()[row], Assignments.Arm.ofModel(draw.isCanary(row)));
+        }
+        saveState();
+    }
+
+    /** Returns the probe's cohorts that have not left the rollout. */
+    IntStream streamCohorts() {
+        return state.getCohortsList().stream().mapToInt(Integer::intValue).filter(context.assignments::isProbed);
+    }
+
+    /** Returns the harm test with the most evidence. */
+    BetRecord getLeadingTest() {
+        return Collections.max(
+                state.getHarmTestsList(),
+                Comparator.comparingDouble(test -> Wealth.computeProgress(test, state.getLevel())));
+    }
+
+    /** Returns a value that is positive if the e-value exceeds 1, and at least 1 if it is significant. */
+    double getHarmProgress() {
+        return Wealth.computeProgress(getLeadingTest(), state.getLevel());
+    }
+
+    void saveState() {
+        context.records.writeRecord(KEY_PREFIX + number, state.build());
+    }
+
+    void deleteState() {
+        experiment.endPeriod();
+        context.records.removeRecord(KEY_PREFIX + number);
+    }
+}

@@ -1,0 +1,343 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.ErrorBudget;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.proto.ProbeBudgetRecord;
+import dev.koru.gate.proto.ProbeRecord;
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.GateStep;
+import dev.koru.protocol.wire.MetricDefinition;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Starts, runs and ends a rollout's probes. A cohort is in one at most. */
+final class Probes {
+    private static final String BUDGET_KEY = "probe-budget";
+    private static final long SCHEDULED_INTERVAL_MILLIS = Duration.ofHours(20).toMillis();
+
+    /** Each dense probe that clears postpones the next one for a small change by this much more. */
+    private static final long DENSE_BACKOFF_MILLIS = Duration.ofMinutes(20).toMillis();
+
+    /** A suspicion of this ratio takes the candidate off a frozen site, although it cannot return until the freeze ends. */
+    private static final double FREEZE_OVERRIDING_RATIO = 8;
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final Assignments assignments;
+    private final Detectors detectors;
+    private final EvidenceBuilder evidence;
+    private final Map<Integer, Probe> probes = new TreeMap<>();
+
+    /** Cohorts whose probe has ended, but which a freeze window keeps from returning to the candidate. */
+    private final BitSet waitingCohorts = new BitSet();
+
+    private ProbeBudgetRecord budget = ProbeBudgetRecord.getDefaultInstance();
+    private long nextScheduleCheckMillis;
+
+    Probes(RolloutContext context, Detectors detectors, EvidenceBuilder evidence) {
+        this.context = context;
+        this.detectors = detectors;
+        this.evidence = evidence;
+        layout = context.layout;
+        assignments = context.assignments;
+    }
+
+    Collection<Probe> getProbes() {
+        return probes.values();
+    }
+
+    boolean isInProbedScope(int cohort) {
+        return assignments.isProbed(cohort)
+                || probes.values().stream()
+                        .anyMatch(probe ->
+                                probe instanceof IncidentProbe && layout.isMember(cohort, probe.state.getScope()));
+    }
+
+    /** Adds a cohort that is about to become a canary to the probe of its scope, if any, on the old model. */
+    void joinProbe(int cohort) {
+        probes.values().stream()
+                .filter(probe -> !assignments.isProbed(cohort)
+                        && probe instanceof IncidentProbe
+                        && layout.isMember(cohort, probe.state.getScope()))
+                .findFirst()
+                .ifPresent(probe -> {
+                    assignments.setProbeArm(cohort, Assignments.Arm.OLD);
+                    probe.state.addCohorts(cohort);
+                    probe.saveState();
+                });
+    }
+
+    void advanceProbes(Decision decision) {
+        if (!probes.isEmpty()) {
+            probes.values().removeIf(probe -> {
+                Probe.Outcome outcome = decision.isFinal() ? Probe.Outcome.OPEN : probe.advanceProbe(decision);
+                if (outcome != Probe.Outcome.OPEN) {
+                    endProbe(probe, outcome, decision);
+                }
+                return outcome != Probe.Outcome.OPEN;
+            });
+        }
+        releaseWaitingCohorts(decision);
+        if (context.getTimeMillis() >= nextScheduleCheckMillis && !decision.isFinal()) {
+            nextScheduleCheckMillis = context.getTimeMillis() + Detectors.WINDOW_MILLIS;
+            startScheduledProbe(decision);
+        }
+    }
+
+    /** Ends all probes as undecided, and returns whether every cohort has been released. */
+    boolean endAllProbes(Decision decision) {
+        probes.values().forEach(probe -> endProbe(probe, Probe.Outcome.UNDECIDED, decision));
+        probes.clear();
+        releaseWaitingCohorts(decision);
+        return waitingCohorts.isEmpty();
+    }
+
+    /** Probes the strongest of overlapping {@code suspicions}, and reports those that it cannot probe. */
+    void startProbes(List<Alarm> suspicions, Decision decision) {
+        BitSet takenCohorts = new BitSet();
+        suspicions.stream()
+                .sorted(Comparator.comparingDouble(Alarm::getStrength).reversed())
+                .forEach(suspicion -> {
+                    int[] members = layout.getMembers(suspicion.scope());
+                    boolean dense = layout.isDense(suspicion.metric());
+                    if (Arrays.stream(members).anyMatch(takenCohorts::get)
+                            || Arrays.stream(members).noneMatch(this::isUnprobedCanary)
+                            || (dense
+                                    ? !isDenseProbeDue(suspicion)
+                                    : probes.values().stream()
+                                            .anyMatch(probe -> probe instanceof IncidentProbe
+                                                    && probe.state.getScope() == suspicion.scope()))) {
+                        return;
+                    }
+                    boolean overridesFreeze = !dense && suspicion.getRatio() >= FREEZE_OVERRIDING_RATIO;
+                    int[] cohorts = Arrays.stream(members)
+                            .filter(cohort -> isAvailable(cohort) && (overridesFreeze || !decision.isFrozen(cohort)))
+                            .toArray();
+                    if (!dense) {
+                        detectors.resetScores(suspicion.scope(), suspicion.metric());
+                    }
+                    if (cohorts.length == 0 || !context.canSwitchBack()) {
+                        decision.reportAlarm(
+                                suspicion,
+                                context.canSwitchBack()
+                                        ? "The metric got worse, but a freeze window or the switch limit prevents a probe."
+                                        : "The metric got worse, but probes are off, so the cause is unknown.");
+                        return;
+                    }
+                    Probe probe = startProbe(
+                            suspicion,
+                            dense ? DenseProbe.selectCohorts(layout, cohorts, decision.getRandom()) : cohorts,
+                            false,
+                            decision);
+                    probe.streamCohorts().forEach(takenCohorts::set);
+                });
+    }
+
+    Evidence describeProbe(Probe probe) {
+        return evidence
+                .describeAlarm(Alarm.ofExperiment(
+                        Evidence.Rule.RULE_PROBE,
+                        probe.state.getScope(),
+                        probe.getLeadingTest().getMetric(),
+                        probe.experiment))
+                .toBuilder()
+                .setHarmProgress(Math.max(0, Math.min(1, probe.getHarmProgress())))
+                .build();
+    }
+
+    void restore(Set<String> changedKeys) {
+        if (changedKeys.contains(BUDGET_KEY)) {
+            budget = context.records
+                    .readRecord(BUDGET_KEY, ProbeBudgetRecord.parser())
+                    .orElseGet(ProbeBudgetRecord::getDefaultInstance);
+        }
+        Records.streamKeyNumbers(changedKeys, Probe.KEY_PREFIX).forEach(this::restoreProbe);
+        if (!changedKeys.isEmpty()) {
+            waitingCohorts.clear();
+            layout.streamCohorts().filter(assignments::isProbed).forEach(waitingCohorts::set);
+            probes.values().forEach(probe -> probe.streamCohorts().forEach(waitingCohorts::clear));
+        }
+    }
+
+    private void restoreProbe(int number) {
+        boolean known = probes.remove(number) != null;
+        context.records
+                .readRecord(Probe.KEY_PREFIX + number, ProbeRecord.parser())
+                .ifPresent(record -> {
+                    Probe probe = Probe.fromRecord(context, number, record.toBuilder());
+                    probe.experiment.readRecords(key -> true);
+                    probes.put(number, probe);
+                    if (!known && probe instanceof IncidentProbe) {
+                        detectors.resetScores(record.getScope(), record.getMetric());
+                        detectors.resetCoveredScopes(record.getCohortsList());
+                    }
+                });
+    }
+
+    private boolean isUnprobedCanary(int cohort) {
+        return assignments.isOnCandidate(cohort) && !assignments.isProbed(cohort);
+    }
+
+    /** During a swap, a cohort on the old model may run the candidate in the next period, so it is suspected too. */
+    private boolean isAvailable(int cohort) {
+        return !assignments.isProbed(cohort)
+                && (assignments.isOnCandidate(cohort) || assignments.isSwapped(cohort))
+                && context.hasSwitchesForDraw(cohort);
+    }
+
+    private boolean isDenseProbeDue(Alarm suspicion) {
+        if (probes.values().stream().anyMatch(DenseProbe.class::isInstance)) {
+            return false;
+        }
+        if (!budget.hasLastDenseProbeMillis()
+                || budget.getLastDenseProbeMillis() < context.stage.getRecord().getStartMillis()) {
+            return true;
+        }
+        MetricDefinition metric = layout.getMetric(suspicion.metric());
+        boolean large =
+                Tolerances.getHarmSign(metric) * (suspicion.getRatio() - Tolerances.getLimitRatio(metric, true)) > 0;
+        // A stage's own looks repeat the suspicion that a probe has just cleared.
+        return suspicion.experiment() == null
+                && context.getTimeMillis() - budget.getLastDenseProbeMillis()
+                        >= DENSE_BACKOFF_MILLIS
+                                * (large ? Math.min(1, budget.getDenseClearCount()) : budget.getDenseClearCount());
+    }
+
+    /** The dense detector misses harm that grows slowly, so a large fleet is also probed daily. */
+    private void startScheduledProbe(Decision decision) {
+        long lastMillis = Math.max(
+                budget.getLastScheduledProbeMillis(), context.stage.getRecord().getStartMillis());
+        if (!context.canSwitchBack()
+                || !context.stage.getSchedule().isLast()
+                || context.getTimeMillis() - lastMillis < SCHEDULED_INTERVAL_MILLIS
+                || probes.values().stream().anyMatch(probe -> layout.isPooled(probe.state.getScope()))) {
+            return;
+        }
+        for (int metric : layout.listDenseMetrics()) {
+            int metricId = layout.getMetric(metric).getId();
+            if (layout.streamCohorts()
+                    .anyMatch(cohort ->
+                            context.observations.getCohort(cohort).getSums().getRecentDenominator(metricId) > 0)) {
+                int[] cohorts = layout.streamCohorts()
+                        .filter(cohort -> isAvailable(cohort)
+                                && !decision.isFrozen(cohort)
+                                && context.observations.getWorkingCount(cohort) > 0)
+                        .toArray();
+                if (cohorts.length >= DenseProbe.COHORT_COUNT) {
+                    startProbe(
+                            Alarm.ofSuspicion(layout.getFleetScope(), metric, 1, 1),
+                            DenseProbe.selectCohorts(layout, cohorts, decision.getRandom()),
+                            true,
+                            decision);
+                }
+                return;
+            }
+        }
+    }
+
+    private Probe startProbe(Alarm suspicion, int[] cohorts, boolean scheduled, Decision decision) {
+        ErrorBudget.ProbeTier tier = getTier(suspicion);
+        int tierCount = budget.getProbeCountsOrDefault(tier.ordinal(), 0) + 1;
+        ProbeBudgetRecord.Builder nextBudget = budget.toBuilder().putProbeCounts(tier.ordinal(), tierCount);
+        if (scheduled) {
+            nextBudget.setLastScheduledProbeMillis(context.getTimeMillis());
+        } else if (tier == ErrorBudget.ProbeTier.DENSE) {
+            nextBudget.setLastDenseProbeMillis(context.getTimeMillis());
+        }
+        saveBudget(nextBudget);
+        ProbeRecord.Builder state = ProbeRecord.newBuilder()
+                .setScope(suspicion.scope())
+                .setMetric(suspicion.metric())
+                .setStartMillis(context.getTimeMillis())
+                .setLevel(context.budget.getProbeLevel(tier, tierCount))
+                .setSuspectedRatio(suspicion.getRatio())
+                .setScheduled(scheduled);
+        decision.addNotice(
+                GateStep.Notice.Kind.KIND_PROBE_STARTED,
+                Arrays.stream(cohorts),
+                evidence.describeAlarm(suspicion),
+                scheduled
+                        ? "The daily probe compares the two models at some sites."
+                        : "The metric got worse, so a probe compares the two models.");
+        for (int cohort : cohorts) {
+            state.addCohorts(cohort);
+            assignments.setProbeArm(cohort, Assignments.Arm.ofModel(assignments.isOnCandidate(cohort)));
+        }
+        int number = budget.getProbeCountsMap().values().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+        Probe probe = Probe.fromRecord(context, number, state);
+        probes.put(number, probe);
+        probe.startFirstPeriod(decision);
+        if (probe instanceof IncidentProbe) {
+            detectors.resetCoveredScopes(state.getCohortsList());
+        }
+        return probe;
+    }
+
+    private ErrorBudget.ProbeTier getTier(Alarm suspicion) {
+        if (layout.isDense(suspicion.metric())) {
+            return ErrorBudget.ProbeTier.DENSE;
+        }
+        if (layout.isPooled(suspicion.scope())) {
+            return ErrorBudget.ProbeTier.POOLED;
+        }
+        return layout.isCohort(suspicion.scope()) ? ErrorBudget.ProbeTier.COHORT : ErrorBudget.ProbeTier.SITE;
+    }
+
+    private void endProbe(Probe probe, Probe.Outcome outcome, Decision decision) {
+        int[] cohorts = probe.streamCohorts().toArray();
+        Evidence probeEvidence = describeProbe(probe);
+        if (outcome == Probe.Outcome.HARM) {
+            decision.rollBack(probe.state.getScope(), probeEvidence);
+        } else if (outcome == Probe.Outcome.UNDECIDED
+                && probe instanceof IncidentProbe
+                && probe.getHarmProgress() > 0
+                && cohorts.length > 0) {
+            decision.addNotice(
+                    GateStep.Notice.Kind.KIND_PROBE_UNDECIDED,
+                    Arrays.stream(cohorts),
+                    probeEvidence,
+                    "The probe ended undecided but points to the candidate, so its cohorts stay on the old model.");
+            decision.leaveOnOldModel(cohorts, probeEvidence);
+        } else if (cohorts.length > 0) {
+            boolean cleared = outcome == Probe.Outcome.CLEAR;
+            if (probe instanceof IncidentProbe incidentProbe) {
+                incidentProbe.saveOffset(cleared);
+            } else if (!probe.state.getScheduled()) {
+                saveBudget(budget.toBuilder().setDenseClearCount(budget.getDenseClearCount() + 1));
+            }
+            decision.addNotice(
+                    cleared ? GateStep.Notice.Kind.KIND_PROBE_CLEARED : GateStep.Notice.Kind.KIND_PROBE_UNDECIDED,
+                    Arrays.stream(cohorts),
+                    probeEvidence,
+                    cleared
+                            ? "The probe found the candidate no worse than the old model."
+                            : "The probe ended undecided, so its cohorts return to the candidate.");
+        }
+        Arrays.stream(cohorts).forEach(waitingCohorts::set);
+        probe.deleteState();
+    }
+
+    private void releaseWaitingCohorts(Decision decision) {
+        for (int cohort = waitingCohorts.nextSetBit(0); cohort >= 0; cohort = waitingCohorts.nextSetBit(cohort + 1)) {
+            if (!assignments.isHeldBackByProbe(cohort) || !decision.isFrozen(cohort)) {
+                assignments.setProbeArm(cohort, Assignments.Arm.NONE);
+                waitingCohorts.clear(cohort);
+            }
+        }
+    }
+
+    private void saveBudget(ProbeBudgetRecord.Builder next) {
+        budget = next.build();
+        context.records.writeRecord(BUDGET_KEY, budget);
+    }
+}

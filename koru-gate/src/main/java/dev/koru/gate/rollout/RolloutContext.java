@@ -1,0 +1,83 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.FleetCounts;
+import dev.koru.gate.design.Baselines;
+import dev.koru.gate.design.ErrorBudget;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.experiment.Observations;
+import dev.koru.gate.proto.GatePlan;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The state that all rules of one gate share. */
+final class RolloutContext {
+    final Layout layout;
+    final Observations observations;
+    final ErrorBudget budget;
+    final Records records = new Records();
+    final Baselines baselines;
+    final Offsets offsets;
+    final Assignments assignments;
+    final StageState stage;
+    final EventLog eventLog;
+    final WorkLog workLog;
+    final Alarms alarms;
+
+    RolloutContext(GatePlan plan, FleetCounts counts) {
+        layout = new Layout(plan);
+        observations = new Observations(layout, counts);
+        budget = new ErrorBudget(layout);
+        baselines = new Baselines(layout);
+        offsets = new Offsets(layout, baselines, records);
+        assignments = new Assignments(observations, records);
+        stage = new StageState(observations, records);
+        eventLog = new EventLog(layout, counts.getTimeMillis());
+        workLog = new WorkLog(observations);
+        alarms = new Alarms(observations);
+    }
+
+    long getTimeMillis() {
+        return observations.getTimeMillis();
+    }
+
+    double getTimeSeconds() {
+        return (double) getTimeMillis() * 0.001;
+    }
+
+    /** Returns whether probes and swaps are allowed. */
+    boolean canSwitchBack() {
+        return !layout.getSpec().getProbesOff() && !layout.getSpec().getShadow();
+    }
+
+    /** A draw can cost a switch now and one at the end of a probe. Before 100%, a swap and a stage can add two more. */
+    boolean hasSwitchesForDraw(int cohort) {
+        return assignments.countRemainingSwitches(cohort)
+                >= (stage.getSchedule().isLast() ? 2 : 4);
+    }
+
+    /** Returns whether a rollback of {@code scope} reverts the whole rollout, because it is pooled or has every canary. */
+    boolean isWholeRollout(int scope) {
+        return layout.isPooled(scope)
+                || layout.streamCohorts()
+                        .noneMatch(cohort -> assignments.isCanary(cohort)
+                                && assignments.isEligible(cohort)
+                                && !layout.isMember(cohort, scope));
+    }
+
+    IntStream streamEligible(int scope) {
+        return Arrays.stream(layout.getMembers(scope)).filter(assignments::isEligible);
+    }
+
+    /** Returns the cohorts that a test of {@code scope} reads. Rolled-back ones stay, because a draw put them in it. */
+    IntPredicate selectTested(int scope) {
+        return cohort -> layout.isMember(cohort, scope) && !assignments.isExcluded(cohort);
+    }
+
+    /** Returns a generator for the thinning in one look. It is the same on every replica, so a failover repeats no test. */
+    RandomGenerator createLookRandom(long lookMillis, int scope, int metric) {
+        return new SplittableRandom(layout.getPlan().getSeed() + 31 * (31 * 1_000_003 * lookMillis + scope) + metric);
+    }
+}

@@ -1,0 +1,133 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.StageSchedule;
+import dev.koru.gate.experiment.Observations;
+import dev.koru.gate.experiment.Observations.Field;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.proto.BetRecord;
+import dev.koru.gate.proto.StageRecord;
+import dev.koru.gate.proto.TotalsRecord;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The durable state of the current stage, and the draws of all stages so far. */
+final class StageState {
+    private static final String KEY = "stage";
+    private static final String ORIGIN_KEY = KEY + Gate.ORIGIN_KEY_SUFFIX;
+
+    private final Observations observations;
+    private final Records records;
+    private final List<Experiment> draws;
+    private final Experiment swap;
+    private StageRecord record = StageRecord.getDefaultInstance();
+    private StageSchedule schedule;
+    private @Nullable Origin origin;
+
+    StageState(Observations observations, Records records) {
+        this.observations = observations;
+        this.records = records;
+        draws = IntStream.range(0, observations.getLayout().getSpec().getStagesCount())
+                .mapToObj(index -> new Experiment("draw/" + index, observations, records))
+                .toList();
+        swap = new Experiment("swap", observations, records);
+        schedule = new StageSchedule(observations.getLayout(), 0);
+    }
+
+    /** Returns -1 before the first stage. */
+    int getIndex() {
+        return record.hasStageIndex() ? record.getStageIndex() : -1;
+    }
+
+    StageRecord getRecord() {
+        return record;
+    }
+
+    StageSchedule getSchedule() {
+        return schedule;
+    }
+
+    boolean isPromoted() {
+        return record.hasPromotionMillis();
+    }
+
+    boolean isSwapping() {
+        return record.hasSwapMillis();
+    }
+
+    List<BetRecord> listPendingCertifications() {
+        return record.getCertificationsList().stream()
+                .filter(test -> test.getProgress() < 1)
+                .toList();
+    }
+
+    long getElapsedMillis() {
+        return getIndex() < 0 ? 0 : Math.max(0, observations.getTimeMillis() - record.getStartMillis());
+    }
+
+    /** Returns the experiments by stage index. */
+    List<Experiment> getDraws() {
+        return draws;
+    }
+
+    /** Returns the experiment whose arms the stage's cohorts are in now. */
+    Experiment getExperiment() {
+        return isSwapping() ? swap : draws.get(record.getStageIndex());
+    }
+
+    /** Returns the counts of all cohorts, in order, when the stage began or when they were first published. */
+    Origin getOrigin() {
+        return origin == null ? readOrigin() : origin;
+    }
+
+    void setRecord(StageRecord.Builder newRecord) {
+        loadRecord(newRecord.build());
+        records.writeRecord(KEY, record);
+    }
+
+    void startStage(StageRecord.Builder newRecord) {
+        swap.endPeriod();
+        setRecord(newRecord);
+        saveOrigin();
+    }
+
+    /** Reads the origin again if the stage began before its cohorts were published. */
+    void completeOrigin() {
+        if (origin == null || origin.isIncomplete()) {
+            saveOrigin();
+        }
+    }
+
+    void restore(Set<String> changedKeys) {
+        if (changedKeys.contains(KEY)) {
+            loadRecord(records.readRecord(KEY, StageRecord.parser()).orElseGet(StageRecord::getDefaultInstance));
+        }
+        if (changedKeys.contains(ORIGIN_KEY)) {
+            origin = records.readRecord(ORIGIN_KEY, TotalsRecord.parser())
+                    .map(totals -> new Origin(observations, listCohorts(), totals))
+                    .orElse(null);
+        }
+        draws.forEach(draw -> draw.readRecords(changedKeys::contains));
+        swap.readRecords(changedKeys::contains);
+    }
+
+    private void loadRecord(StageRecord newRecord) {
+        record = newRecord;
+        schedule = new StageSchedule(observations.getLayout(), record.getStageIndex());
+    }
+
+    private void saveOrigin() {
+        origin = readOrigin();
+        records.writeRecord(ORIGIN_KEY, origin.toRecord());
+    }
+
+    private Origin readOrigin() {
+        return new Origin(
+                observations, listCohorts(), Field.COUNTED, Field.CANDIDATE_COUNTED, Field.RAW, Field.CANDIDATE_RAW);
+    }
+
+    private int[] listCohorts() {
+        return observations.getLayout().getMembers(observations.getLayout().getFleetScope());
+    }
+}

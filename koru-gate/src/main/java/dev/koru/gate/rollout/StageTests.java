@@ -1,0 +1,212 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.ErrorBudget;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.StageSchedule;
+import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.experiment.Period;
+import dev.koru.gate.experiment.Wealth;
+import dev.koru.gate.proto.BetRecord;
+import dev.koru.gate.proto.CountTestsRecord;
+import dev.koru.gate.proto.StageRecord;
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.GateStep;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/**
+ * The tests at the end of a stage's periods: harm on the counts, and the certification of its limits. A certifying stage
+ * first keeps its draw. If that leaves tests open, it <em>swaps</em>: each period redraws their scopes, which averages out
+ * the drift of single cohorts.
+ */
+final class StageTests {
+    private static final String KEY = "count-tests";
+    private static final double[] HARM_BETS =
+            DoubleStream.iterate(9, Math::sqrt).limit(5).toArray();
+    private static final double SWITCHED_SHARE = 0.5;
+
+    /** A swapped period lasts this share of the time since the swap began, so that long swaps need few switches. */
+    private static final double SWAP_PERIOD_GROWTH = 0.2;
+
+    private static final long REDRAW_INTERVAL_MILLIS = 60_000;
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final StageState stage;
+    private final Probes probes;
+    private long nextRedrawMillis;
+
+    StageTests(RolloutContext context, Probes probes) {
+        this.context = context;
+        this.probes = probes;
+        layout = context.layout;
+        stage = context.stage;
+    }
+
+    void runDueTests(Decision decision) {
+        StageRecord record = stage.getRecord();
+        Experiment experiment = stage.getExperiment();
+        if (record.getScored()) {
+            return;
+        }
+        if (!experiment.isDrawn()) {
+            if (record.getCertificationsCount() == 0) {
+                stage.setRecord(record.toBuilder().setScored(true));
+            } else if (context.canSwitchBack() && context.getTimeMillis() >= nextRedrawMillis) {
+                startSwapPeriod(decision);
+            }
+            return;
+        }
+        experiment.awaitOrigin(SWITCHED_SHARE, layout.getSpec().getWarmUpMillis(), stage.isSwapping());
+        Origin origin = experiment.findOrigin();
+        if (origin != null && context.getTimeMillis() >= computePeriodEndMillis(origin)) {
+            finishPeriod(experiment, origin, decision);
+        }
+    }
+
+    private long computePeriodEndMillis(Origin origin) {
+        StageRecord record = stage.getRecord();
+        long periodMillis = Math.max(record.getPeriodMillis(), layout.getSpec().getWarmUpMillis());
+        if (!stage.isSwapping()) {
+            return origin.getTimeMillis() + periodMillis * (record.getFinishedPeriodCount() + 1);
+        }
+        long grownMillis = Math.round(SWAP_PERIOD_GROWTH
+                * (double) (stage.getExperiment().getPeriod().getDrawMillis() - record.getSwapMillis()));
+        return origin.getTimeMillis() + Math.max(periodMillis, Math.min(StageSchedule.MAX_PERIOD_MILLIS, grownMillis));
+    }
+
+    private void finishPeriod(Experiment experiment, Origin origin, Decision decision) {
+        RandomGenerator random = decision.getRandom();
+        List<PeriodCounts> counts = IntStream.range(0, layout.getIncidentMetricCount())
+                .mapToObj(metric -> new PeriodCounts(context, experiment.getPeriod(), origin, metric))
+                .toList();
+        int periodNumber = stage.getRecord().getFinishedPeriodCount() + 1;
+        int fixedPeriodCount = stage.getSchedule().getFixedPeriodCount();
+        boolean looks = stage.getSchedule().isLargeFleet() || !context.canSwitchBack();
+        updatePendingTests(test -> hasEligibleCohorts(test)
+                ? test
+                : test.toBuilder().setProgress(1).build());
+        // The harm test needs an end that does not depend on the draw, so an early certification skips it.
+        boolean endsDraw = stage.isSwapping()
+                || stage.getRecord().getCertificationsCount() == 0
+                || periodNumber == fixedPeriodCount;
+        if (looks && !stage.isSwapping()) {
+            double share = periodNumber <= fixedPeriodCount
+                    ? 1.0 / fixedPeriodCount
+                    : ErrorBudget.getSeriesShare(periodNumber - fixedPeriodCount, StageSchedule.HORIZON_PERIOD_COUNT);
+            double logLevel = Math.log(ErrorBudget.CERTIFICATION_LEVEL / 2 * share);
+            updatePendingTests(test -> test.toBuilder()
+                    .setProgress(Math.log(counts.get(test.getMetric())
+                                    .createCertificationSample(test, random)
+                                    .computePValue(-1))
+                            / logLevel)
+                    .build());
+        }
+        if (endsDraw) {
+            runHarmTests(experiment, counts, decision);
+        }
+        if (endsDraw && context.canSwitchBack()) {
+            updatePendingTests(test -> addCertificationBets(
+                    test, counts.get(test.getMetric()), ErrorBudget.CERTIFICATION_LEVEL / (looks ? 2 : 1), random));
+        }
+        boolean certified = stage.listPendingCertifications().isEmpty();
+        stage.setRecord(stage.getRecord().toBuilder()
+                .setFinishedPeriodCount(periodNumber)
+                .setScored(certified));
+        if (endsDraw && !certified && context.canSwitchBack() && !decision.isFinal()) {
+            startSwapPeriod(decision);
+        }
+    }
+
+    private void updatePendingTests(Function<BetRecord, BetRecord> update) {
+        List<BetRecord> tests = stage.getRecord().getCertificationsList().stream()
+                .map(test -> test.getProgress() < 1 ? update.apply(test) : test)
+                .toList();
+        stage.setRecord(stage.getRecord().toBuilder().clearCertifications().addAllCertifications(tests));
+    }
+
+    private boolean hasEligibleCohorts(BetRecord test) {
+        return context.streamEligible(test.getScope()).findAny().isPresent();
+    }
+
+    private static BetRecord addCertificationBets(
+            BetRecord test, PeriodCounts counts, double level, RandomGenerator random) {
+        BetRecord scored = Wealth.addPayoffs(
+                test,
+                counts.createCertificationSample(test, random)
+                        .computeStagePayoffs(1 / test.getLimit(), 1 / Math.sqrt(test.getLimit())));
+        return scored.toBuilder()
+                .setProgress(Wealth.computeProgress(scored, level))
+                .build();
+    }
+
+    private void runHarmTests(Experiment experiment, List<PeriodCounts> counts, Decision decision) {
+        List<BetRecord> tests = context.records
+                .readRecord(KEY, CountTestsRecord.parser())
+                .map(CountTestsRecord::getTestsList)
+                .orElseGet(() -> Arrays.stream(layout.listPooledScopes())
+                        .boxed()
+                        .flatMap(scope ->
+                                IntStream.range(0, counts.size()).mapToObj(metric -> Wealth.createTest(scope, metric)))
+                        .toList());
+        CountTestsRecord.Builder record = CountTestsRecord.newBuilder();
+        for (BetRecord test : tests) {
+            BetRecord scored = Wealth.addPayoffs(
+                    test,
+                    counts.get(test.getMetric())
+                            .createHarmSample(test.getScope(), decision.getRandom())
+                            .computeStagePayoffs(HARM_BETS));
+            record.addTests(scored);
+            if (Wealth.computeProgress(scored, context.budget.getCountTestLevel(test.getScope(), test.getMetric()))
+                    >= 1) {
+                decision.actOnAlarm(
+                        Alarm.ofExperiment(Evidence.Rule.RULE_COUNT, test.getScope(), test.getMetric(), experiment));
+            }
+        }
+        context.records.writeRecord(KEY, record.build());
+    }
+
+    private void startSwapPeriod(Decision decision) {
+        Assignments assignments = context.assignments;
+        int[] uncertified = stage.listPendingCertifications().stream()
+                .mapToInt(BetRecord::getScope)
+                .distinct()
+                .flatMap(scope -> Arrays.stream(layout.getMembers(scope)))
+                .distinct()
+                .sorted()
+                .filter(assignments::isEligible)
+                .toArray();
+        if (!stage.isSwapping()) {
+            stage.getDraws().forEach(Experiment::endPeriod);
+            stage.setRecord(stage.getRecord().toBuilder().setSwapMillis(context.getTimeMillis()));
+            decision.addNotice(
+                    GateStep.Notice.Kind.KIND_SWAP_STARTED,
+                    Arrays.stream(uncertified),
+                    Evidence.getDefaultInstance(),
+                    "One draw could not certify the stage, so its cohorts now alternate between the two models.");
+        }
+        int[] cohorts = Arrays.stream(uncertified)
+                .filter(cohort -> decision.canRedraw(cohort)
+                        && !decision.getConditions().paused()
+                        && context.observations.getWorkingCount(cohort) > 0
+                        && !probes.isInProbedScope(cohort))
+                .toArray();
+        nextRedrawMillis = context.getTimeMillis() + REDRAW_INTERVAL_MILLIS;
+        if (cohorts.length == 0) {
+            stage.getExperiment().endPeriod();
+            return;
+        }
+        Draw draw = Draw.drawShare(
+                layout, cohorts, Math.min(0.5, stage.getSchedule().getStage().getFraction()), decision.getRandom());
+        stage.getExperiment()
+                .startPeriod(new Period(context.observations, context.baselines, context.offsets::getRate, draw));
+        for (int row = 0; row < draw.getDrawnCount(); row++) {
+            assignments.setSwapArm(draw.getCohorts()[row], Assignments.Arm.ofModel(draw.isCanary(row)));
+        }
+    }
+}

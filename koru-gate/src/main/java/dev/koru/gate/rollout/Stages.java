@@ -1,0 +1,206 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.StageSchedule;
+import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Period;
+import dev.koru.gate.experiment.Wealth;
+import dev.koru.gate.proto.StageRecord;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Begins stages. Each adds canaries in one draw, and earlier canaries stay. */
+final class Stages {
+    /** The first stage draws from this share of each task's cohorts, those with the most events per robot. */
+    private static final double FIRST_STAGE_POOL_SHARE = 0.75;
+
+    /** Looks have windows up to this length even in a short stage, because an operator may keep it for longer. */
+    private static final long MIN_LONGEST_WINDOW_MILLIS = 600_000;
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final Assignments assignments;
+    private final StageState stage;
+    private final Probes probes;
+
+    Stages(RolloutContext context, Probes probes) {
+        this.context = context;
+        this.probes = probes;
+        layout = context.layout;
+        assignments = context.assignments;
+        stage = context.stage;
+    }
+
+    /** Returns whether the next stage can begin without assigning the candidate at a frozen site. */
+    boolean isClearOfFreezes(Decision decision) {
+        if (stage.getSchedule().isLast()
+                || decision.getConditions().frozenSiteIds().isEmpty()) {
+            return true;
+        }
+        StageSchedule next = new StageSchedule(layout, stage.getIndex() + 1);
+        long frozenCount = streamControls().filter(decision::isFrozen).count();
+        return layout.streamCohorts().noneMatch(cohort -> decision.isFrozen(cohort) && assignments.isSwapped(cohort))
+                && streamControls().noneMatch(cohort -> decision.isFrozen(cohort) && isAddedWithoutDraw(next, cohort))
+                && (frozenCount == 0 || streamControls().count() - frozenCount >= 2L * countMissingCanaries(next));
+    }
+
+    /** Begins the stage after the current one, and returns the cohorts that it adds. */
+    int[] beginNextStage(Decision decision) {
+        int stageIndex = stage.getIndex() + 1;
+        StageSchedule schedule = new StageSchedule(layout, stageIndex);
+        int[] controls = streamControls().toArray();
+        Arrays.stream(controls)
+                .filter(cohort -> isAddedWithoutDraw(schedule, cohort))
+                .forEach(cohort -> {
+                    probes.joinProbe(cohort);
+                    assignments.addCanary(cohort);
+                });
+        Optional<Draw> draw = drawCanaries(schedule, stageIndex, decision);
+        startStage(stageIndex, draw);
+        draw.ifPresent(drawn -> drawn.streamCanaryCohorts().forEach(assignments::addCanary));
+        if (layout.streamCohorts()
+                .noneMatch(cohort -> assignments.isCanary(cohort) && assignments.isEligible(cohort))) {
+            streamControls().findFirst().ifPresent(assignments::addCanary);
+        }
+        layout.streamCohorts().forEach(cohort -> assignments.setSwapArm(cohort, Assignments.Arm.NONE));
+        return Arrays.stream(controls).filter(assignments::isCanary).toArray();
+    }
+
+    /**
+     * Restarts a stage whose canaries this gate did not draw. They are tested as if each had been drawn from a block of its
+     * neighbors, which is exact only if they were chosen uniformly.
+     */
+    void adoptStage(int stageIndex) {
+        stage.getDraws().forEach(Experiment::endPeriod);
+        startStage(
+                stageIndex,
+                new StageSchedule(layout, stageIndex).isLast()
+                        ? Optional.empty()
+                        : Draw.fromCanaries(
+                                layout.streamCohorts()
+                                        .filter(assignments::isEligible)
+                                        .toArray(),
+                                assignments::isCanary));
+    }
+
+    void promoteCandidate() {
+        stage.getDraws().forEach(Experiment::endPeriod);
+        stage.setRecord(stage.getRecord().toBuilder().setPromotionMillis(context.getTimeMillis()));
+    }
+
+    private void startStage(int stageIndex, Optional<Draw> draw) {
+        StageSchedule schedule = new StageSchedule(layout, stageIndex);
+        double[] workingCounts = layout.streamCohorts()
+                .mapToDouble(cohort ->
+                        assignments.isEligible(cohort) ? context.observations.getUsualWorkingCount(cohort) : 0)
+                .toArray();
+        if (Arrays.stream(workingCounts).sum() == 0) {
+            Arrays.setAll(workingCounts, cohort -> layout.getRobotCount(cohort) / 2.0);
+        }
+        long periodMillis = schedule.computePeriodMillis(context.baselines, workingCounts);
+        StageRecord.Builder record = StageRecord.newBuilder()
+                .setStageIndex(stageIndex)
+                .setStartMillis(context.getTimeMillis())
+                .setRolloutStartMillis(
+                        stage.getIndex() < 0
+                                ? context.getTimeMillis()
+                                : stage.getRecord().getRolloutStartMillis())
+                .setPeriodMillis(periodMillis)
+                .addAllLongestWindowMillis(stage.getRecord().getLongestWindowMillisList());
+        while (record.getLongestWindowMillisCount() <= stageIndex) {
+            record.addLongestWindowMillis(Math.max(
+                    MIN_LONGEST_WINDOW_MILLIS,
+                    periodMillis * (schedule.isCertifying() ? schedule.getFixedPeriodCount() : 1)));
+        }
+        schedule.listLimits(context.baselines, workingCounts)
+                .forEach(limit -> record.addCertifications(Wealth.createTest(limit.scope(), limit.metric()).toBuilder()
+                        .setLimit(limit.ratio())));
+        int[] canaries = IntStream.concat(
+                        layout.streamCohorts().filter(assignments::isCanary),
+                        draw.stream().flatMapToInt(Draw::streamCanaryCohorts))
+                .distinct()
+                .toArray();
+        stage.startStage(record.setWorkingShare(Arrays.stream(canaries)
+                        .mapToDouble(cohort -> workingCounts[cohort])
+                        .sum()
+                / Math.max(1, Arrays.stream(canaries).map(layout::getRobotCount).sum())));
+        draw.ifPresent(drawn -> stage.getExperiment()
+                .startPeriod(new Period(context.observations, context.baselines, context.offsets::getRate, drawn)));
+    }
+
+    private Optional<Draw> drawCanaries(StageSchedule schedule, int stageIndex, Decision decision) {
+        RandomGenerator random =
+                stageIndex == 0 ? new SplittableRandom(layout.getPlan().getSeed()) : decision.getRandom();
+        int[] candidates = streamControls()
+                .filter(cohort -> !probes.isInProbedScope(cohort))
+                .toArray();
+        int missingCount = countMissingCanaries(schedule);
+        candidates = narrowCandidates(candidates, cohort -> !decision.isFrozen(cohort), missingCount);
+        candidates = narrowCandidates(
+                candidates,
+                cohort -> context.observations.getWorkingCount(cohort) > 0,
+                Math.min(missingCount, candidates.length / 8));
+        if (stageIndex == 0 && schedule.isLargeFleet()) {
+            candidates = narrowCandidates(candidates, selectBusiestCohorts(candidates, random)::get, missingCount);
+        }
+        if (missingCount <= 0 || candidates.length < 2) {
+            return Optional.empty();
+        }
+        if (schedule.getStage().getHoldback()) {
+            return Optional.of(Draw.drawHoldback(layout, candidates, random));
+        }
+        // Idle cohorts must not push a stage of up to half of the fleet beyond equal arms.
+        double maxShare = schedule.getStage().getFraction() <= 0.5 ? 0.5 : 1 - 1.0 / candidates.length;
+        return Optional.of(Draw.drawShare(
+                layout, candidates, Math.min(maxShare, (double) missingCount / candidates.length), random));
+    }
+
+    /** Applies {@code filter} if that leaves a control for each of {@code canaryCount} canaries. */
+    private static int[] narrowCandidates(int[] candidates, IntPredicate filter, int canaryCount) {
+        int[] narrowed = Arrays.stream(candidates).filter(filter).toArray();
+        return narrowed.length >= 2 * Math.max(1, canaryCount) ? narrowed : candidates;
+    }
+
+    /** Cohorts with more events give evidence sooner, with no more robots exposed. */
+    private BitSet selectBusiestCohorts(int[] candidates, RandomGenerator random) {
+        BitSet selected = new BitSet();
+        Draw.shuffleValues(candidates, random).stream()
+                .collect(Collectors.groupingBy(
+                        cohort -> layout.getPlan().getCohorts(cohort).getTask()))
+                .values()
+                .forEach(cohorts -> cohorts.stream()
+                        .sorted(Comparator.comparingDouble(cohort -> -context.baselines.getRate(0, cohort)))
+                        .limit((long) Math.ceil(FIRST_STAGE_POOL_SHARE * cohorts.size()))
+                        .forEach(selected::set));
+        return selected;
+    }
+
+    private boolean isAddedWithoutDraw(StageSchedule schedule, int cohort) {
+        return schedule.isLast()
+                || schedule.getStage()
+                        .getPilotSiteIdsList()
+                        .contains(layout.getPlan().getCohorts(cohort).getSiteId());
+    }
+
+    private int countMissingCanaries(StageSchedule schedule) {
+        double remainingShare = (double) layout.streamCohorts()
+                        .filter(cohort -> !assignments.isExcluded(cohort))
+                        .count()
+                / layout.getCohortCount();
+        return (int) Math.ceil(schedule.getCanaryCount() * remainingShare)
+                - (int) layout.streamCohorts()
+                        .filter(cohort -> assignments.isCanary(cohort) && !assignments.isExcluded(cohort))
+                        .count();
+    }
+
+    private IntStream streamControls() {
+        return layout.streamCohorts().filter(cohort -> assignments.isEligible(cohort) && !assignments.isCanary(cohort));
+    }
+}

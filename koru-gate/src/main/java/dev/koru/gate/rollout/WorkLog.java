@@ -1,0 +1,113 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.experiment.Observations;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Samples of each cohort's cumulative working time, which thin out with age. Each replica keeps its own. */
+final class WorkLog {
+    /** A sample is dropped once its neighbors are closer together than their age over this. */
+    private static final int MAX_AGE_OVER_SPACING = 3;
+
+    /** Two values per cohort, on all models and on the candidate, less {@link #firstSeconds}. */
+    private static final class Sample {
+        final long timeMillis;
+        final float[] seconds;
+
+        Sample(long timeMillis, float[] seconds) {
+            this.timeMillis = timeMillis;
+            this.seconds = seconds;
+        }
+    }
+
+    /** The working time from a past time, which is interpolated between two samples, until now. */
+    final class Interval {
+        private final Sample before;
+        private final @Nullable Sample after;
+        private final double weight;
+
+        private Interval(long startMillis, Sample before, @Nullable Sample after) {
+            this.before = before;
+            this.after = after;
+            long afterMillis = after == null ? observations.getTimeMillis() : after.timeMillis;
+            weight = (double) Math.max(0, startMillis - before.timeMillis)
+                    / (double) Math.max(1, afterMillis - before.timeMillis);
+        }
+
+        double getWorkingSeconds(int cohort) {
+            return getIncrease(2 * cohort);
+        }
+
+        /** Returns the working time on the candidate, or on all other models. */
+        double getModelSeconds(int cohort, boolean candidate) {
+            double candidateSeconds = getIncrease(2 * cohort + 1);
+            return candidate ? candidateSeconds : Math.max(0, getWorkingSeconds(cohort) - candidateSeconds);
+        }
+
+        private double getIncrease(int index) {
+            float current = readSeconds(index);
+            double next = after == null ? current : after.seconds[index];
+            return Math.max(0, current - before.seconds[index] - weight * (next - before.seconds[index]));
+        }
+    }
+
+    private final Observations observations;
+    private final List<Sample> samples = new ArrayList<>();
+    private final double[] firstSeconds;
+
+    WorkLog(Observations observations) {
+        this.observations = observations;
+        firstSeconds = new double[2 * observations.getLayout().getCohortCount()];
+        Arrays.fill(firstSeconds, Double.NaN);
+        samples.add(readSample());
+    }
+
+    /** Adds a sample unless the last one is younger than {@code intervalMillis}. */
+    void recordSample(long intervalMillis) {
+        long nowMillis = observations.getTimeMillis();
+        if (nowMillis - samples.get(samples.size() - 1).timeMillis < intervalMillis) {
+            return;
+        }
+        samples.add(readSample());
+        for (int index = samples.size() - 2; index > 0; index--) {
+            long nextMillis = samples.get(index + 1).timeMillis;
+            if ((nextMillis - samples.get(index - 1).timeMillis) * MAX_AGE_OVER_SPACING < nowMillis - nextMillis) {
+                samples.remove(index);
+            }
+        }
+    }
+
+    Interval getInterval(long startMillis) {
+        int index = samples.size() - 1;
+        while (index > 0 && samples.get(index).timeMillis > startMillis) {
+            index--;
+        }
+        return new Interval(
+                startMillis, samples.get(index), index + 1 < samples.size() ? samples.get(index + 1) : null);
+    }
+
+    private Sample readSample() {
+        float[] seconds = new float[firstSeconds.length];
+        for (int index = 0; index < seconds.length; index++) {
+            seconds[index] = readSeconds(index);
+        }
+        return new Sample(observations.getTimeMillis(), seconds);
+    }
+
+    private float readSeconds(int index) {
+        CohortCounts cohort = observations.getCohort(index / 2);
+        if (!cohort.isKnown()) {
+            return 0;
+        }
+        double seconds = index % 2 == 0
+                ? cohort.getWorkingSeconds()
+                : observations.getCandidate(index / 2).getWorkingSeconds();
+        if (Double.isNaN(firstSeconds[index])) {
+            firstSeconds[index] = seconds;
+        }
+        return (float) (seconds - firstSeconds[index]);
+    }
+}
