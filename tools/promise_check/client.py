@@ -54,7 +54,8 @@ class Client:
     def _read_response(self, request: urllib.request.Request, timeout_seconds: float) -> tuple[str, dict]:
         try:
             with self._opener.open(request, timeout=timeout_seconds) as response:
-                return "ok", json.load(response)
+                # Status 202 means that a rollback is reverting robots, but is not saved yet.
+                return "unknown" if response.status == 202 else "ok", json.load(response)
         except urllib.error.HTTPError as error:
             response = json.load(error)
             return "refused" if response["refused"] else "unknown", response

@@ -75,7 +75,7 @@ class Robot:
         self.permits: list[dict] = []
         self.permits_without_fallback: list[dict] = []
         self.errors: list[dict] = []
-        self._launcher = launcher
+        self.launcher = launcher
         self._directory = directory
         self._assignment: dict = {}
         self._stopped = threading.Event()
@@ -84,6 +84,9 @@ class Robot:
 
     def get_running_digest(self) -> str | None:
         return self.switches[-1][1]
+
+    def get_fallback_digest(self) -> str | None:
+        return self._assignment.get("fallback_digest")
 
     def get_model_file(self, digest: str) -> Path:
         return self._directory / "models" / digest
@@ -108,7 +111,7 @@ class Robot:
 
     def _start_agent(self) -> subprocess.Popen:
         with (self._directory / "agent.log").open("a") as log:
-            return subprocess.Popen([self._launcher, "agent", "--directory", self._directory], stdout=log, stderr=log)
+            return subprocess.Popen([self.launcher, "agent", "--directory", self._directory], stdout=log, stderr=log)
 
     def _run_control_process(self) -> None:
         while not self._stopped.is_set():

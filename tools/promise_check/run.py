@@ -52,8 +52,9 @@ def remove_values(violation: str) -> str:
 
 
 def write_nodes_file(nodes_file: Path) -> None:
-    """The ports are above those that `cluster init` selects, and below the ephemeral range."""
-    base_ports = random.SystemRandom().sample(range(16_000, 32_000, 10), len(NODE_NAMES))
+    """By default the ports are above those that `cluster init` selects, and below the ephemeral range."""
+    first_port, last_port = map(int, os.environ.get("KORU_PORT_RANGE", "16000-31999").split("-"))
+    base_ports = random.SystemRandom().sample(range(first_port, last_port, 10), len(NODE_NAMES))
     nodes = [
         {"name": name, "host": "127.0.0.1", "base_port": base_port, "roles": ["controller", "ingest", "gateway"]}
         for name, base_port in zip(NODE_NAMES, base_ports)
@@ -62,7 +63,9 @@ def write_nodes_file(nodes_file: Path) -> None:
 
 
 class PromiseCheck:
-    def __init__(self, directory: Path):
+    def __init__(self, directory: Path, launcher: Path):
+        self.launcher = launcher
+        self.java_options = os.environ.get("KORU_JAVA_OPTIONS", "")
         self.directory = directory
         self.robots: list[Robot] = []
         self.rollback_times: dict[str, float] = {}
@@ -75,9 +78,9 @@ class PromiseCheck:
     def run_koru(self, arguments: str) -> None:
         connection_variables = ("KORU_CLUSTER", "KORU_ENDPOINTS", "KORU_TOKEN", "KORU_CA")
         environment = {key: value for key, value in os.environ.items() if not key.startswith(connection_variables)}
-        subprocess.run(
-            [LAUNCHER, *arguments.split()], cwd=self.directory, env=environment, check=True, stdout=subprocess.DEVNULL
-        )
+        environment["KORU_JAVA_OPTIONS"] = self.java_options
+        command = [str(self.launcher), *arguments.split()]
+        subprocess.run(command, cwd=self.directory, env=environment, check=True, stdout=subprocess.DEVNULL)
 
     def start_fleet(self) -> None:
         self.run_koru("cluster start")
@@ -88,7 +91,7 @@ class PromiseCheck:
         self.run_koru("model register good --name good --known-good")
         for name in ROBOT_NAMES:
             self.run_koru(f"agent enroll {name} --installed-model good --directory {name}")
-            self.robots.append(Robot(LAUNCHER, self.directory / name))
+            self.robots.append(Robot(self.launcher, self.directory / name))
 
     def start_rollout(self, name: str, active_count: int) -> str:
         (self.directory / name).write_text(name)
@@ -260,26 +263,30 @@ class PromiseCheck:
 
     def count_unacknowledged_reports(self, robot: Robot) -> int:
         time.sleep(checks.UNSYNCED_REPORT_SECONDS)
-        command = [str(LAUNCHER), "agent", "status", "--json", "--directory", robot.name]
+        command = [str(robot.launcher), "agent", "status", "--json", "--directory", robot.name]
         return json.loads(subprocess.check_output(command, cwd=self.directory))["unacknowledged_report_count"]
 
 
-def main() -> int:
-    random.seed(sys.argv[1] if len(sys.argv) > 1 else "1")
-    check = PromiseCheck(Path(tempfile.mkdtemp(prefix="koru-promises-")))
+def inject_faults(check: PromiseCheck) -> None:
+    outage_intervals = [check.delay_reports(signal.SIGKILL), check.delay_reports(signal.SIGSTOP)]
+    check.check_model_repair()
+    check.check_rollback_confirmation()
+    rounds = [(fault, active_count) for fault in FAULTS for active_count in (0, 1, len(ROBOT_NAMES))]
+    for number, (fault, active_count) in enumerate(random.sample(rounds, len(rounds))):
+        print(f"Fault: {fault}, once {active_count} robots run the candidate", flush=True)
+        check.roll_back_during_fault(f"release-{number}", fault, active_count)
+    check.check_robots([*outage_intervals, check.lose_majority()])
+    check.check_replicas()
+
+
+def run_check(launcher: Path, script: Callable[[PromiseCheck], None]) -> int:
+    """Start a fleet with `launcher`, run `script` under a stream of writes, and return the exit code."""
+    check = PromiseCheck(Path(tempfile.mkdtemp(prefix="koru-promises-")), launcher)
     print(f"Running in {check.directory}")
     writes = WriteRecorder(check.client)
     try:
         check.start_fleet()
-        outage_intervals = [check.delay_reports(signal.SIGKILL), check.delay_reports(signal.SIGSTOP)]
-        check.check_model_repair()
-        check.check_rollback_confirmation()
-        rounds = [(fault, active_count) for fault in FAULTS for active_count in (0, 1, len(ROBOT_NAMES))]
-        for number, (fault, active_count) in enumerate(random.sample(rounds, len(rounds))):
-            print(f"Fault: {fault}, once {active_count} robots run the candidate", flush=True)
-            check.roll_back_during_fault(f"release-{number}", fault, active_count)
-        check.check_robots([*outage_intervals, check.lose_majority()])
-        check.check_replicas()
+        script(check)
         writes.stop()
         check.violations += writes.find_violations()
         print(f"Token requests: {dict(writes.count_outcomes())}")
@@ -297,4 +304,5 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    random.seed(sys.argv[1] if len(sys.argv) > 1 else "1")
+    sys.exit(run_check(LAUNCHER, inject_faults))

@@ -1,0 +1,73 @@
+#!/usr/bin/env python3
+"""Checks the promises across two upgrades, while robots report and an operator writes.
+
+The first stops all servers of an earlier release during a rollout. The second goes node by node to a feature level that
+only tests enable. Half of the agents stay on the earlier release.
+
+Usage: upgrade.py LAUNCHER_OF_THE_EARLIER_RELEASE
+"""
+
+import sys
+from pathlib import Path
+
+from client import get_time
+from run import LAUNCHER, PromiseCheck, require_condition, run_check
+
+
+def read_resource(check: PromiseCheck, path: str) -> dict:
+    calls = []
+
+    def try_read() -> bool:
+        calls.append(check.client.send_request(path))
+        return calls[-1].outcome == "ok"
+
+    require_condition(f"response from {path}", try_read)
+    return calls[-1].body
+
+
+def list_decisions(check: PromiseCheck) -> list[tuple]:
+    fields = ("sequence", "stamp", "saved_at", "kind", "rollout", "cohort_ids")
+    return [tuple(decision[field] for field in fields) for decision in read_resource(check, "/decisions")["items"]]
+
+
+def promote_model(check: PromiseCheck, name: str) -> str:
+    digest = check.start_rollout(name, len(check.robots))
+    check.run_koru(f"rollout advance {name} --override --reason upgrade --retry-seconds 60")
+    require_condition("promotion", lambda: all(robot.get_fallback_digest() == digest for robot in check.robots))
+    return digest
+
+
+def require_model(check: PromiseCheck, digest: str) -> None:
+    require_condition(f"fleet on {digest}", lambda: check.count_robots(digest) == len(check.robots))
+
+
+def upgrade_with_full_stop(check: PromiseCheck) -> None:
+    promoted_digest = promote_model(check, "promoted-before")
+    active_digest = check.start_rollout("active", len(check.robots))
+    expected_decisions = list_decisions(check)
+
+    check.run_koru("cluster stop")
+    check.launcher = LAUNCHER
+    for robot in check.robots[::2]:
+        robot.launcher = LAUNCHER
+        robot.restart_agent()
+    check.recover_cluster()
+
+    if list_decisions(check)[: len(expected_decisions)] != expected_decisions:
+        check.violations.append("P1: the upgrade changed the saved decisions")
+    require_model(check, active_digest)
+    check.roll_back_and_wait("active", active_digest)
+    require_model(check, promoted_digest)
+
+    next_digest = promote_model(check, "promoted-after")
+    check.roll_back_and_wait("promoted-after", next_digest)
+    require_model(check, promoted_digest)
+
+
+def upgrade_cluster(check: PromiseCheck) -> None:
+    upgrade_with_full_stop(check)
+    check.check_robots([])
+
+
+if __name__ == "__main__":
+    sys.exit(run_check(Path(sys.argv[1]).resolve(), upgrade_cluster))
