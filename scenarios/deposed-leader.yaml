@@ -7,8 +7,8 @@ live:
   timeout: 10m
   expected_outcomes: [rolled_back]
   actions:
-    # The delay lets the next stage download the model. The count allows for robots that are offline.
-    - {kind: delay_commands, robots: next_stage, count: 5200, delay: 30s}
+    # The delay lets the next stage download the model. Stage 3 draws about four ninths of these robots.
+    - {kind: delay_commands, robots: next_stage, count: 13000, delay: 30s}
     - {kind: advance, at: previous_end, delay: 1s}
     - {kind: partition, target: leader, at: previous_start, delay: 20s}
     - {kind: rollback, at: previous_start}

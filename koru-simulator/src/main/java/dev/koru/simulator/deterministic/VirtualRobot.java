@@ -6,6 +6,7 @@ import dev.koru.protocol.report.HealthReport;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
+import dev.koru.simulator.robot.LinkModel;
 import dev.koru.simulator.robot.RobotHost;
 import dev.koru.simulator.robot.SimulatedRobot;
 import dev.koru.testkit.SimulatedMachine;
@@ -44,7 +45,7 @@ final class VirtualRobot implements RobotHost {
                         ByteString.copyFrom(VirtualModel.INSTALLED.getContent()),
                         SharedCredentials.VERIFIER,
                         Duration.ofMillis(simulation.getRandom().nextLong(2000)),
-                        Duration.ZERO,
+                        LinkModel.IDEAL,
                         true),
                 simulation::getTimeMillis,
                 this);

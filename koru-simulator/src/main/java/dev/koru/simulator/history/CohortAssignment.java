@@ -42,7 +42,7 @@ final class CohortAssignment {
     private void applyDecision(Decision decision, boolean listsCohort) {
         long modelId = DecisionLog.getModelId(decision);
         switch (decision.kind()) {
-            case NOTICE -> swappingModelId = modelId;
+            case SWAP_START -> swappingModelId = modelId;
             case ADVANCE -> endSwap();
             case PROMOTE -> {
                 promotedModelIds.add(modelId);

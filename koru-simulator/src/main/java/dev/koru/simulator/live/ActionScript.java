@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs each action of one rollout on its own thread, timed from its trigger. */
 final class ActionScript {
     private final RunContext context;
+    private final LoadFigures figures;
     private final FleetActions fleetActions;
     private final String rollout;
     private final CompletableFuture<Void> ended;
@@ -35,9 +36,10 @@ final class ActionScript {
     private volatile @Nullable Long suspendMillis;
 
     /** {@code ended} cancels the actions that no event has triggered, and undoes those without a duration. */
-    ActionScript(RunContext context, FleetActions fleetActions, String rollout, CompletableFuture<Void> ended) {
+    ActionScript(RunContext context, LoadFigures figures, String rollout, CompletableFuture<Void> ended) {
         this.context = context;
-        this.fleetActions = fleetActions;
+        this.figures = figures;
+        fleetActions = new FleetActions(context, figures);
         this.rollout = rollout;
         this.ended = ended;
         clock = context.clock();
@@ -115,6 +117,7 @@ final class ActionScript {
         return switch (action.kind()) {
             case ADVANCE -> callOperator("advance", context.operator()::advanceRollout);
             case ROLLBACK -> callOperator("rollback", context.operator()::rollBack);
+            case API_LOAD -> new ApiLoad(context, rollout).startLoad();
             case WAIT -> Undo.NOTHING;
             case SUSPEND -> suspendRollout();
             case RANDOM_FAULTS -> runRandomFaults(action, random);
@@ -128,7 +131,15 @@ final class ActionScript {
         if (action.at() == Action.Trigger.PREVIOUS_END) {
             context.probe().waitUntilHealthy();
         }
-        return context.faults().applyFault(action, random);
+        Undo undo = context.faults().applyFault(action, random);
+        return () -> {
+            long startMillis = clock.getMillis();
+            undo.run();
+            if (action.target() == Action.Target.ALL) {
+                context.waitUntilFresh();
+                figures.recoveryMillis.add(clock.getMillis() - startMillis);
+            }
+        };
     }
 
     private Undo runRandomFaults(Action template, RandomGenerator random) throws IOException, InterruptedException {

@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Listener {
     private final NodeContext context;
     private final RolloutEvents events;
+    private final Canaries canaries;
     private final RunClock clock;
     private final BackgroundTasks tasks;
     private final Executor gateThread;
@@ -28,10 +29,12 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
             FleetLayout layout,
             List<HistoryRow> history,
             RolloutEvents events,
+            Canaries canaries,
             RunClock clock,
             BackgroundTasks tasks) {
         this.context = context;
         this.events = events;
+        this.canaries = canaries;
         this.clock = clock;
         this.tasks = tasks;
         gateThread = context.environment().createWorker("reference-gate");
@@ -55,6 +58,7 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
         gateThread.execute(() -> referenceGate.applyView(view));
         for (MonitoredRollout rollout : view.rollouts().getRolloutsList()) {
             for (int stage = 1; stage <= rollout.getStageIndex() + 1; stage++) {
+                canaries.recordStage(rollout.getName(), stage, view);
                 events.getTime(rollout.getName(), Action.Trigger.STAGE_START, stage)
                         .complete(clock.getMillis());
             }

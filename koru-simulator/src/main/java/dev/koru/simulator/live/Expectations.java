@@ -1,6 +1,8 @@
 package dev.koru.simulator.live;
 
 import dev.koru.api.json.Json;
+import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.DecisionKind;
 import dev.koru.simulator.measurement.ActionRecord;
 import dev.koru.simulator.measurement.RolloutRecord;
 import dev.koru.simulator.measurement.RolloutResult;
@@ -37,6 +39,14 @@ final class Expectations {
                                     problem)));
         }
         return unmet;
+    }
+
+    static List<DecisionKind> listMissingDecisions(
+            LiveRun settings, LiveRun.Release release, List<Decision> decisions) {
+        return settings.expectedDecisions().stream()
+                .filter(kind -> release == LiveRun.Release.SCRIPTED
+                        && decisions.stream().noneMatch(decision -> decision.kind() == kind))
+                .toList();
     }
 
     /** The cluster can alarm before the reference gate, whose alarm then comes late or never. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.json.Json;
-import dev.koru.api.rollout.Decision;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.fault.Undo;
 import dev.koru.simulator.fleet.FleetLayout;
@@ -22,7 +21,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** The actions of one rollout that apply to robots. Methods block, and any thread may call them. */
-record FleetActions(RunContext context, LoadFigures figures, String rollout, StagePlan plan) {
+record FleetActions(RunContext context, LoadFigures figures) {
     /** The time within which the workers' counters reflect an event. */
     static final Duration STATUS_DELAY = Duration.ofMillis(500);
 
@@ -50,17 +49,14 @@ record FleetActions(RunContext context, LoadFigures figures, String rollout, Sta
 
     private BitSet selectRobots(Action action, RandomGenerator random) {
         FleetLayout layout = context.model().getLayout();
-        int stage = context.operator().listDecisions(rollout).stream()
-                .mapToInt(Decision::stage)
-                .max()
-                .orElseThrow();
+
         BitSet eligible = new BitSet();
         switch (action.robots()) {
             case ALL -> eligible.set(0, layout.getRobotCount());
-            case CANARIES -> eligible.or(plan.getRobots(stage));
+            case CANARIES -> eligible.or(context.canaries().getLatestRobots());
             case NEXT_STAGE -> {
-                eligible.or(plan.getRobots(stage + 1));
-                eligible.andNot(plan.getRobots(stage));
+                eligible.set(0, layout.getRobotCount());
+                eligible.andNot(context.canaries().getLatestRobots());
             }
         }
         List<FleetLayout.Site> sites = new ArrayList<>(layout.getSites());

@@ -43,6 +43,7 @@ public final class LiveRunner implements Closeable {
     public LiveRunner(RunOptions options, Consumer<String> progressOutput) throws IOException {
         this.options = options;
         model = FleetModel.create(ScenarioLoader.parse(options.scenarioYaml()), options.seed());
+        LiveLimits.checkScenario(model.getScenario());
         if (options.workerCount() != null) {
             Checks.requireRange(
                     "--workers", options.workerCount(), 1, model.getLayout().getRobotCount());
@@ -133,9 +134,11 @@ public final class LiveRunner implements Closeable {
         LoadWindow.Figures load = window.close();
         FleetCounters counters = context.workers().sumCounters();
         clock.printProgress(
-                "  %d robots connected, %d on the candidate, %d reports/s, freshness p99 %s ms, server cores %s, generator lag %d ms"
+                "  %d robots connected, %d stale, %d dials, %d on the candidate, %d reports/s, freshness p99 %s ms, server cores %s, generator lag %d ms"
                         .formatted(
                                 counters.getConnectedRobotCount(),
+                                counters.getStaleRobotCount(),
+                                counters.getDialCount(),
                                 counters.getCandidateRobotCount(),
                                 load.acknowledgedReportsPerSecond(),
                                 Objects.toString(load.freshnessP99Millis(), "-"),

@@ -14,6 +14,7 @@ final class LoadFigures {
     final List<LoadWindow.Figures> replays = new CopyOnWriteArrayList<>();
     final List<Long> replayDrainMillis = new CopyOnWriteArrayList<>();
     final List<Long> reconnectMillis = new CopyOnWriteArrayList<>();
+    final List<Long> recoveryMillis = new CopyOnWriteArrayList<>();
 
     /** Returns the window with the worst freshness. */
     static Optional<LoadWindow.Figures> findWorst(List<LoadWindow.Figures> windows) {

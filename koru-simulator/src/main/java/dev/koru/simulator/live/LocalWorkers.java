@@ -18,6 +18,9 @@ final class LocalWorkers {
     private static final String LOW_PAUSE_OPTIONS =
             "-XX:+UseZGC -XX:+AlwaysPreTouch -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0";
 
+    /** A robot keeps several models in memory, in arrays that grow by doubling. */
+    private static final long HEAP_PER_MODEL_BYTE = 6;
+
     private LocalWorkers() {}
 
     static int countWorkers(int robotCount) {
@@ -25,7 +28,12 @@ final class LocalWorkers {
     }
 
     static void startWorkers(
-            int workerCount, int robotCount, NodeAddress coordinator, Path clusterDirectory, Path logDirectory)
+            int workerCount,
+            int robotCount,
+            long modelSizeBytes,
+            NodeAddress coordinator,
+            Path clusterDirectory,
+            Path logDirectory)
             throws IOException {
         int robotsPerWorker = robotCount / workerCount;
         int threadCount = Math.max(
@@ -34,7 +42,12 @@ final class LocalWorkers {
                         robotsPerWorker / MIN_ROBOTS_PER_THREAD,
                         Runtime.getRuntime().availableProcessors() / workerCount));
         String javaOptions = LOW_PAUSE_OPTIONS
-                + " -XX:ActiveProcessorCount=%d -Xms%dm -Xmx%<dm".formatted(threadCount + 2, 128 + robotsPerWorker / 2);
+                + " -XX:ActiveProcessorCount=%d -Xms%dm -Xmx%<dm"
+                        .formatted(
+                                threadCount + 2,
+                                128
+                                        + robotsPerWorker / 2
+                                        + ((robotsPerWorker * HEAP_PER_MODEL_BYTE * modelSizeBytes) >> 20));
         List<String> arguments = List.of(
                 "sim",
                 "robots",

@@ -18,7 +18,6 @@ import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.Interval;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -52,21 +52,20 @@ final class Operator {
         this.clock = clock;
     }
 
-    static String computeDigest(String modelName) {
-        return ModelDigests.computeDigest(createModel(modelName));
-    }
-
     KoruClient getClient() {
         return client;
     }
 
-    void registerModel(String modelName, boolean baseline, Path directory) throws IOException {
-        Path file = Files.write(directory.resolve(modelName + ".model"), createModel(modelName));
-        String digest = computeDigest(modelName);
+    /** Registers a model and returns its id. */
+    long registerModel(String modelName, byte[] content, boolean baseline, Path directory) throws IOException {
+        Path file = Files.write(directory.resolve(modelName + ".model"), content);
+        String digest = ModelDigests.computeDigest(content);
         String signature = Base64.getEncoder()
                 .encodeToString(Signatures.signModel(digest, identity).toByteArray());
         client.models()
                 .registerModel(new ModelRegistration(modelName, digest, Files.size(file), signature, baseline), file);
+        Files.delete(file);
+        return ModelDigests.toModelId(digest);
     }
 
     void startRollout(RolloutSpec spec) {
@@ -181,7 +180,10 @@ final class Operator {
         readLog();
     }
 
-    static byte[] createModel(String modelName) {
-        return ("simulated model " + modelName + "\n").getBytes(StandardCharsets.UTF_8);
+    /** Returns incompressible content that depends on {@code modelName} only. */
+    static byte[] createModel(String modelName, int sizeBytes) {
+        byte[] content = new byte[sizeBytes];
+        new SplittableRandom(modelName.hashCode()).nextBytes(content);
+        return content;
     }
 }

@@ -1,12 +1,10 @@
 package dev.koru.simulator.live;
 
 import com.google.protobuf.ByteString;
-import dev.koru.api.fleet.Cohort;
-import dev.koru.api.fleet.Selector;
+import dev.koru.api.json.Json;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RolloutSpec;
-import dev.koru.protocol.ModelDigests;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.fleet.Sampling;
 import dev.koru.simulator.history.DecisionLog;
@@ -18,7 +16,9 @@ import dev.koru.simulator.wire.CoordinatorMessage;
 import dev.koru.simulator.wire.StageStart;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Drives one rollout from the registration of its model until its robots have settled. */
@@ -29,6 +29,9 @@ final class RolloutRun {
     /** Long enough for the history to show a robot that misses the 30 s limit. */
     private static final Duration REVERT_TIMEOUT = Duration.ofSeconds(32);
 
+    private static final Map<DecisionKind, Action.Trigger> DECISION_TRIGGERS = Map.of(
+            DecisionKind.PROMOTE, Action.Trigger.PROMOTION, DecisionKind.PROBE_START, Action.Trigger.PROBE_START);
+
     private final RunContext context;
     private final LoadFigures figures;
     private final LiveRun settings;
@@ -37,7 +40,7 @@ final class RolloutRun {
     private final int number;
     private final String name;
     private final String modelName;
-    private final long modelId;
+    private long modelId;
     /** Completes when no further action may start. */
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
@@ -50,22 +53,25 @@ final class RolloutRun {
         clock = context.clock();
         name = "release-" + number;
         modelName = "model-" + number;
-        modelId = ModelDigests.toModelId(Operator.computeDigest(modelName));
     }
 
     RolloutRecord runRollout() throws IOException, InterruptedException {
-        StagePlan plan = startRollout();
-        for (int stage = 1; stage <= plan.getStageCount(); stage++) {
+        startRollout();
+        for (int stage = 1;
+                stage <= context.model().getScenario().rollout().stages().size();
+                stage++) {
             int stageNumber = stage;
             getStageTime(Action.Trigger.STAGE_START, stage)
-                    .thenRun(() -> context.tasks().start(() -> runStage(plan, stageNumber)));
+                    .thenRun(() -> context.tasks().start(() -> runStage(stageNumber)));
         }
-        ActionScript script = new ActionScript(context, new FleetActions(context, figures, name, plan), name, ended);
+        ActionScript script = new ActionScript(context, figures, name, ended);
         CompletableFuture<Void> actions =
                 script.startActions(release == LiveRun.Release.SCRIPTED ? settings.actions() : List.of());
         clock.waitUntil(
-                () -> getOutcome() != LiveRun.Outcome.HELD
-                        || (settings.until() == LiveRun.Until.ACTIONS && script.hasLastActionEnded()),
+                () -> {
+                    announceDecisions();
+                    return hasEnded(script);
+                },
                 settings.timeout());
         LiveRun.Outcome outcome = getOutcome();
         waitUntilSettled(outcome);
@@ -85,34 +91,50 @@ final class RolloutRun {
                 script.listRecords());
     }
 
-    private StagePlan startRollout() throws IOException {
-        Scenario.Rollout rollout = context.model().getScenario().rollout();
-        Operator operator = context.operator();
-        operator.registerModel(modelName, false, context.workDirectory());
-        List<Cohort> cohorts = operator.getClient().fleet().listCohorts();
-        RolloutSpec spec = new RolloutSpec(
-                name,
-                modelName,
-                Selector.ALL,
-                rollout.stages(),
-                List.of(),
-                Sampling.deriveSeed(context.model().getRunSeed(), "canaries", number),
-                false,
-                rollout.allowUnwatched(),
-                List.of());
-        operator.startRollout(spec);
-        return new StagePlan(
-                context.model().getLayout(),
-                cohorts,
-                operator.getClient().rollouts().getPlan(name));
+    private boolean hasEnded(ActionScript script) {
+        if (getOutcome() == LiveRun.Outcome.ROLLED_BACK) {
+            return true;
+        }
+        return Expectations.listMissingDecisions(
+                                settings, release, context.operator().listDecisions(name))
+                        .isEmpty()
+                && (getOutcome() == LiveRun.Outcome.PROMOTED
+                        || (settings.until() == LiveRun.Until.ACTIONS && script.hasLastActionEnded()));
     }
 
-    private void runStage(StagePlan plan, int stage) throws InterruptedException {
-        announceStage(plan, stage, settings.onsetAfterActivation());
-        waitUntilActive(plan.getRobots(stage).cardinality());
+    private void announceDecisions() {
+        DECISION_TRIGGERS.forEach((kind, trigger) -> {
+            if (hasDecision(kind)) {
+                context.events().getTime(name, trigger).complete(clock.getMillis());
+            }
+        });
+    }
+
+    private boolean hasDecision(DecisionKind kind) {
+        return context.operator().listDecisions(name).stream().anyMatch(decision -> decision.kind() == kind);
+    }
+
+    private void startRollout() throws IOException {
+        Scenario.Rollout rollout = context.model().getScenario().rollout();
+        Operator operator = context.operator();
+        modelId = operator.registerModel(
+                modelName, Operator.createModel(modelName, settings.modelSizeBytes()), false, context.workDirectory());
+        Map<String, Object> fields = Map.of(
+                "name", name,
+                "model", modelName,
+                "stages", rollout.stages(),
+                "seed", Sampling.deriveSeed(context.model().getRunSeed(), "canaries", number),
+                "allow_unwatched", rollout.allowUnwatched(),
+                "warm_up_seconds", rollout.warmUpSeconds());
+        operator.startRollout(Json.MAPPER.convertValue(fields, RolloutSpec.class));
+    }
+
+    private void runStage(int stage) throws InterruptedException {
+        announceStage(stage, settings.onsetAfterActivation());
+        waitUntilActive(context.canaries().getLatestRobots().cardinality());
         if (getOutcome() == LiveRun.Outcome.HELD) {
             if (settings.onsetAfterActivation()) {
-                announceStage(plan, stage, false);
+                announceStage(stage, false);
             }
             getStageTime(Action.Trigger.STAGE_ACTIVE, stage).complete(clock.getMillis());
             if (stage < settings.startStage()
@@ -122,21 +144,21 @@ final class RolloutRun {
         }
     }
 
-    private void announceStage(StagePlan plan, int stage, boolean scriptDeferred) {
+    private void announceStage(int stage, boolean scriptDeferred) {
+        BitSet cohorts = context.canaries().getCohorts(name, stage);
         boolean scripted = release == LiveRun.Release.SCRIPTED;
         long startMillis = clock.getMillis();
         context.workers()
                 .broadcast(CoordinatorMessage.newBuilder()
                         .setStageStart(StageStart.newBuilder()
                                 .setStageNumber(stage)
-                                .setCanaryCohorts(ByteString.copyFrom(
-                                        plan.getCohorts(stage).toByteArray()))
+                                .setCanaryCohorts(ByteString.copyFrom(cohorts.toByteArray()))
                                 .setCandidateModelId(modelId)
                                 .setScripted(scripted)
                                 .setScriptDeferred(scriptDeferred)));
         if (scripted && !scriptDeferred) {
             context.model()
-                    .createStageScript(stage, plan.getCohorts(stage))
+                    .createStageScript(stage, cohorts)
                     .getHarmOnset()
                     .ifPresent(onset -> context.events()
                             .getTime(name, Action.Trigger.HARM_ONSET)
@@ -180,9 +202,7 @@ final class RolloutRun {
         if (decisions.stream().anyMatch(DecisionLog::isRollback)) {
             return LiveRun.Outcome.ROLLED_BACK;
         }
-        return decisions.stream().anyMatch(decision -> decision.kind() == DecisionKind.PROMOTE)
-                ? LiveRun.Outcome.PROMOTED
-                : LiveRun.Outcome.HELD;
+        return hasDecision(DecisionKind.PROMOTE) ? LiveRun.Outcome.PROMOTED : LiveRun.Outcome.HELD;
     }
 
     private long countCandidateRobots() {

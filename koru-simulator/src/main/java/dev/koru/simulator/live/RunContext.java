@@ -25,6 +25,7 @@ record RunContext(
         RolloutSuspender suspender,
         WorkerPool workers,
         RolloutEvents events,
+        Canaries canaries,
         ClusterProbe probe,
         ServerUsage usage,
         NodeFaults faults) {
@@ -54,6 +55,17 @@ record RunContext(
                     workers.sumCounters().getConnectingRobotCount() + " robots have no connection after 5 minutes");
         }
         clock.printProgress("All reachable robots are connected");
+    }
+
+    /** Waits until at most 1% of the robots have a link but no recently acknowledged summary. */
+    void waitUntilFresh() throws InterruptedException {
+        if (!clock.waitUntil(
+                () -> workers.sumCounters().getStaleRobotCount()
+                        <= model.getLayout().getRobotCount() / 100,
+                Duration.ofMinutes(5))) {
+            throw new IllegalStateException(workers.sumCounters().getStaleRobotCount()
+                    + " robots have no acknowledged summary after 5 minutes");
+        }
     }
 
     /** Waits until no robot is draining its spool. Returns false if that count stays the same for two minutes. */

@@ -1,5 +1,6 @@
 package dev.koru.simulator.live;
 
+import dev.koru.api.json.Json;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.simulator.cluster.RunClock;
@@ -99,9 +100,17 @@ record RunEvaluator(
         LoadWindow.Figures load =
                 storm.or(() -> LoadFigures.findWorst(figures.replays)).orElse(overallLoad);
         List<String> unmetExpectations = IntStream.range(0, rollouts.size())
-                .mapToObj(
-                        index -> Expectations.listUnmet(context.getSettings(), rollouts.get(index), results.get(index)))
-                .flatMap(List::stream)
+                .boxed()
+                .flatMap(index -> Stream.concat(
+                        Expectations.listUnmet(context.getSettings(), rollouts.get(index), results.get(index)).stream(),
+                        Expectations.listMissingDecisions(
+                                        context.getSettings(),
+                                        rollouts.get(index).release(),
+                                        context.operator()
+                                                .listDecisions(
+                                                        rollouts.get(index).name()))
+                                .stream()
+                                .map(kind -> rollouts.get(index).name() + " has no decision " + Json.formatEnum(kind))))
                 .toList();
         return new RunResult(
                 results.get(results.size() - 1).outcome(),
@@ -128,6 +137,7 @@ record RunEvaluator(
                 context.usage().getPeakResidentBytes(),
                 connectMillis,
                 findMaximum(figures.reconnectMillis.stream()),
+                findMaximum(figures.recoveryMillis.stream()),
                 context.faults().getFaultCount(),
                 context.clusterDirectory().readDescription().cluster().nodes().size(),
                 context.workers().getSize(),

@@ -31,6 +31,7 @@ public record RunResult(
         @Nullable Long peakServerRssBytes,
         long connectMs,
         @Nullable Long reconnectMs,
+        @Nullable Long recoveryMs,
         int faultCount,
         int nodeCount,
         int workerCount,

@@ -84,12 +84,18 @@ record RunSetup(
                 new NodeDirectory(description.cluster().toTopology()),
                 authority.getTrustRoots());
         RolloutEvents events = new RolloutEvents();
+        Canaries canaries = new Canaries(model.getLayout());
         ClusterObserver observer =
-                new ClusterObserver(nodeContext, model.getLayout(), historyRows.join(), events, clock, tasks);
+                new ClusterObserver(nodeContext, model.getLayout(), historyRows.join(), events, canaries, clock, tasks);
         WorkerPool workers = createWorkerPool(environment, description.cluster(), observer);
         if (options.listenAddress() == null) {
             LocalWorkers.startWorkers(
-                    workers.getSize(), model.getLayout().getRobotCount(), address, directory.root(), workDirectory);
+                    workers.getSize(),
+                    model.getLayout().getRobotCount(),
+                    model.getScenario().live().modelSizeBytes(),
+                    address,
+                    directory.root(),
+                    workDirectory);
         }
 
         Operator operator = new Operator(directory.connect(), authority.operator(), clock);
@@ -110,6 +116,7 @@ record RunSetup(
                 suspender,
                 workers,
                 events,
+                canaries,
                 probe,
                 new ServerUsage(cluster),
                 new NodeFaults(cluster, proxy, probe, clock));
@@ -120,6 +127,11 @@ record RunSetup(
     static InventoryRow createInventoryRow(FleetLayout layout, int robotIndex, FleetLayout.Cohort cohort) {
         return new InventoryRow(
                 layout.getRobotName(robotIndex), cohort.siteName(), cohort.hardwareRevision(), cohort.task());
+    }
+
+    /** Robots start with this model, so its size does not matter. */
+    private static byte[] createBaselineModel() {
+        return Operator.createModel(BASELINE_MODEL_NAME, 32);
     }
 
     private LocalCluster createCluster() throws IOException {
@@ -142,7 +154,7 @@ record RunSetup(
         WorkerAssignment.Builder template = WorkerAssignment.newBuilder()
                 .setScenarioYaml(options.scenarioYaml())
                 .setSeed(options.seed())
-                .setInstalledModel(ByteString.copyFrom(Operator.createModel(BASELINE_MODEL_NAME)));
+                .setInstalledModel(ByteString.copyFrom(createBaselineModel()));
         for (NodeAddress gateway : spec.listGatewayAddresses()) {
             template.addGatewaysBuilder()
                     .setName(gateway.name())
@@ -174,7 +186,7 @@ record RunSetup(
                 .mapToObj(index -> createInventoryRow(layout, index, layout.getCohortOfRobot(index)))
                 .toList();
         operator.getClient().fleet().importInventory(new InventoryImport(rows, false));
-        operator.registerModel(BASELINE_MODEL_NAME, true, workDirectory);
+        operator.registerModel(BASELINE_MODEL_NAME, createBaselineModel(), true, workDirectory);
         if (!historyRows.isEmpty()) {
             operator.getClient().reports().importHistory(historyRows);
         }

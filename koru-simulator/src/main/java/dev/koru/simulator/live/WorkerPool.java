@@ -103,6 +103,8 @@ final class WorkerPool {
                 .setDrainingRobotCount(sumCounter(FleetCounters::getDrainingRobotCount))
                 .setProducedReportCount(sumCounter(FleetCounters::getProducedReportCount))
                 .setAcknowledgedReportCount(sumCounter(FleetCounters::getAcknowledgedReportCount))
+                .setStaleRobotCount(sumCounter(FleetCounters::getStaleRobotCount))
+                .setDialCount(sumCounter(FleetCounters::getDialCount))
                 .setPendingBacklogCount(sumCounter(FleetCounters::getPendingBacklogCount))
                 .setResentReportCount(sumCounter(FleetCounters::getResentReportCount))
                 .build();

@@ -6,19 +6,16 @@ import com.google.protobuf.MessageLite;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
-import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Service;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +23,12 @@ import org.jspecify.annotations.Nullable;
  * down, as TCP does. Neither side is told of an outage. Confined to the agent's event loop.
  */
 final class RobotLink implements Network {
-    private record Transfer(long dueMillis, Runnable delivery) {}
 
     private final Network network;
     private final EventLoop eventLoop;
     private final Consumer<BooleanSupplier> dialAdmission;
-    private final long oneWayDelayMillis;
-    private final DeadlineTimer timer;
-    private final Deque<Transfer> transfers = new ArrayDeque<>(1);
+    private final LinkModel model;
+    private final RandomGenerator random;
     private final List<LinkConnection<?, ?>> connections = new ArrayList<>(1);
     private boolean up;
 
@@ -41,14 +36,15 @@ final class RobotLink implements Network {
             Network network,
             EventLoop eventLoop,
             Consumer<BooleanSupplier> dialAdmission,
-            Duration roundTrip,
+            LinkModel model,
+            RandomGenerator random,
             boolean up) {
         this.dialAdmission = dialAdmission;
         this.network = network;
         this.eventLoop = eventLoop;
-        this.oneWayDelayMillis = roundTrip.toMillis() / 2;
+        this.model = model;
+        this.random = random;
         this.up = up;
-        timer = new DeadlineTimer(eventLoop, this::deliverDueTransfers);
     }
 
     @Override
@@ -65,42 +61,25 @@ final class RobotLink implements Network {
         LinkConnection<Q, R> connection = new LinkConnection<>(
                 listener, socketListener -> network.connect(service, address, eventLoop, socketListener));
         connections.add(connection);
-        connection.dialIfLinkUp();
+        connection.uplink.addTransfer(model.drawDialMillis(random), connection::requestDial);
         return connection;
     }
 
     void setUp(boolean newUp) {
         up = newUp;
-        connections.forEach(LinkConnection::dialIfLinkUp);
-        timer.setDelay(0);
+        for (LinkConnection<?, ?> connection : connections) {
+            connection.uplink.scheduleDelivery();
+            connection.downlink.scheduleDelivery();
+        }
     }
 
     void closeConnections() {
         List.copyOf(connections).forEach(LinkConnection::close);
     }
 
-    private void transfer(Runnable delivery) {
-        if (up && oneWayDelayMillis == 0 && transfers.isEmpty()) {
-            delivery.run();
-            return;
-        }
-        transfers.addLast(new Transfer(eventLoop.getTimeMillis() + oneWayDelayMillis, delivery));
-        if (up && !timer.isPending()) {
-            timer.setDeadline(transfers.getFirst().dueMillis());
-        }
-    }
-
-    private void deliverDueTransfers() {
-        while (up && !transfers.isEmpty()) {
-            if (transfers.getFirst().dueMillis() > eventLoop.getTimeMillis()) {
-                timer.setDeadline(transfers.getFirst().dueMillis());
-                return;
-            }
-            transfers.removeFirst().delivery().run();
-        }
-    }
-
-    private final class LinkConnection<Q, R> implements Connection<Q>, ConnectionListener<R> {
+    private final class LinkConnection<Q, R extends MessageLite> implements Connection<Q>, ConnectionListener<R> {
+        private final TransferQueue uplink = new TransferQueue(eventLoop, () -> up);
+        private final TransferQueue downlink = new TransferQueue(eventLoop, () -> up);
         private final ConnectionListener<R> listener;
         private final Function<ConnectionListener<R>, Connection<Q>> dialer;
         private @Nullable Connection<Q> socket;
@@ -112,29 +91,25 @@ final class RobotLink implements Network {
             this.dialer = dialer;
         }
 
-        void dialIfLinkUp() {
-            if (canDial()) {
-                dialAdmission.accept(() -> {
-                    eventLoop.execute(this::dial);
-                    return canDial();
-                });
-            }
+        void requestDial() {
+            dialAdmission.accept(() -> {
+                eventLoop.execute(() -> uplink.addTransfer(0, this::dial));
+                return !closed;
+            });
         }
 
         private void dial() {
-            if (canDial()) {
+            if (!closed) {
                 socket = dialer.apply(this);
             }
-        }
-
-        private boolean canDial() {
-            return up && !closed && socket == null;
         }
 
         @Override
         public void send(Q message) {
             if (open) {
-                transfer(() -> requireNonNull(socket).send(message));
+                uplink.addTransfer(
+                        model.drawOneWayMillis(random),
+                        () -> requireNonNull(socket).send(message));
             }
         }
 
@@ -165,7 +140,7 @@ final class RobotLink implements Network {
 
         @Override
         public void onOpen() {
-            transfer(() -> {
+            downlink.addTransfer(model.drawOneWayMillis(random), () -> {
                 if (!closed) {
                     open = true;
                     listener.onOpen();
@@ -175,7 +150,7 @@ final class RobotLink implements Network {
 
         @Override
         public void onMessage(R message) {
-            transfer(() -> {
+            downlink.addTransfer(model.drawOneWayMillis(random) + model.reserveDownlinks(message), () -> {
                 if (open) {
                     listener.onMessage(message);
                 }
@@ -184,17 +159,19 @@ final class RobotLink implements Network {
 
         @Override
         public void onClose(String reason) {
-            transfer(() -> closeWithReason(reason));
+            downlink.addTransfer(model.drawOneWayMillis(random), () -> closeWithReason(reason));
         }
 
         private void closeWithReason(String reason) {
             if (!closed) {
                 closed = true;
                 open = false;
-                connections.remove(this);
-                if (socket != null) {
-                    transfer(socket::close);
-                }
+                uplink.addTransfer(model.drawOneWayMillis(random), () -> {
+                    connections.remove(this);
+                    if (socket != null) {
+                        socket.close();
+                    }
+                });
                 eventLoop.execute(() -> listener.onClose(reason));
             }
         }

@@ -53,7 +53,7 @@ public final class SimulatedRobot {
             ByteString installedModel,
             SignatureVerifier verifier,
             Duration switchTime,
-            Duration roundTrip,
+            LinkModel link,
             boolean diskSpool) {
         String computeInstalledDigest() {
             return ModelDigests.computeDigest(installedModel.toByteArray());
@@ -80,8 +80,8 @@ public final class SimulatedRobot {
     /** Starts an agent in a new process, on {@code eventLoop} of that process. */
     public void start(Environment environment, EventLoop eventLoop) {
         RandomGenerator random = environment.createRandom();
-        RobotLink link =
-                new RobotLink(environment.getNetwork(), eventLoop, host::admitConnection, config.roundTrip(), linkUp);
+        RobotLink link = new RobotLink(
+                environment.getNetwork(), eventLoop, host::admitConnection, config.link(), random, linkUp);
         GatewayTap tap = new GatewayTap(link, recorder, random);
         MemoryControlProcess controlProcess = new MemoryControlProcess(eventLoop, new SwitchObserver());
         Executor worker = environment.createWorker("disk");

@@ -69,6 +69,7 @@ public record Action(
         ADVANCE,
         ROLLBACK,
         SUSPEND,
+        API_LOAD,
         WAIT;
 
         public boolean isNodeFault() {
@@ -78,8 +79,17 @@ public record Action(
         /** Returns whether the action stays in effect until it is undone. */
         public boolean isLasting() {
             return switch (this) {
-                case KILL, PAUSE, PARTITION, FLAP, EMPTY_DISK, OLD_DISK, CORRUPT_DISK, STORM, OUTAGE, MOVE_COHORT ->
-                    true;
+                case KILL,
+                        PAUSE,
+                        PARTITION,
+                        FLAP,
+                        EMPTY_DISK,
+                        OLD_DISK,
+                        CORRUPT_DISK,
+                        STORM,
+                        OUTAGE,
+                        MOVE_COHORT,
+                        API_LOAD -> true;
                 default -> false;
             };
         }
@@ -93,6 +103,9 @@ public record Action(
         HARM_ONSET,
         /** The reference gate alarms. */
         EVIDENCE,
+        PROMOTION,
+        /** The gate saves the start of its first probe. */
+        PROBE_START,
         /** A rollback is saved. */
         ROLLBACK,
         /** The previous action of the list has taken effect. */
@@ -127,7 +140,7 @@ public record Action(
     public enum RobotGroup {
         ALL,
         CANARIES,
-        /** The robots that the next stage adds. */
+        /** The robots that the next stage can draw. */
         NEXT_STAGE
     }
 }

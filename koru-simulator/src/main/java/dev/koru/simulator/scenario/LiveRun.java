@@ -2,6 +2,7 @@ package dev.koru.simulator.scenario;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RolloutSpec;
 import java.time.Duration;
 import java.util.List;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param onsetAfterActivation counts the onsets of a stage from the activation of its canaries instead of its start
  * @param timeout the time after which a rollout without a verdict ends as held
  * @param expectedOutcomes if not empty, any other outcome of a scripted release fails the run
+ * @param expectedDecisions a scripted release continues, also after its promotion, until each of these is saved
  */
 public record LiveRun(
         Cluster cluster,
         Robots robots,
+        int modelSizeBytes,
         Duration warmUp,
         List<Release> releases,
         int repeat,
@@ -29,9 +32,11 @@ public record LiveRun(
         Until until,
         Duration timeout,
         List<Outcome> expectedOutcomes,
+        List<DecisionKind> expectedDecisions,
         List<Action> actions) {
     public LiveRun {
         Checks.require(!releases.isEmpty(), "releases must not be empty");
+        Checks.requireRange("model_size_bytes", modelSizeBytes, 32, 1 << 30);
         Checks.requireRange("repeat", repeat, 1, 500);
         Checks.requireRange("start_stage", startStage, 1, RolloutSpec.MAX_STAGE_COUNT);
         Checks.requirePositive("timeout", timeout);
@@ -90,18 +95,27 @@ public record LiveRun(
     /**
      * The properties of the robots and their links. Each site draws one round trip.
      *
+     * @param siteMegabitsPerSecond the capacity toward a site's robots, or null for no limit
+     * @param robotMegabitsPerSecond the capacity toward each robot, or null for no limit
      * @param clockSkewPpm the largest rate error of a robot's monotonic clock
      */
     public record Robots(
             Duration switchTime,
             Duration minRoundTrip,
             Duration maxRoundTrip,
+            double packetLoss,
+            @Nullable Double siteMegabitsPerSecond,
+            @Nullable Double robotMegabitsPerSecond,
             double clockSkewPpm,
             Duration maxWallClockOffset,
             double roamingGapsPerHour,
             Duration maxRoamingGap) {
         public Robots {
             Checks.requireOrdered("round_trip", minRoundTrip, maxRoundTrip);
+            Checks.requireRange("packet_loss", packetLoss, 0, 0.3);
+            Checks.requireRange("site_megabits_per_second", requireNonNullElse(siteMegabitsPerSecond, 1.0), 0.01, 1e6);
+            Checks.requireRange(
+                    "robot_megabits_per_second", requireNonNullElse(robotMegabitsPerSecond, 1.0), 0.01, 1e6);
             Checks.requireRange("clock_skew_ppm", clockSkewPpm, 0, 100_000);
             Checks.requireRange("roaming_gaps_per_hour", roamingGapsPerHour, 0, 3_600);
             Checks.requirePositive("max_roaming_gap", maxRoamingGap);

@@ -11,10 +11,16 @@ import java.util.stream.Stream;
 
 /** Turns one robot's incidents into reports at a set rate. The rate does not depend on acknowledgements. */
 final class ReportGenerator {
-    private final int[] incidentCounts = new int[MetricTable.BUILT_IN_EVENT_COUNT];
+    private final CustomReadings customReadings;
+    private final int[] incidentCounts;
     private double reportsPerSecond = 1;
     private double owedReportFraction;
     private long coveredUntilMillis;
+
+    ReportGenerator(CustomReadings customReadings) {
+        this.customReadings = customReadings;
+        incidentCounts = new int[customReadings.metrics().getEventMetricCount()];
+    }
 
     void setReportsPerSecond(double rate) {
         reportsPerSecond = rate;
@@ -54,7 +60,8 @@ final class ReportGenerator {
                 getCount(MetricTable.SAFETY_STOP),
                 getCount(MetricTable.TAKEOVER),
                 pickFailureCount,
-                pickFailureCount + (working ? successfulPicks.applyAsInt(elapsedMillis) : 0)));
+                pickFailureCount + (working ? successfulPicks.applyAsInt(elapsedMillis) : 0),
+                customReadings.drawReadings(incidentCounts, working ? elapsedMillis : 0)));
         skipUntil(timeMillis);
         return reports;
     }

@@ -21,6 +21,7 @@ final class RobotDriver implements RobotHost {
 
     private static final Duration AGENT_RESTART_TIME = Duration.ofSeconds(1);
     private static final Duration REBOOT_TIME = Duration.ofSeconds(5);
+    private static final long STALE_MILLIS = 3_000;
 
     private final int robotIndex;
     private final RobotShard shard;
@@ -29,11 +30,12 @@ final class RobotDriver implements RobotHost {
     private final WorkerMetrics metrics;
     private final SimulatedRobot robot;
     private final SignalTracer tracer;
-    private final ReportGenerator generator = new ReportGenerator();
+    private final ReportGenerator generator;
     private final CountedFlag connected;
     private final CountedFlag connecting;
     private final CountedFlag onCandidate;
     private final CountedFlag draining;
+    private final CountedFlag stale;
     private RobotProcess process;
     private boolean awaitingConnection = true;
     private boolean inStorm;
@@ -46,6 +48,7 @@ final class RobotDriver implements RobotHost {
     private boolean spoolComplete = true;
     private int outageCount;
     private long runningModelId;
+    private long acknowledgedMillis;
 
     RobotDriver(int robotIndex, RobotShard shard, SiteSimulation site, RobotFactory factory) {
         this.robotIndex = robotIndex;
@@ -54,11 +57,13 @@ final class RobotDriver implements RobotHost {
         machine = factory.createMachine(robotIndex, shard.getEventLoop());
         metrics = factory.metrics();
         robot = new SimulatedRobot(factory.createConfig(robotIndex), factory.clock(), this);
+        generator = new ReportGenerator(new CustomReadings(factory.model().getMetrics(), site, robotIndex));
         tracer = new SignalTracer(robotIndex, metrics.signals::add);
         connected = new CountedFlag(metrics.connectedRobots);
         connecting = new CountedFlag(metrics.connectingRobots);
         onCandidate = new CountedFlag(metrics.candidateRobots);
         draining = new CountedFlag(metrics.drainingRobots);
+        stale = new CountedFlag(metrics.staleRobots);
         process = new RobotProcess(machine);
         connecting.setValue(true);
     }
@@ -162,6 +167,7 @@ final class RobotDriver implements RobotHost {
 
     @Override
     public void admitConnection(BooleanSupplier dial) {
+        metrics.dials.increment();
         shard.getPacer().addDial(dial, robot.isConnected());
     }
 
@@ -191,6 +197,8 @@ final class RobotDriver implements RobotHost {
 
     @Override
     public void onSummaryAcknowledged(long latencyMillis) {
+        acknowledgedMillis = machine.sharedLoop().getTimeMillis();
+        stale.setValue(false);
         metrics.freshnessMillis.recordValue(Math.max(0, latencyMillis));
     }
 
@@ -198,6 +206,7 @@ final class RobotDriver implements RobotHost {
         awaitingConnection &= isConnecting();
         connected.setValue(robot.isConnected());
         connecting.setValue(awaitingConnection);
+        stale.setValue(robot.isLinkUp() && machine.sharedLoop().getTimeMillis() - acknowledgedMillis > STALE_MILLIS);
         draining.setValue(hasBacklog && robot.isLinkUp());
     }
 

@@ -12,6 +12,8 @@ import dev.koru.security.Identity;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.Sampling;
+import dev.koru.simulator.robot.Bottleneck;
+import dev.koru.simulator.robot.LinkModel;
 import dev.koru.simulator.robot.SimulatedRobot;
 import dev.koru.simulator.scenario.Action;
 import dev.koru.simulator.scenario.LiveRun;
@@ -21,7 +23,9 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** Derives the identity and the properties of each robot from the scenario and its seed. Thread-safe.
  *
@@ -36,7 +40,8 @@ record RobotFactory(
         List<NodeAddress> gateways,
         ByteString installedModel,
         LongSupplier clock,
-        WorkerMetrics metrics) {
+        WorkerMetrics metrics,
+        ConcurrentMap<Integer, Bottleneck> siteLinks) {
 
     RobotProcess.Machine createMachine(int robotIndex, EventLoop sharedLoop) {
         SplittableRandom random = createRandom("robot", robotIndex);
@@ -71,8 +76,19 @@ record RobotFactory(
                 installedModel,
                 verifier,
                 getSettings().switchTime(),
-                Duration.ofMillis(roundTripMillis),
+                new LinkModel(
+                        Duration.ofMillis(roundTripMillis),
+                        getSettings().packetLoss(),
+                        createDownlinks(layout.getCohortOfRobot(robotIndex).siteIndex())),
                 restarts);
+    }
+
+    private List<Bottleneck> createDownlinks(int siteIndex) {
+        Stream<Bottleneck> site = Stream.ofNullable(getSettings().siteMegabitsPerSecond())
+                .map(capacity -> siteLinks.computeIfAbsent(siteIndex, absent -> new Bottleneck(capacity, clock)));
+        Stream<Bottleneck> robot = Stream.ofNullable(getSettings().robotMegabitsPerSecond())
+                .map(capacity -> new Bottleneck(capacity, clock));
+        return Stream.concat(site, robot).toList();
     }
 
     LiveRun.Robots getSettings() {

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +139,8 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                 gateways,
                 assignment.getInstalledModel(),
                 clock,
-                metrics);
+                metrics,
+                new ConcurrentHashMap<>());
         List<CompletableFuture<RobotShard>> pendingShards = new ArrayList<>();
         for (RobotRange range : new RobotRange(firstRobot, firstRobot + assignment.getRobotCount())
                 .split(threadCount, fleet.getLayout())) {

@@ -18,6 +18,8 @@ final class WorkerMetrics {
     final LongAdder connectingRobots = new LongAdder();
     final LongAdder candidateRobots = new LongAdder();
     final LongAdder drainingRobots = new LongAdder();
+    final LongAdder staleRobots = new LongAdder();
+    final LongAdder dials = new LongAdder();
     final LongAdder pendingBacklogs = new LongAdder();
     final LongAdder producedReports = new LongAdder();
     final LongAdder acknowledgedReports = new LongAdder();
@@ -38,6 +40,8 @@ final class WorkerMetrics {
                         .setDrainingRobotCount(drainingRobots.sum())
                         .setProducedReportCount(producedReports.sum())
                         .setAcknowledgedReportCount(acknowledgedReports.sum())
+                        .setStaleRobotCount(staleRobots.sum())
+                        .setDialCount(dials.sum())
                         .setPendingBacklogCount(pendingBacklogs.sum())
                         .setResentReportCount(resentReports.sum()));
         for (HealthSignal signal = signals.poll(); signal != null; signal = signals.poll()) {
