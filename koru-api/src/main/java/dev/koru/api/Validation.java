@@ -29,6 +29,13 @@ public final class Validation {
                         + quote(value));
     }
 
+    public static void requireHost(String field, String value) {
+        require(
+                value.matches("[A-Za-z0-9.:-]{1,253}")
+                        && value.chars().filter(character -> character == ':').count() != 1,
+                field + " must be a host name or an IP address, but is " + quote(value));
+    }
+
     public static void requireDigest(String field, String value) {
         require(DIGEST.matcher(value).matches(), field + " must be a SHA-256 digest of 64 lowercase hex digits");
     }

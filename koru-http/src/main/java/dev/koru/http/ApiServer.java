@@ -9,10 +9,12 @@ import dev.koru.http.route.ErrorResponses;
 import dev.koru.http.route.HealthRoutes;
 import dev.koru.http.webhook.WebhookDispatcher;
 import dev.koru.runtime.ProxySettings;
-import dev.koru.security.Credentials;
+import dev.koru.security.ApiCertificates;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -49,22 +51,28 @@ public final class ApiServer implements AutoCloseable {
             @Nullable ControllerApi controller,
             String host,
             int port,
-            Credentials credentials,
+            Supplier<ApiCertificates> certificates,
+            X509Certificate nodeAuthority,
             PrometheusMeterRegistry registry,
             BooleanSupplier readiness) {
+        Gauge.builder(
+                        "koru.api.certificate.expiry.timestamp.seconds",
+                        () -> certificates.get().getFirstExpiry().getEpochSecond())
+                .description("When the first of the API's certificates expires")
+                .register(registry);
         Supplier<String> metrics =
                 controller == null ? registry::scrape : new RolloutMetrics(controller, registry)::scrapeMetrics;
         Javalin javalin = Javalin.start(config -> {
             ConnectionEvictor evictor = new ConnectionEvictor();
-            configureServer(config, new TlsConnectorFactory(host, port, credentials.identity(), evictor));
+            configureServer(config, new TlsConnectorFactory(host, port, certificates, evictor));
             ErrorResponses.register(config.routes);
             HealthRoutes.register(config.routes, metrics, readiness);
             List<Endpoint<?, ?>> endpoints = List.of();
             if (controller != null) {
                 config.staticFiles.add("/dashboard");
                 // Nodes reach each other directly, whichever proxy the environment names for webhooks.
-                HttpsTransport leaderTransport = new HttpsTransport(
-                        ServerTrust.of(credentials.trustRoots().node()).ignoringDates(), new ProxySettings(Map.of()));
+                HttpsTransport leaderTransport =
+                        new HttpsTransport(ServerTrust.of(nodeAuthority), new ProxySettings(Map.of()));
                 endpoints = ApiRoutes.register(config.routes, controller, leaderTransport, registry);
             }
             RequestLanes lanes = new RequestLanes(endpoints);

@@ -1,10 +1,11 @@
 package dev.koru.http;
 
-import dev.koru.security.Identity;
-import java.io.IOException;
+import dev.koru.security.ApiCertificates;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -15,7 +16,7 @@ import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** Creates the Jetty connector that serves HTTP/1.1 over TLS with a node's certificate. */
-record TlsConnectorFactory(String host, int port, Identity identity, ConnectionEvictor evictor) {
+record TlsConnectorFactory(String host, int port, Supplier<ApiCertificates> certificates, ConnectionEvictor evictor) {
     private static final int ACCEPT_QUEUE_SIZE = 1024;
 
     private static final long IDLE_TIMEOUT_MILLIS = 30_000;
@@ -24,8 +25,7 @@ record TlsConnectorFactory(String host, int port, Identity identity, ConnectionE
         // Clients verify the host name. The server's own check would refuse health probes that use another address.
         configuration.addCustomizer(new SecureRequestCustomizer(false));
         SslContextFactory.Server tls = new SslContextFactory.Server();
-        tls.setKeyStore(createKeyStore());
-        tls.setKeyStorePassword("");
+        tls.setSslContext(createTlsContext());
         HttpConnectionFactory http = new HttpConnectionFactory(configuration);
         http.addEventListener(evictor);
         ServerConnector connector = new ServerConnector(server, 1, 1, new SslConnectionFactory(tls, "http/1.1"), http);
@@ -36,15 +36,13 @@ record TlsConnectorFactory(String host, int port, Identity identity, ConnectionE
         return connector;
     }
 
-    private KeyStore createKeyStore() {
+    private SSLContext createTlsContext() {
         try {
-            KeyStore keyStore = KeyStore.getInstance("PKCS12");
-            keyStore.load(null, null);
-            keyStore.setKeyEntry(
-                    "node", identity.privateKey(), new char[0], new Certificate[] {identity.certificate()});
-            return keyStore;
-        } catch (GeneralSecurityException | IOException e) {
-            throw new IllegalStateException("cannot load the node's private key for HTTPS", e);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(new KeyManager[] {new ApiKeyManager(certificates)}, new TrustManager[0], null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot create the TLS context of the API", e);
         }
     }
 }

@@ -6,9 +6,6 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.json.Json;
-import dev.koru.security.Credentials;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import io.swagger.v3.parser.core.models.SwaggerParseResult;
 import java.net.URI;
@@ -85,14 +82,7 @@ class ApiServerTest {
 
     @Test
     void nodeWithoutControllerServesOnlyHealthReadinessAndMetrics() throws Exception {
-        Credentials credentials = StubNode.AUTHORITY.issueNodeCredentials("gateway1", "127.0.0.1");
-        try (ApiServer server = ApiServer.start(
-                null,
-                "127.0.0.1",
-                0,
-                credentials,
-                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-                () -> false)) {
+        try (ApiServer server = StubNode.startServer(null, () -> false)) {
             List<Integer> statuses = new ArrayList<>();
             for (String path : List.of("/healthz", "/readyz", "/metrics", "/v1/cluster", "/")) {
                 statuses.add(StubNode.sendRequest(

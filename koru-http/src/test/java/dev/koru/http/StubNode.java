@@ -11,7 +11,10 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.ServerTrust;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.json.Json;
+import dev.koru.security.ApiCertificates;
 import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Identity;
+import dev.koru.security.ServerCertificate;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -30,6 +33,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 
@@ -69,13 +73,21 @@ public final class StubNode implements AutoCloseable {
                 "ClusterApi.getStatus",
                 arguments -> new ClusterStatus(
                         "test", "node1", "node1", true, new Stamp(1, 1, 1), List.of(), List.of(), List.of()));
-        server = ApiServer.start(
-                (ControllerApi) createProxy(ControllerApi.class),
+        server = startServer((ControllerApi) createProxy(ControllerApi.class), () -> true);
+    }
+
+    static ApiServer startServer(ControllerApi controller, BooleanSupplier readiness) {
+        Identity identity = AUTHORITY.issueNodeCredentials("node1", HOST).identity();
+        ApiCertificates certificates = new ApiCertificates(
+                new ServerCertificate(identity.privateKey(), List.of(identity.certificate())), null);
+        return ApiServer.start(
+                controller,
                 HOST,
                 0,
-                AUTHORITY.issueNodeCredentials("node1", HOST),
+                () -> certificates,
+                AUTHORITY.getTrustRoots().node(),
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-                () -> true);
+                readiness);
     }
 
     /** Scripts a method such as {@code RolloutApi.getStatus}. A method without an answer fails as not found. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** The HTTP proxies that {@code https_proxy}, {@code http_proxy}, {@code all_proxy} and {@code no_proxy} select. */
 public final class ProxySettings {
     private static final int DEFAULT_PORT = 80;
+    private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d+){3}|::1");
+    private static final Pattern LOOPBACK_PROXY =
+            Pattern.compile("(http://)?([^/]*@)?\\[?(" + LOOPBACK_HOST + ")]?(:\\d+)?/?");
     private static final Pattern IP_ADDRESS = Pattern.compile("\\d{1,3}(\\.\\d{1,3}){3}|[0-9a-f:.]*:[0-9a-f:.]*");
 
     private final Map<String, String> variables;
@@ -52,7 +55,10 @@ public final class ProxySettings {
                 || Pattern.compile("[,\\s]+")
                         .splitAsStream(normalizeHost(readVariable("no_proxy")))
                         .anyMatch(exclusion -> isExcluded(normalizedHost, port, exclusion));
-        return isDirect ? Optional.empty() : Optional.of(parseProxy(name));
+        // A proxy on another machine cannot reach this machine's loopback addresses.
+        boolean isUnreachable = LOOPBACK_HOST.matcher(normalizedHost).matches()
+                && !LOOPBACK_PROXY.matcher(readVariable(name)).matches();
+        return isDirect || isUnreachable ? Optional.empty() : Optional.of(parseProxy(name));
     }
 
     /** The lowercase name has precedence, as in curl. */

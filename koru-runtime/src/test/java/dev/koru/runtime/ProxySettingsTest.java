@@ -21,7 +21,8 @@ class ProxySettingsTest {
             10.1.2.3         | 10.0.0.0/8            | false
             10.1.2.3         | 10.0.0.0/16,10.0.0.0/x | true
             [fd00::1]        | fd00::/8              | false
-            [::1]            | ::1                   | false
+            [fd00::1]        | fd00::1               | false
+            127.0.0.1        | ''                    | false
             """)
     void appliesExclusions(String host, String exclusions, boolean expectedProxy) {
         ProxySettings settings = new ProxySettings(Map.of("HTTPS_PROXY", "proxy:3128", "no_proxy", exclusions));

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
-import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
@@ -16,30 +15,33 @@ import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
-import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.IPAddress;
 
-/** Issues certificates under one self-signed root. Thread-safe. */
+/** Issues certificates that follow RFC 5280, under the key of {@code root}. Thread-safe. */
 public record CertificateAuthority(Identity root) {
-    private static final Duration ROOT_VALIDITY = Duration.ofDays(20 * 365);
     /** Certificates are backdated so that a peer with a slow wall clock accepts them. */
-    private static final Duration BACKDATING = Duration.ofDays(2);
+    public static final Duration BACKDATING = Duration.ofDays(2);
 
+    private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    /** The content of a certificate, except for its issuer. */
+    private record Template(
+            String subject, PublicKey key, Instant issueTime, Duration validity, List<Extension> extensions) {}
+
     public static CertificateAuthority create(String name) {
-        KeyPair keys = Identity.generateKeyPair();
-        X509v3CertificateBuilder builder = createBuilder(name, name, keys.getPublic(), ROOT_VALIDITY);
-        return new CertificateAuthority(
-                new Identity(keys.getPrivate(), signCertificate(builder, true, List.of(), keys.getPrivate())));
+        return createRoot(name, Identity.generateKeyPair());
+    }
+
+    /** Returns a new root certificate with the same name and key. Either root verifies what the other has issued. */
+    public CertificateAuthority reissueRoot() {
+        return createRoot(root.getName(), getKeyPair());
     }
 
     /** Generates a key and certifies it. {@code hosts} are the DNS names and IP addresses of a server. */
@@ -49,34 +51,62 @@ public record CertificateAuthority(Identity root) {
     }
 
     public X509Certificate issueCertificate(String name, PublicKey key, List<String> hosts, Duration validity) {
-        return signCertificate(createBuilder(root.getName(), name, key, validity), false, hosts, root.privateKey());
+        return issueCertificate(name, key, hosts, Instant.now(), validity);
     }
 
-    private static X509v3CertificateBuilder createBuilder(
-            String issuer, String subject, PublicKey key, Duration validity) {
-        Instant now = Instant.now();
-        return new JcaX509v3CertificateBuilder(
+    public X509Certificate issueCertificate(
+            String name, PublicKey key, List<String> hosts, Instant issueTime, Duration validity) {
+        return signCertificate(
+                new Template(name, key, issueTime, validity, CertificateExtensions.describeEndEntity(hosts)),
+                root.getName(),
+                getKeyPair());
+    }
+
+    /** Creates an intermediate authority that can issue server certificates for {@code hosts} only. */
+    public CertificateAuthority issueHostAuthority(String name, List<String> hosts) {
+        KeyPair keys = Identity.generateKeyPair();
+        Template template = new Template(
+                name,
+                keys.getPublic(),
+                Instant.now(),
+                AUTHORITY_VALIDITY,
+                CertificateExtensions.describeHostAuthority(hosts));
+        return new CertificateAuthority(
+                new Identity(keys.getPrivate(), signCertificate(template, root.getName(), getKeyPair())));
+    }
+
+    private KeyPair getKeyPair() {
+        return new KeyPair(root.certificate().getPublicKey(), root.privateKey());
+    }
+
+    private static CertificateAuthority createRoot(String name, KeyPair keys) {
+        Template template = new Template(
+                name, keys.getPublic(), Instant.now(), AUTHORITY_VALIDITY, CertificateExtensions.describeRoot());
+        return new CertificateAuthority(new Identity(keys.getPrivate(), signCertificate(template, name, keys)));
+    }
+
+    private static X509Certificate signCertificate(Template template, String issuer, KeyPair issuerKeys) {
+        X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
                 toX500Name(issuer),
-                new BigInteger(127, RANDOM),
-                Date.from(now.minus(BACKDATING)),
-                Date.from(now.plus(validity)),
-                toX500Name(subject),
-                key);
-    }
-
-    private static X509Certificate signCertificate(
-            X509v3CertificateBuilder builder, boolean isAuthority, List<String> hosts, PrivateKey issuerKey) {
+                new BigInteger(127, RANDOM).add(BigInteger.ONE),
+                Date.from(template.issueTime.minus(BACKDATING)),
+                Date.from(template.issueTime.plus(template.validity)),
+                toX500Name(template.subject),
+                template.key);
         try {
-            builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority));
-            if (!hosts.isEmpty()) {
-                GeneralName[] names = hosts.stream()
-                        .map(host -> new GeneralName(
-                                IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
-                        .toArray(GeneralName[]::new);
-                builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+            JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
+            builder.addExtension(
+                            Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(template.key))
+                    .addExtension(
+                            Extension.authorityKeyIdentifier,
+                            false,
+                            identifiers.createAuthorityKeyIdentifier(issuerKeys.getPublic()));
+            for (Extension extension : template.extensions) {
+                builder.addExtension(extension);
             }
             return new JcaX509CertificateConverter()
-                    .getCertificate(builder.build(new JcaContentSignerBuilder(Signatures.ALGORITHM).build(issuerKey)));
+                    .getCertificate(builder.build(
+                            new JcaContentSignerBuilder(Signatures.ALGORITHM).build(issuerKeys.getPrivate())));
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot sign the certificate", e);
         }

@@ -29,15 +29,32 @@ public record ClusterDirectory(Path root) {
     private static final String DESCRIPTION_FILE_NAME = "cluster.yaml";
     private static final String TOKEN_FILE_NAME = "admin.token";
 
-    /** The content of {@code cluster.yaml}. */
-    public record Description(String clusterId, ClusterSpec cluster) {}
+    /**
+     * The content of {@code cluster.yaml}.
+     *
+     * @param certificateNames further hosts in every node's certificate, such as that of a load balancer
+     */
+    public record Description(String clusterId, ClusterSpec cluster, List<String> certificateNames) {
+        public Description {
+            certificateNames.forEach(name -> Validation.requireHost("a certificate name", name));
+        }
+
+        Description withCluster(ClusterSpec otherCluster) {
+            return new Description(clusterId, otherCluster, certificateNames);
+        }
+    }
+
+    public static ClusterDirectory create(Path root, ClusterSpec spec) throws IOException {
+        return create(root, spec, List.of());
+    }
 
     /** Creates the credentials and formats every node. Refuses a directory that has any content. */
-    public static ClusterDirectory create(Path root, ClusterSpec spec) throws IOException {
+    public static ClusterDirectory create(Path root, ClusterSpec spec, List<String> certificateNames)
+            throws IOException {
         Validation.require(
                 LocalDisk.open(root).listNames().isEmpty(), root + " is not empty; a cluster is formatted only once");
         ClusterDirectory directory = new ClusterDirectory(root);
-        Description description = new Description(UUID.randomUUID().toString(), spec);
+        Description description = new Description(UUID.randomUUID().toString(), spec, certificateNames);
         String adminToken = TokenSecrets.generateSecret();
         Instant time = Instant.now();
         ClusterAuthority.create().save(root);
@@ -100,7 +117,7 @@ public record ClusterDirectory(Path root) {
                     spec.withNodes(Stream.concat(otherNodes, Stream.of(node)).toList());
             Validation.require(!Files.exists(layout.root()), layout.root() + " already exists; use another node name");
             writeNode(description, node);
-            writeDescription(new Description(description.clusterId(), extended));
+            writeDescription(description.withCluster(extended));
         }
         try {
             registration.run();
@@ -118,20 +135,42 @@ public record ClusterDirectory(Path root) {
     public void removeNode(String nodeName) throws IOException {
         Description description = readDescription();
         ClusterSpec spec = description.cluster();
-        writeDescription(new Description(
-                description.clusterId(),
-                spec.withNodes(spec.nodes().stream()
-                        .filter(node -> !node.name().equals(nodeName))
-                        .toList())));
+        writeDescription(description.withCluster(spec.withNodes(spec.nodes().stream()
+                .filter(node -> !node.name().equals(nodeName))
+                .toList())));
+    }
+
+    /** Issues all certificates again under the same root keys, with {@code addedNames} besides the previous names. */
+    public Description reissueCertificates(List<String> addedNames) throws IOException {
+        Description previous = readDescription();
+        Description description = new Description(
+                previous.clusterId(),
+                previous.cluster(),
+                Stream.concat(previous.certificateNames().stream(), addedNames.stream())
+                        .distinct()
+                        .toList());
+        ClusterAuthority.load(root).reissueRoots().save(root);
+        for (NodeSpec node : description.cluster().nodes()) {
+            writeCredentials(description, node);
+        }
+        Yaml.write(root.resolve(DESCRIPTION_FILE_NAME), description);
+        return description;
+    }
+
+    private void writeCredentials(Description description, NodeSpec node) throws IOException {
+        ClusterAuthority.load(root)
+                .saveNodeCredentials(
+                        getNodeLayout(node.name()).getCredentialsDirectory(),
+                        node.name(),
+                        Stream.concat(Stream.of(node.host()), description.certificateNames().stream())
+                                .distinct()
+                                .toList(),
+                        node.roles().contains(NodeRole.CONTROLLER));
     }
 
     private NodeDirectoryLayout writeNode(Description description, NodeSpec node) throws IOException {
-        ClusterAuthority authority = ClusterAuthority.load(root);
         NodeDirectoryLayout layout = getNodeLayout(node.name());
-        authority.issueNodeCredentials(node.name(), node.host()).save(layout.getCredentialsDirectory());
-        if (node.roles().contains(NodeRole.CONTROLLER)) {
-            authority.robots().root().save(layout.getCredentialsDirectory(), TrustRoots.ROBOT_FILE_NAME);
-        }
+        writeCredentials(description, node);
         layout.writeConfig(NodeConfig.create(description.clusterId(), node, description.cluster()));
         return layout;
     }

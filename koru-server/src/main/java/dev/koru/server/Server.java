@@ -9,6 +9,7 @@ import dev.koru.ingest.IngestOptions;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.Port;
+import dev.koru.security.ApiCertificateLoader;
 import dev.koru.security.CertificateAuthority;
 import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
@@ -24,6 +25,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
@@ -76,7 +78,14 @@ public final class Server {
         if (roles.contains(NodeRole.GATEWAY)) {
             node.startGateway(Math.min(MAX_GATEWAY_THREADS, Runtime.getRuntime().availableProcessors()));
         }
-        ApiServer.start(api, bindHost, basePort + Port.API.getOffset(), credentials, registry, node::isReady);
+        ApiServer.start(
+                api,
+                bindHost,
+                basePort + Port.API.getOffset(),
+                new ApiCertificateLoader(layout.getCredentialsDirectory(), InstantSource.system()),
+                credentials.trustRoots().node(),
+                registry,
+                node::isReady);
         if (roles.contains(NodeRole.CONTROLLER) || roles.contains(NodeRole.INGEST)) {
             environment.createWorker("gate-warm-up").execute(() -> new GateWarmUp().runRollout());
         }

@@ -42,7 +42,7 @@ class ClusterDirectoryTest {
     }
 
     @Test
-    void keepsSecretsPrivateAndGivesAGatewayNoAuthorityKey() throws IOException {
+    void keepsSecretsPrivateAndGivesAGatewayNoRootKey() throws IOException {
         ClusterDirectory.create(root, SPEC);
 
         try (Stream<Path> files = Files.walk(root)) {
@@ -53,7 +53,9 @@ class ClusterDirectoryTest {
                             .isEqualTo("rw-------"));
             assertThat(secrets)
                     .filteredOn(file -> file.startsWith(root.resolve("nodes/edge")))
-                    .containsExactly(root.resolve("nodes/edge/credentials/identity.key"));
+                    .containsExactlyInAnyOrder(
+                            root.resolve("nodes/edge/credentials/identity.key"),
+                            root.resolve("nodes/edge/credentials/api-ca.key"));
         }
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("nodes/first/data"))))
                 .isEqualTo("rwx------");

@@ -30,8 +30,19 @@ import javax.net.ssl.X509TrustManager;
  * @param checksDates whether a certificate must be valid by the local wall clock
  */
 public record ServerTrust(List<X509Certificate> authorities, boolean checksDates) {
+    private static final String CLUSTER_AUTHORITY_NAME = "CN=Koru node CA";
+
     public static ServerTrust of(X509Certificate authority) {
-        return new ServerTrust(List.of(authority), true);
+        return of(List.of(authority));
+    }
+
+    /** Like the nodes, a client ignores the dates under the cluster's own CA, so that no wall clock can block a rollback. */
+    private static ServerTrust of(List<X509Certificate> authorities) {
+        return new ServerTrust(
+                authorities,
+                authorities.stream()
+                        .anyMatch(authority ->
+                                !authority.getSubjectX500Principal().getName().equals(CLUSTER_AUTHORITY_NAME)));
     }
 
     /** Reads a file of one or more PEM certificates. */
@@ -43,7 +54,7 @@ public record ServerTrust(List<X509Certificate> authorities, boolean checksDates
                             .map(X509Certificate.class::cast)
                             .toList();
             Validation.require(!authorities.isEmpty(), message);
-            return new ServerTrust(authorities, true);
+            return of(authorities);
         } catch (CertificateException e) {
             throw ApiException.invalid(message);
         }

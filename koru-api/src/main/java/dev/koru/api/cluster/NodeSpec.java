@@ -14,9 +14,7 @@ public record NodeSpec(String name, String host, int basePort, List<NodeRole> ro
 
     public NodeSpec {
         Validation.requireName("name", name);
-        Validation.require(
-                host.matches("[A-Za-z0-9.:-]{1,253}"),
-                "host must be a host name or an IP address, but is " + Validation.quote(host));
+        Validation.requireHost("host", host);
         Validation.requireRange("base_port", basePort, 1, MAX_BASE_PORT);
         Validation.require(!roles.isEmpty(), "roles must not be empty");
     }

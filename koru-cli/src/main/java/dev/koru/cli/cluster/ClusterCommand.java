@@ -15,5 +15,6 @@ import picocli.CommandLine.Command;
             BackupCommand.class,
             RestoreCommand.class,
             RecoverCommand.class,
+            ReissueCertificatesCommand.class,
         })
 public final class ClusterCommand {}

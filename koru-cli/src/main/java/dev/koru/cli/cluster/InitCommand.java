@@ -27,6 +27,9 @@ final class InitCommand implements Callable<Integer> {
     @Mixin
     OutputOptions output;
 
+    @Mixin
+    CertificateNameOption certificateNames;
+
     @Parameters(
             arity = "0..1",
             paramLabel = "FILE",
@@ -57,7 +60,7 @@ final class InitCommand implements Callable<Integer> {
                 ? "Start it with 'koru cluster start'."
                 : "Move each directory under " + root.resolve("nodes") + " to its machine and run 'koru server' there.";
         output.printResult(
-                ClusterDirectory.create(root, spec).readDescription(),
+                ClusterDirectory.create(root, spec, certificateNames.names).readDescription(),
                 description -> "Created cluster %s with %d nodes in %s.%n%s"
                         .formatted(description.clusterId(), spec.nodes().size(), root, nextStep));
         return ExitCodes.SUCCESS;
