@@ -3,8 +3,10 @@ package dev.koru.api;
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.fleet.FleetApi;
+import dev.koru.api.metric.MetricApi;
 import dev.koru.api.model.ModelApi;
 import dev.koru.api.report.ReportApi;
+import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.webhook.WebhookApi;
 
@@ -23,6 +25,10 @@ public interface ControllerApi {
     RolloutApi rollouts();
 
     ReportApi reports();
+
+    MetricApi metrics();
+
+    RobotApi robots();
 
     ClusterApi cluster();
 

@@ -5,9 +5,11 @@ import dev.koru.cli.access.AuditCommand;
 import dev.koru.cli.access.TokenCommand;
 import dev.koru.cli.cluster.ClusterCommand;
 import dev.koru.cli.fleet.FleetCommand;
+import dev.koru.cli.metric.MetricCommand;
 import dev.koru.cli.model.ModelCommand;
 import dev.koru.cli.node.NodeCommand;
 import dev.koru.cli.report.ReportCommand;
+import dev.koru.cli.robot.RobotCommand;
 import dev.koru.cli.rollout.RolloutCommand;
 import dev.koru.cli.server.ServerCommand;
 import dev.koru.cli.webhook.WebhookCommand;
@@ -27,8 +29,8 @@ import picocli.CommandLine.Option;
         description = "Staged rollout and automatic rollback of control models for robot fleets.",
         synopsisSubcommandLabel = "COMMAND")
 public final class Koru {
-    private static final Set<String> API_GROUPS =
-            Set.of("audit", "cluster", "fleet", "model", "node", "report", "rollout", "token", "webhook");
+    private static final Set<String> API_GROUPS = Set.of(
+            "audit", "cluster", "fleet", "metric", "model", "node", "report", "robot", "rollout", "token", "webhook");
 
     @Option(
             names = {"-h", "--help"},
@@ -93,6 +95,8 @@ public final class Koru {
         groups.put("fleet", FleetCommand.class);
         groups.put("model", ModelCommand.class);
         groups.put("report", ReportCommand.class);
+        groups.put("metric", MetricCommand.class);
+        groups.put("robot", RobotCommand.class);
         groups.put("token", TokenCommand.class);
         groups.put("webhook", WebhookCommand.class);
         groups.put("server", ServerCommand.class);

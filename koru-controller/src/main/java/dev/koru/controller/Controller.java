@@ -9,9 +9,11 @@ import dev.koru.controller.api.AccessService;
 import dev.koru.controller.api.ApiServices;
 import dev.koru.controller.api.ClusterService;
 import dev.koru.controller.api.FleetService;
+import dev.koru.controller.api.MetricService;
 import dev.koru.controller.api.ModelService;
 import dev.koru.controller.api.ReportService;
 import dev.koru.controller.api.RequestExecutor;
+import dev.koru.controller.api.RobotService;
 import dev.koru.controller.api.RolloutService;
 import dev.koru.controller.api.WebhookService;
 import dev.koru.controller.gate.FreezeDriver;
@@ -147,6 +149,8 @@ public final class Controller {
                                 tracker),
                         new RolloutService(requests, gateRunner, partitions, tracker),
                         new ReportService(requests, partitions, options.maxHeapBytes()),
+                        new MetricService(requests, partitions),
+                        new RobotService(requests, partitions, tracker),
                         new ClusterService(context, requests, observer, nodes, partitions, modelCopies),
                         new AccessService(requests, tokenCache, context.trustRoots(), options.robotAuthority()),
                         new WebhookService(requests)));

@@ -69,6 +69,7 @@ public final class StubNode implements AutoCloseable {
                 new TokenInfo("expired", Role.ADMIN, Instant.EPOCH, "test", Instant.EPOCH.plusSeconds(1), false));
         setAnswer("AccessApi.findToken", arguments -> Optional.ofNullable(tokens.get((String) arguments[0])));
         setAnswer("AccessApi.confirmToken", arguments -> tokens.get(TokenSecrets.computeDigest((String) arguments[0])));
+        setAnswer("MetricApi.listCustomDefinitions", arguments -> List.of());
         setAnswer(
                 "ClusterApi.getStatus",
                 arguments -> new ClusterStatus(

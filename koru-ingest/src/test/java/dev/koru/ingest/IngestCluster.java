@@ -1,6 +1,7 @@
 package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
@@ -183,7 +184,7 @@ final class IngestCluster {
     StoredReportPage readPage(ReportQuery.Builder query) {
         IngestResponse response = sendRequest(IngestRequest.newBuilder().setReportQuery(query));
         assertThat(response.getErrorMessage()).isEmpty();
-        return response.getReportPage();
+        return assertDoesNotThrow(() -> StoredReportPage.parseFrom(response.getReportPage()));
     }
 
     /** Returns the concatenation of all pages. */

@@ -1,7 +1,9 @@
 package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
@@ -42,6 +44,32 @@ class ReportExportTest {
     }
 
     @Test
+    void sumsByCohortAndReadsOnlyTheSegmentsOfAShortWindow() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.fillSegments(1);
+        long lastArrivalMillis = cluster.exportReports(ReportQuery.newBuilder().addRobotNames("robot-99"))
+                .getReports(0)
+                .getArrivalEpochMillis();
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        List<MetricReading> readings = List.of(MetricReading.ofValue("cycle_time", 4.5));
+        cluster.storeReports(
+                TestFleet.createReadingFrame(5, 301, readings), TestFleet.createReadingFrame(6, 302, readings));
+
+        StoredReportPage page = cluster.readPage(ReportQuery.newBuilder()
+                .setFromEpochMillis(lastArrivalMillis + 1)
+                .setSummed(true)
+                .setLimit(1));
+
+        assertThat(page.getNextPageToken()).isEmpty();
+        assertThat(page.getSumsList())
+                .extracting(
+                        StoredReportPage.Sum::getHardwareRevision,
+                        sum -> sum.getCounts().getTakeoverCount(),
+                        sum -> sum.getMetrics(0).getSum())
+                .containsExactly(tuple("r1", 3L, 9.0));
+    }
+
+    @Test
     void continuesOnAnotherLeaderAndOmitsLaterReports() throws IOException {
         IngestCluster cluster = new IngestCluster(3);
         List<StoredReport> expected = cluster.verifyStoredReports(cluster.fillSegments(1));
@@ -69,9 +97,9 @@ class ReportExportTest {
         var response =
                 cluster.createClient().send(() -> IngestRequest.newBuilder().setReportQuery(query));
 
-        assertThat(cluster.simulation
-                        .awaitResult(response, IngestCluster.TIMEOUT)
-                        .getReportPage()
+        assertThat(StoredReportPage.parseFrom(cluster.simulation
+                                .awaitResult(response, IngestCluster.TIMEOUT)
+                                .getReportPage())
                         .getReportsCount())
                 .isEqualTo(70);
     }

@@ -2,6 +2,7 @@ package dev.koru.api.csv;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -11,15 +12,16 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One data row. Its accessors throw {@link ApiException} with the line, the column and the value. */
 record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
     private static final Pattern HEX_ID = Pattern.compile("\\p{XDigit}{16}");
 
-    /** Data frames write 8 as "8.0". "8.000" could mean 8,000, and an exponent could hide rounding. */
-    private static final Pattern COUNT = Pattern.compile("([0-9]{1,12})(?:\\.00?)?");
+    /** Data frames write 8 as "8.0", and 100000 as "1e+05". "8.000" could mean 8,000. */
+    private static final Pattern COUNT = Pattern.compile("[0-9]+(\\.00?)?|[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]{1,2}");
+
+    private static final int MAX_COUNT_DIGITS = 12;
 
     private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
@@ -53,11 +55,12 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
 
     long getCount(String column) {
         String value = getLabel(column);
-        Matcher count = COUNT.matcher(value);
-        if (!count.matches()) {
+        BigDecimal count =
+                COUNT.matcher(value).matches() ? new BigDecimal(value.replace(',', '.')).stripTrailingZeros() : null;
+        if (count == null || count.scale() > 0 || count.precision() - count.scale() > MAX_COUNT_DIGITS) {
             throw createError(column, value, "must be a non-negative integer of at most 12 digits, without separators");
         }
-        return Long.parseLong(count.group(1));
+        return count.longValueExact();
     }
 
     String getHexId(String column) {

@@ -1,10 +1,18 @@
 package dev.koru.api.csv;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.type.TypeReference;
 import dev.koru.api.ApiException;
+import dev.koru.api.json.Json;
+import dev.koru.api.json.MappingErrors;
 import dev.koru.api.report.StoredReport;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -21,12 +29,18 @@ public final class ReportCsv {
             "model_id",
             "working",
             "late");
+    /** Each cell is a JSON object, or empty. Exports of the first release lack these columns. */
+    private static final List<String> METRIC_COLUMNS = List.of("counters", "values");
+
+    private static final TypeReference<Map<String, Long>> COUNTERS_TYPE = new TypeReference<>() {};
+    private static final TypeReference<Map<String, List<Double>>> VALUES_TYPE = new TypeReference<>() {};
     private static final String FORMULA_PREFIXES = "=+-@\t\r'";
 
     private ReportCsv() {}
 
     public static String formatHeader() {
-        return CsvTable.formatRows(Stream.of(COLUMNS));
+        return CsvTable.formatRows(Stream.of(
+                Stream.concat(COLUMNS.stream(), METRIC_COLUMNS.stream()).toList()));
     }
 
     public static String formatRows(List<StoredReport> reports) {
@@ -57,7 +71,22 @@ public final class ReportCsv {
                 row.getHexId("model_id"),
                 row.getFlag("working"),
                 row.getFlag("late"),
-                EventColumns.readCounts(row));
+                EventColumns.readCounts(row),
+                parseObject(row, "counters", COUNTERS_TYPE),
+                parseObject(row, "values", VALUES_TYPE));
+    }
+
+    private static <V> Map<String, V> parseObject(CsvRow row, String column, TypeReference<Map<String, V>> type) {
+        String text = row.columns().contains(column) ? row.getText(column) : "";
+        try {
+            return text.isEmpty() ? Map.of() : Objects.requireNonNullElse(Json.MAPPER.readValue(text, type), Map.of());
+        } catch (JsonProcessingException e) {
+            throw row.createError(column, text, "is invalid: " + MappingErrors.describe(e));
+        }
+    }
+
+    private static String formatObject(Map<String, ?> object) {
+        return object.isEmpty() ? "" : new String(Json.encode(object), UTF_8);
     }
 
     private static String unescapeFormula(String text) {
@@ -65,7 +94,7 @@ public final class ReportCsv {
     }
 
     private static List<Object> listCells(StoredReport report) {
-        return EventColumns.appendCounts(
+        List<Object> cells = EventColumns.appendCounts(
                 List.of(
                         escapeFormula(report.robotId()),
                         escapeFormula(report.site()),
@@ -78,10 +107,13 @@ public final class ReportCsv {
                         report.working(),
                         report.late()),
                 report.events());
+        cells.add(formatObject(report.counters()));
+        cells.add(formatObject(report.values()));
+        return cells;
     }
 
     /** Prefixes an apostrophe to text that a spreadsheet would evaluate, or that starts with an apostrophe. */
-    private static String escapeFormula(String text) {
+    static String escapeFormula(String text) {
         return !text.isEmpty() && FORMULA_PREFIXES.indexOf(text.charAt(0)) >= 0 ? "'" + text : text;
     }
 }

@@ -3,9 +3,13 @@ package dev.koru.api.endpoint;
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
 import static dev.koru.api.endpoint.Endpoint.Kind.CSV_UPLOAD;
+import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_ACTION;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
 
 import dev.koru.api.report.HistorySummary;
+import dev.koru.api.report.HourlySumPage;
+import dev.koru.api.report.IncidentBatch;
+import dev.koru.api.report.IncidentSummary;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.ReportTotals;
@@ -19,6 +23,21 @@ public final class ReportEndpoints {
             SLOW_READ, "/reports/totals", VIEWER, TotalsQuery.class, ReportTotals.class, "Get report totals");
     public static final Endpoint<NoParameters, HistorySummary> IMPORT_HISTORY = Endpoint.of(
             CSV_UPLOAD, "/history", OPERATOR, NoParameters.class, HistorySummary.class, "Import baseline history");
+
+    public static final Endpoint<ReportQuery, HourlySumPage> SUM_REPORTS = Endpoint.of(
+            SLOW_READ,
+            "/reports/hourly",
+            VIEWER,
+            ReportQuery.class,
+            HourlySumPage.class,
+            "Get a page of report sums by cohort and hour");
+    public static final Endpoint<IncidentBatch, IncidentSummary> POST_INCIDENTS = Endpoint.of(
+            SLOW_ACTION,
+            "/incidents",
+            OPERATOR,
+            IncidentBatch.class,
+            IncidentSummary.class,
+            "Post incidents that robots do not report");
 
     private ReportEndpoints() {}
 }

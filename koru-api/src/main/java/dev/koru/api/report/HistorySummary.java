@@ -1,4 +1,8 @@
 package dev.koru.api.report;
 
-/** The size of a history import. */
-public record HistorySummary(int rowCount, int cohortCount) {}
+/**
+ * The size of a history import.
+ *
+ * @param ignoredRowCount those of the rows that are more than a week older than the newest
+ */
+public record HistorySummary(int rowCount, int cohortCount, int ignoredRowCount) {}

@@ -11,6 +11,12 @@ public interface ReportApi {
 
     CompletableFuture<ReportPage> queryReports(ReportQuery query);
 
+    /** Like {@link #queryReports}, but a page covers a whole segment, whatever the limit. */
+    CompletableFuture<HourlySumPage> sumReports(ReportQuery query);
+
+    /** Counts each incident whose idempotency key is new. After a failure, repeat the whole call. */
+    CompletableFuture<IncidentSummary> postIncidents(IncidentBatch batch);
+
     /** Replaces the imported history of the cohorts that {@code rows} name, atomically for each cohort. */
     CompletableFuture<HistorySummary> importHistory(MutationContext context, List<HistoryRow> rows);
 }

@@ -7,9 +7,15 @@ import java.util.List;
  *
  * @param reportCount includes the late reports
  * @param gapReportCount reports that robots declared lost because their spool was full or their agent was not running
+ * @param metrics the named metrics and the posted incidents
  */
 public record ReportTotals(
-        long reportCount, long lateReportCount, long gapReportCount, EventCounts events, List<RobotTotals> robots) {
+        long reportCount,
+        long lateReportCount,
+        long gapReportCount,
+        EventCounts events,
+        List<MetricTotal> metrics,
+        List<RobotTotals> robots) {
     /** The totals of one robot. */
     public record RobotTotals(
             String robotId, long reportCount, long lateReportCount, long gapReportCount, EventCounts events) {}

@@ -1,6 +1,10 @@
 package dev.koru.api.report;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param sessionId random id of the agent's process start, as 16 hex digits
  * @param ageMillis age on arrival; absent for a report from an earlier boot
  * @param modelId first 16 hex digits of the digest of the model that was running
+ * @param counters the named counters
+ * @param values the named measured values, to three significant digits
  */
 public record StoredReport(
         String robotId,
@@ -21,4 +27,37 @@ public record StoredReport(
         String modelId,
         boolean working,
         boolean late,
-        EventCounts events) {}
+        EventCounts events,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> counters,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<Double>> values) {
+    /** Creates a report without named metrics. */
+    public StoredReport(
+            String robotId,
+            String site,
+            String sessionId,
+            long sequence,
+            Instant receivedAt,
+            @Nullable Long ageMillis,
+            long intervalMillis,
+            String modelId,
+            boolean working,
+            boolean late,
+            EventCounts events) {
+        this(
+                robotId,
+                site,
+                sessionId,
+                sequence,
+                receivedAt,
+                ageMillis,
+                intervalMillis,
+                modelId,
+                working,
+                late,
+                events,
+                Map.of(),
+                Map.of());
+    }
+}

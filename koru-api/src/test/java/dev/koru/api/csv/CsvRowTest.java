@@ -9,13 +9,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvRowTest {
     @ParameterizedTest
-    @ValueSource(strings = {"80", "80.0", "80.00"})
+    @ValueSource(strings = {"80", "80.0", "80.00", "8e1", "8E+01", "8.000000000000000000e+01", "8,00E+01"})
     void readsAnIntegralCount(String value) {
         assertThat(createRow(value).getCount("column")).isEqualTo(80);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"8.000", "8,000", "8.5", "8E+03", "-8"})
+    @ValueSource(strings = {"8.000", "8,000", "8.5", "8.55E+01", "1e12", "-8"})
     void refusesAnAmbiguousOrInvalidCount(String value) {
         assertThatThrownBy(() -> createRow(value).getCount("column")).hasMessageContainingAll("line 2", value);
     }

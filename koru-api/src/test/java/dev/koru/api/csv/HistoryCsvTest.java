@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,26 @@ class HistoryCsvTest {
     void roundTripsRows() throws IOException {
         assertThat(HistoryCsv.read(new ByteArrayInputStream(HistoryCsv.format(List.of(ROW)))))
                 .containsExactly(ROW);
+    }
+
+    @Test
+    void readsOnlyTheColumnsOfDefinedCounters() throws IOException {
+        HistoryRow row = new HistoryRow(
+                "Bonn",
+                "rev-a",
+                "pick",
+                ROW.startTime(),
+                60,
+                60,
+                ROW.events(),
+                Map.of("collision_count", 2L, "shift", 3L));
+
+        assertThat(HistoryCsv.read(
+                        new ByteArrayInputStream(HistoryCsv.format(List.of(row))),
+                        1,
+                        List.of("collision_count", "drops")))
+                .extracting(HistoryRow::counters)
+                .containsExactly(Map.of("collision_count", 2L));
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ReportCsvTest {
@@ -26,13 +27,17 @@ class ReportCsvTest {
             "00000000000000cd",
             true,
             true,
-            new EventCounts(1, 2, 3, 4, 5));
+            new EventCounts(1, 2, 3, 4, 5),
+            Map.of("bumps", 2L),
+            Map.of("cycle", List.of(4.2, 5.0)));
     private static final byte[] EXPORT =
             (ReportCsv.formatHeader() + ReportCsv.formatRows(List.of(REPORT))).getBytes(UTF_8);
 
     @Test
     void escapesFormulas() {
-        assertThat(ReportCsv.formatRows(List.of(REPORT))).startsWith("'=1+1,").endsWith(",true,true,1,2,3,4,5\n");
+        assertThat(ReportCsv.formatRows(List.of(REPORT)))
+                .startsWith("'=1+1,")
+                .endsWith(",true,true,1,2,3,4,5,\"{\"\"bumps\"\":2}\",\"{\"\"cycle\"\":[4.2,5.0]}\"\n");
     }
 
     @Test

@@ -155,7 +155,11 @@ public final class FleetCommand {
                             ReportEndpoints.IMPORT_HISTORY,
                             new NoParameters(),
                             ProgressBar.trackFile(file, "Uploading", output)),
-                    history -> "Imported " + history.rowCount() + " rows for " + history.cohortCount() + " cohorts");
+                    history -> "Imported " + history.rowCount() + " rows for " + history.cohortCount() + " cohorts"
+                            + (history.ignoredRowCount() == 0
+                                    ? ""
+                                    : "; " + history.ignoredRowCount()
+                                            + " of them are over a week older than the newest and were ignored"));
         }
     }
 

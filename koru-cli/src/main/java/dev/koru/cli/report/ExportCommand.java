@@ -3,8 +3,10 @@ package dev.koru.cli.report;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.koru.api.Validation;
+import dev.koru.api.csv.HourlySumCsv;
 import dev.koru.api.csv.ReportCsv;
 import dev.koru.api.json.Json;
+import dev.koru.api.report.HourlySum;
 import dev.koru.api.report.StoredReport;
 import dev.koru.cli.common.ConnectionOptions;
 import dev.koru.cli.common.ExitCodes;
@@ -18,11 +20,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +40,8 @@ final class ExportCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "FILE",
-            description = "File to create: CSV if it ends in .csv, JSON Lines if it ends in .jsonl.")
+            description =
+                    "File to create: CSV if it ends in .csv, JSON Lines if it ends in .jsonl. Append .gz to compress it.")
     Path file;
 
     @Option(
@@ -45,6 +50,9 @@ final class ExportCommand implements Callable<Integer> {
             description = "Read this segment archive instead of a cluster.")
     @Nullable
     Path archiveDirectory;
+
+    @Option(names = "--hourly", description = "Write sums by cohort, model and hour instead of single reports.")
+    boolean hourly;
 
     @Mixin
     ReportFilter filter;
@@ -64,8 +72,12 @@ final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Validation.require(
-                hasExtension(".csv") || hasExtension(".jsonl"), "FILE must end in .csv or .jsonl, but is " + file);
-        OutputFiles.createFile(file, this::writeReports);
+                hasExtension(".csv") || hasExtension(".jsonl"),
+                "FILE must end in .csv, .jsonl, .csv.gz or .jsonl.gz, but is " + file);
+        Validation.require(
+                !hourly || archiveDirectory == null,
+                "--hourly needs the cluster's inventory, so it cannot be used with --archive");
+        OutputFiles.createFile(file, hasExtension(".gz") ? this::writeCompressed : this::writeContent);
         output.printResult(
                 new ExportResult(file.toString(), reportCount, lateReportCount),
                 result -> "Exported " + result.reportCount() + " reports (" + result.lateReportCount() + " late) to "
@@ -74,7 +86,24 @@ final class ExportCommand implements Callable<Integer> {
     }
 
     private boolean hasExtension(String extension) {
-        return file.toString().toLowerCase(Locale.ROOT).endsWith(extension);
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        return name.endsWith(extension) || name.endsWith(extension + ".gz");
+    }
+
+    private void writeCompressed(OutputStream stream) throws IOException {
+        GZIPOutputStream compressed = new GZIPOutputStream(stream, 1 << 16);
+        writeContent(compressed);
+        compressed.finish();
+    }
+
+    private void writeContent(OutputStream stream) throws IOException {
+        if (hourly) {
+            Collection<HourlySum> sums = filter.sumReports(
+                    connection.connect(), sum -> recordProgress(sum.reportCount(), sum.lateReportCount()));
+            stream.write(hasExtension(".csv") ? HourlySumCsv.format(sums) : encodeJsonLines(sums));
+        } else {
+            writeReports(stream);
+        }
     }
 
     private void writeReports(OutputStream stream) throws IOException {
@@ -86,12 +115,7 @@ final class ExportCommand implements Callable<Integer> {
             ArchiveReader.readReports(
                     LocalDisk.open(archiveDirectory),
                     ReportPager.convertQuery(filter.createQuery(PAGE_SIZE)).build(),
-                    rows -> writePage(
-                            rows.stream()
-                                    .filter(row -> row.getGapReportCount() == 0)
-                                    .map(ReportPager::convertReport)
-                                    .toList(),
-                            stream));
+                    rows -> writePage(ReportPager.convertReports(rows), stream));
             return;
         }
         for (Iterator<List<StoredReport>> pages =
@@ -103,18 +127,23 @@ final class ExportCommand implements Callable<Integer> {
 
     private void writePage(List<StoredReport> reports, OutputStream stream) throws IOException {
         stream.write(hasExtension(".csv") ? ReportCsv.formatRows(reports).getBytes(UTF_8) : encodeJsonLines(reports));
-        reportCount += reports.size();
-        lateReportCount += reports.stream().filter(StoredReport::late).count();
+        recordProgress(
+                reports.size(), reports.stream().filter(StoredReport::late).count());
+    }
+
+    private void recordProgress(long addedCount, long addedLateCount) {
+        reportCount += addedCount;
+        lateReportCount += addedLateCount;
         if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
             lastProgressNanos = System.nanoTime();
             output.printProgress("Exported " + reportCount + " reports so far");
         }
     }
 
-    private static byte[] encodeJsonLines(List<StoredReport> reports) {
+    private static byte[] encodeJsonLines(Collection<?> rows) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
-        for (StoredReport report : reports) {
-            lines.writeBytes(Json.encode(report));
+        for (Object row : rows) {
+            lines.writeBytes(Json.encode(row));
             lines.write('\n');
         }
         return lines.toByteArray();

@@ -4,6 +4,7 @@ import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ItemList;
 import dev.koru.api.report.EventCounts;
+import dev.koru.api.report.MetricTotal;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.StoredReport;
 import dev.koru.api.report.TotalsQuery;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Option;
 /** The {@code koru report} command group. */
 @Command(
         name = "report",
-        description = "Query and export stored robot reports.",
+        description = "Query and export robot reports, and post incidents.",
         subcommands = {ReportCommand.Totals.class, ReportCommand.Query.class, ExportCommand.class})
 public final class ReportCommand {
     private static <T> TextTable<T> addEventColumns(TextTable<T> table, Function<T, EventCounts> events) {
@@ -55,7 +56,19 @@ public final class ReportCommand {
                     .addColumn("REPORTS", row -> row.reportCount())
                     .addColumn("LATE", row -> row.lateReportCount())
                     .addColumn("GAPS", row -> row.gapReportCount());
-            return addEventColumns(table, ReportTotals.RobotTotals::events).format(rows);
+            return addEventColumns(table, ReportTotals.RobotTotals::events).format(rows)
+                    + formatMetrics(totals.metrics());
+        }
+
+        private static String formatMetrics(List<MetricTotal> metrics) {
+            TextTable<MetricTotal> table = new TextTable<MetricTotal>()
+                    .addColumn("METRIC", MetricTotal::name)
+                    .addColumn("READINGS", MetricTotal::readingCount)
+                    .addColumn("SUM", total -> total.counter() ? Math.round(total.sum()) : null)
+                    .addColumn(
+                            "MEAN",
+                            total -> total.counter() ? null : TextFormats.formatNumber("%.4g", total.computeMean()));
+            return metrics.isEmpty() ? "" : "\n" + table.format(metrics);
         }
     }
 

@@ -4,8 +4,10 @@ import dev.koru.api.ControllerApi;
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.fleet.FleetApi;
+import dev.koru.api.metric.MetricApi;
 import dev.koru.api.model.ModelApi;
 import dev.koru.api.report.ReportApi;
+import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
 import dev.koru.api.webhook.WebhookApi;
 
@@ -15,6 +17,8 @@ public record ApiServices(
         ModelApi models,
         RolloutApi rollouts,
         ReportApi reports,
+        MetricApi metrics,
+        RobotApi robots,
         ClusterApi cluster,
         AccessApi access,
         WebhookApi webhooks)

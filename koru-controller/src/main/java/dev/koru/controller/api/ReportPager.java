@@ -1,9 +1,12 @@
 package dev.koru.controller.api;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.report.EventCounts;
+import dev.koru.api.report.HourlySum;
+import dev.koru.api.report.HourlySumPage;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.StoredReport;
@@ -13,21 +16,44 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.StoredReportPage;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Pages through stored reports, one partition after another. A cursor is a partition id and that partition's token. */
-public record ReportPager(PartitionCaller partitions) {
+public record ReportPager(PartitionCaller partitions, Executor worker) {
     private static final Pattern CURSOR = Pattern.compile("(\\d{1,6})-((?:[0-9a-f]{2}){0,512})");
 
+    private record Page(StoredReportPage content, @Nullable String nextCursor) {}
+
     CompletableFuture<ReportPage> readPage(ControllerState state, ReportQuery query) {
+        return fetchPage(state, query, false)
+                .thenApply(page -> new ReportPage(convertReports(page.content().getReportsList()), page.nextCursor()));
+    }
+
+    CompletableFuture<HourlySumPage> readSums(ControllerState state, ReportQuery query) {
+        return fetchPage(state, query, true)
+                .thenApply(page -> new HourlySumPage(
+                        page.content().getSumsList().stream()
+                                .map(ReportPager::convertSum)
+                                .toList(),
+                        page.nextCursor()));
+    }
+
+    /** Completes on the worker. */
+    private CompletableFuture<Page> fetchPage(ControllerState state, ReportQuery query, boolean summed) {
         List<Integer> partitionIds = selectPartitions(state, query.site());
         Matcher cursor = CURSOR.matcher(
                 Objects.requireNonNullElse(query.cursor(), formatCursor(partitionIds.get(0), ByteString.EMPTY)));
@@ -36,27 +62,44 @@ public record ReportPager(PartitionCaller partitions) {
                 "cursor does not belong to this query");
         int partitionId = Integer.parseInt(cursor.group(1));
         IngestRequest request = IngestRequest.newBuilder()
-                .setReportQuery(convertQuery(query).setPageToken(ByteString.fromHex(cursor.group(2))))
+                .setReportQuery(convertQuery(query).setSummed(summed).setPageToken(ByteString.fromHex(cursor.group(2))))
                 .build();
         return partitions
                 .sendRequest(partitionId, request, PartitionCaller.QUERY_TIMEOUT)
-                .thenApply(response -> {
-                    StoredReportPage page = response.getReportPage();
-                    int nextPartitionId = page.getNextPageToken().isEmpty() ? partitionId + 1 : partitionId;
-                    if (page.getLostSegmentCount() > 0) {
-                        throw ApiException.conflict(
-                                "%d report segments of partition %d have no intact replica, so the result would be incomplete; narrow the time range"
-                                        .formatted(page.getLostSegmentCount(), partitionId));
-                    }
-                    return new ReportPage(
-                            page.getReportsList().stream()
-                                    .filter(report -> report.getGapReportCount() == 0)
-                                    .map(ReportPager::convertReport)
-                                    .toList(),
-                            partitionIds.contains(nextPartitionId)
-                                    ? formatCursor(nextPartitionId, page.getNextPageToken())
-                                    : null);
-                });
+                .thenApplyAsync(response -> parsePage(response.getReportPage(), partitionId, partitionIds), worker);
+    }
+
+    private static Page parsePage(ByteString encoded, int partitionId, List<Integer> partitionIds) {
+        StoredReportPage page;
+        try {
+            page = StoredReportPage.parseFrom(encoded);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (page.getLostSegmentCount() > 0) {
+            throw ApiException.conflict(
+                    "%d report segments of partition %d have no intact replica, so the result would be incomplete; narrow the time range"
+                            .formatted(page.getLostSegmentCount(), partitionId));
+        }
+        int nextPartitionId = page.getNextPageToken().isEmpty() ? partitionId + 1 : partitionId;
+        return new Page(
+                page,
+                partitionIds.contains(nextPartitionId) ? formatCursor(nextPartitionId, page.getNextPageToken()) : null);
+    }
+
+    private static HourlySum convertSum(StoredReportPage.Sum sum) {
+        return new HourlySum(
+                new HourlySum.Group(
+                        Instant.EPOCH.plus(Duration.ofHours(sum.getEpochHour())),
+                        sum.getSiteName(),
+                        sum.getHardwareRevision(),
+                        sum.getTask(),
+                        HexFormat.of().toHexDigits(sum.getModelId())),
+                sum.getCounts().getReportCount(),
+                sum.getCounts().getLateReportCount(),
+                sum.getCounts().getWorkingMillis(),
+                TotalsReader.sumEvents(List.of(sum.getCounts())),
+                TotalsReader.convertMetrics(sum.getMetricsList().stream()));
     }
 
     private static List<Integer> selectPartitions(ControllerState state, @Nullable String siteName) {
@@ -88,7 +131,25 @@ public record ReportPager(PartitionCaller partitions) {
         return query.lateOnly() ? converted.setLate(true) : converted;
     }
 
-    public static StoredReport convertReport(dev.koru.protocol.wire.StoredReport report) {
+    /** Omits the gaps. */
+    public static List<StoredReport> convertReports(List<dev.koru.protocol.wire.StoredReport> rows) {
+        return rows.stream()
+                .filter(row -> row.getGapReportCount() == 0)
+                .map(ReportPager::convertReport)
+                .toList();
+    }
+
+    private static StoredReport convertReport(dev.koru.protocol.wire.StoredReport report) {
+        Map<String, Long> counters = new TreeMap<>();
+        Map<String, List<Double>> values = new TreeMap<>();
+        for (var reading : report.getReadingsList()) {
+            if (reading.getCounter()) {
+                counters.merge(reading.getName(), (long) reading.getValue(), Long::sum);
+            } else {
+                values.computeIfAbsent(reading.getName(), absent -> new ArrayList<>(1))
+                        .add(reading.getValue());
+            }
+        }
         return new StoredReport(
                 report.getRobotName(),
                 report.getSiteName(),
@@ -105,6 +166,8 @@ public record ReportPager(PartitionCaller partitions) {
                         report.getStuckCount(),
                         report.getSafetyStopCount(),
                         report.getPickFailureCount(),
-                        report.getPickAttemptCount()));
+                        report.getPickAttemptCount()),
+                counters,
+                values);
     }
 }

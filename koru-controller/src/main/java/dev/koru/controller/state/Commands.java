@@ -79,6 +79,8 @@ public final class Commands {
             case CREATE_WEBHOOK -> WebhookControl.createWebhook(transaction, command.getCreateWebhook());
             case DELETE_WEBHOOK -> WebhookControl.deleteWebhook(transaction, command.getDeleteWebhook());
             case SAVE_WEBHOOK_CURSOR -> WebhookControl.saveCursor(transaction, command.getSaveWebhookCursor());
+            case DEFINE_METRIC -> MetricControl.defineMetric(transaction, command.getDefineMetric());
+            case DELETE_METRIC -> MetricControl.deleteMetric(transaction, command.getDeleteMetric());
             case CHANGE_NODES -> ClusterControl.changeNodes(transaction, command.getChangeNodes());
             case CHANGE_SETTINGS -> ClusterControl.changeSettings(transaction, command.getChangeSettings());
             case LOWER_GRANT_BOUND -> ClusterControl.lowerGrantBound(transaction, command.getLowerGrantBound());

@@ -18,7 +18,10 @@ import dev.koru.protocol.wire.ReportCounts;
 import dev.koru.protocol.wire.StoredReportPage;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportServiceTest {
     private static final ReportQuery ALL_REPORTS = new ReportQuery(null, null, null, null, false, null, 0);
@@ -54,7 +57,9 @@ class ReportServiceTest {
                                 .setNextPageToken(
                                         request.getReportQuery().getPageToken().equals(token)
                                                 ? ByteString.EMPTY
-                                                : token)));
+                                                : token)
+                                .build()
+                                .toByteString()));
 
         String cursor = queryReports(ALL_REPORTS).nextCursor();
 
@@ -68,7 +73,10 @@ class ReportServiceTest {
     void lostSegmentsAreNeverSkippedSilently() {
         cluster.getEdge()
                 .setQueryHandler(request -> IngestResponse.newBuilder()
-                        .setReportPage(StoredReportPage.newBuilder().setLostSegmentCount(2)));
+                        .setReportPage(StoredReportPage.newBuilder()
+                                .setLostSegmentCount(2)
+                                .build()
+                                .toByteString()));
 
         assertFails(ErrorCode.CONFLICT, "2 report segments", () -> queryReports(ALL_REPORTS));
     }
@@ -82,6 +90,20 @@ class ReportServiceTest {
                 ErrorCode.INVALID,
                 "history row 1: cohort 'site-0/rev-0/weld'",
                 () -> cluster.mutate((api, context) -> api.reports().importHistory(context, List.of(row))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2072-01-01T00:00:00Z, row 3: start_time 2072", "2021-01-01T00:00:00Z, later than 2 of the 3 rows"})
+    void oneMisdatedRowDoesNotDisplaceTheHistory(Instant misdatedTime, String expectedMessage) {
+        List<HistoryRow> rows = Stream.of(Instant.EPOCH, Instant.EPOCH.plusSeconds(3600), misdatedTime)
+                .map(time ->
+                        new HistoryRow("site-0", "rev-0", "pick", time, 3600, 3600, new EventCounts(1, 0, 0, 0, 0)))
+                .toList();
+
+        assertFails(
+                ErrorCode.INVALID,
+                expectedMessage,
+                () -> cluster.mutate((api, context) -> api.reports().importHistory(context, rows)));
     }
 
     private ReportPage queryReports(ReportQuery query) {

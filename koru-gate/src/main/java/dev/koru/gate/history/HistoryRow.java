@@ -63,6 +63,20 @@ public record HistoryRow(
                 Map.of());
     }
 
+    public HistoryRow withCustomCounts(Map<Integer, Long> counts) {
+        return new HistoryRow(
+                cohortId,
+                startMillis,
+                workingSeconds,
+                takeoverCount,
+                stuckCount,
+                safetyStopCount,
+                pickFailureCount,
+                pickAttemptCount,
+                silenceCount,
+                counts);
+    }
+
     long getEventCount(int metricId) {
         return switch (metricId) {
             case BuiltInMetrics.TAKEOVER -> takeoverCount;

@@ -55,6 +55,9 @@ final class SchemaRegistry {
         if (rawType == List.class) {
             return schema.put("type", "array").set("items", describeType(type.getContentType()));
         }
+        if (rawType == Map.class) {
+            return schema.put("type", "object").set("additionalProperties", describeType(type.getContentType()));
+        }
         if (rawType.isRecord()) {
             return schema.put("$ref", "#/components/schemas/" + registerRecord(type));
         }

@@ -23,6 +23,8 @@ public final class ApiRoutes {
         ModelRoutes.bindEndpoints(router, controller.models(), uploads);
         RolloutRoutes.bindEndpoints(router, controller.rollouts());
         ReportRoutes.bindEndpoints(router, controller.reports(), uploads);
+        MetricRoutes.bindEndpoints(router, controller.metrics());
+        RobotRoutes.bindEndpoints(router, controller.robots());
         ClusterRoutes.bindEndpoints(router, controller.cluster());
         AccessRoutes.bindEndpoints(router, controller.access());
         WebhookRoutes.bindEndpoints(router, controller.webhooks());

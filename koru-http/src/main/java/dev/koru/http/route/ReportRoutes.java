@@ -9,6 +9,8 @@ final class ReportRoutes {
 
     static void bindEndpoints(EndpointRouter router, ReportApi reports, UploadHandlers uploads) {
         router.bind(ReportEndpoints.QUERY_REPORTS, call -> reports.queryReports(call.request()));
+        router.bind(ReportEndpoints.SUM_REPORTS, call -> reports.sumReports(call.request()));
+
         router.bind(ReportEndpoints.GET_TOTALS, call -> reports.getTotals(call.request()));
         router.bind(ReportEndpoints.IMPORT_HISTORY, uploads::importHistory);
     }

@@ -9,6 +9,7 @@ import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.ImportOptions;
 import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.api.model.ModelUpload;
@@ -16,6 +17,7 @@ import dev.koru.api.report.HistorySummary;
 import dev.koru.http.ControllerCalls;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Streams request bodies into the controller. One CSV file is parsed at a time, which bounds the heap. */
@@ -39,7 +41,15 @@ final class UploadHandlers {
     }
 
     synchronized CompletableFuture<HistorySummary> importHistory(ApiCall<NoParameters> call) throws IOException {
-        return controller.reports().importHistory(call.context(), HistoryCsv.read(call.body(), MAX_HISTORY_ROW_COUNT));
+        List<String> counterNames = ControllerCalls.awaitResult(
+                        controller.metrics().listCustomDefinitions())
+                .stream()
+                .filter(metric -> metric.kind().countsEvents())
+                .map(MetricSpec::name)
+                .toList();
+        return controller
+                .reports()
+                .importHistory(call.context(), HistoryCsv.read(call.body(), MAX_HISTORY_ROW_COUNT, counterNames));
     }
 
     /** Holds one chunk in memory at a time, whatever the size of the model. */

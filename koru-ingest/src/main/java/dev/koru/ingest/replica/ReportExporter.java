@@ -1,11 +1,13 @@
 package dev.koru.ingest.replica;
 
 import com.google.protobuf.ByteString;
+import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.ReportFilter;
 import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentScanner;
 import dev.koru.ingest.segment.SegmentStore;
+import dev.koru.ingest.segment.SegmentSummer;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReportPage;
 import java.nio.ByteBuffer;
@@ -24,6 +26,7 @@ final class ReportExporter {
     private final SegmentFetcher fetcher;
     private final BlockingWorker worker;
     private final SegmentScanner scanner = new SegmentScanner();
+    private final SegmentSummer summer = new SegmentSummer();
     private int activePageCount;
 
     /** The position of an export: {@code offset} reports of segment {@code segmentNumber} were scanned. */
@@ -59,22 +62,29 @@ final class ReportExporter {
         this.worker = worker;
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code query} is invalid. */
-    CompletableFuture<StoredReportPage> readPage(ReportQuery query) {
+    /** Returns a serialized {@link StoredReportPage}. Throws {@link IllegalArgumentException} if {@code query} is invalid. */
+    CompletableFuture<ByteString> readPage(ReportQuery query) {
         SegmentScanner.checkLimit(query.getLimit());
         if (activePageCount >= MAX_CONCURRENT_PAGES) {
             return Responses.deferRequest(activePageCount + " report queries are in progress");
         }
-        CompletableFuture<Cursor> cursor = findCursor(query.getPageToken());
+        CompletableFuture<Cursor> cursor = findCursor(query);
         activePageCount++;
         return cursor.thenCompose(position -> readPageAt(query, position))
                 .whenComplete((page, failure) -> activePageCount--);
     }
 
-    private CompletableFuture<Cursor> findCursor(ByteString token) {
+    private CompletableFuture<Cursor> findCursor(ReportQuery query) {
+        ByteString token = query.getPageToken();
         long generation = log.getGroup().getStatus().generation();
         if (token.isEmpty()) {
-            return log.proposeSeal()
+            return log.getGroup()
+                    .confirmLeadership()
+                    .thenCompose(position -> log.getState()
+                                    .hasUnsealedArrivalBefore(
+                                            ReportFilter.fromQuery(query).toEpochMillis())
+                            ? CompletableFuture.allOf(log.proposeSeal())
+                            : CompletableFuture.allOf())
                     .thenApply(result ->
                             new Cursor(generation, 0, 0, store.getCatalog().nextSegmentNumber()));
         }
@@ -87,30 +97,34 @@ final class ReportExporter {
         return log.getGroup().confirmLeadership().thenApply(position -> cursor);
     }
 
-    private CompletableFuture<StoredReportPage> readPageAt(ReportQuery query, Cursor cursor) {
+    private CompletableFuture<ByteString> readPageAt(ReportQuery query, Cursor cursor) {
         ReportFilter filter = ReportFilter.fromQuery(query);
         Optional<SegmentId> next = store.getCatalog()
                 .findNextSegment(cursor.segmentNumber(), filter.fromEpochMillis(), filter.toEpochMillis());
         if (next.isEmpty() || next.get().number() >= cursor.endSegmentNumber()) {
-            return CompletableFuture.completedFuture(StoredReportPage.getDefaultInstance());
+            return CompletableFuture.completedFuture(ByteString.EMPTY);
         }
         SegmentId id = next.get();
         long offset = id.number() == cursor.segmentNumber() ? cursor.offset() : 0;
+        PartitionInventory inventory = log.getState().getConfiguration().getInventory();
         return fetcher.readSegment(id)
                 .thenCompose(content -> worker.submitTask(() -> {
                     StoredReportPage.Builder page =
                             StoredReportPage.newBuilder().setNextPageToken(cursor.createToken(id.number() + 1, 0));
                     if (content.isEmpty()) {
-                        return page.setLostSegmentCount(1).build();
+                        page.setLostSegmentCount(1);
+                    } else if (query.getSummed()) {
+                        page.addAllSums(summer.sumSegment(content.get(), filter, inventory));
+                    } else {
+                        scanner.scanSegment(
+                                        new SegmentScanner.Position(id, filter, offset),
+                                        content.get(),
+                                        query.getLimit(),
+                                        page::addReports)
+                                .ifPresent(nextOffset ->
+                                        page.setNextPageToken(cursor.createToken(id.number(), nextOffset)));
                     }
-                    scanner.scanSegment(
-                                    new SegmentScanner.Position(id, filter, offset),
-                                    content.get(),
-                                    query.getLimit(),
-                                    page::addReports)
-                            .ifPresent(
-                                    nextOffset -> page.setNextPageToken(cursor.createToken(id.number(), nextOffset)));
-                    return page.build();
+                    return page.build().toByteString();
                 }));
     }
 }

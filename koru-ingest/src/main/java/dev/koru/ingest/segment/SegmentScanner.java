@@ -10,6 +10,10 @@ import java.util.function.Consumer;
 /** Reads a segment page by page. It keeps the latest readers, so consecutive pages decode each report once. Not thread-safe. */
 public final class SegmentScanner {
     private static final int MAX_LIMIT = 100_000;
+
+    /** Bounds the time for which a page occupies the event loop that sends it. */
+    private static final int MAX_PAGE_BYTES = 2 << 20;
+
     private static final int MAX_SUSPENDED_READERS = 4;
 
     /** The point after {@code offset} reports that {@code filter} selects. */
@@ -31,8 +35,12 @@ public final class SegmentScanner {
             reader = new SegmentReader(file, start.filter(), start.offset());
         }
         long offset = start.offset();
-        for (; offset < start.offset() + limit && reader.hasNext(); offset++) {
-            page.accept(reader.next());
+        for (int sizeBytes = 0;
+                offset < start.offset() + limit && sizeBytes < MAX_PAGE_BYTES && reader.hasNext();
+                offset++) {
+            StoredReport report = reader.next();
+            sizeBytes += report.getSerializedSize();
+            page.accept(report);
         }
         if (!reader.hasNext()) {
             return OptionalLong.empty();

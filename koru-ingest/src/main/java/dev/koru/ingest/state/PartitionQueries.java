@@ -62,6 +62,10 @@ public final class PartitionQueries {
         return state.monitor.captureHistory();
     }
 
+    public boolean hasUnsealedArrivalBefore(long epochMillis) {
+        return state.openSegment.captureRows().getMinArrivalEpochMillis() < epochMillis;
+    }
+
     /** Returns a status in which only the retention fields are set. */
     public PartitionStatus.Builder describeRetention() {
         return PartitionStatus.newBuilder()

@@ -50,6 +50,9 @@ final class RobotFilter {
     }
 
     private boolean matchesStatus(@Nullable RobotStatus status) {
+        if (query.hasEverConnected() && query.getEverConnected() == (status == null)) {
+            return false;
+        }
         if (status == null) {
             return !query.hasRunningModelId() && query.getConditionsCount() == 0;
         }

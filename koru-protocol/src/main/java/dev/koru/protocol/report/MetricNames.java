@@ -66,7 +66,8 @@ public final class MetricNames {
         return !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
     }
 
-    static void checkName(String name) {
+    /** Throws {@link IllegalArgumentException} unless {@link #isValidName}. */
+    public static void checkName(String name) {
         if (!isValidName(name)) {
             throw new IllegalArgumentException(
                     "the metric name '%.80s' must be 1 to %d lowercase letters, digits or '_' and start with a letter"

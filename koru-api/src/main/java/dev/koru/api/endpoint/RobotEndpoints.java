@@ -1,0 +1,43 @@
+package dev.koru.api.endpoint;
+
+import static dev.koru.api.access.Role.VIEWER;
+import static dev.koru.api.endpoint.Endpoint.Kind.READ;
+import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
+
+import dev.koru.api.robot.LiveRobotPage;
+import dev.koru.api.robot.LiveRobotQuery;
+import dev.koru.api.robot.RobotCounts;
+import dev.koru.api.robot.RobotCountsQuery;
+import dev.koru.api.robot.RobotTimeline;
+import dev.koru.api.robot.TimelineQuery;
+import dev.koru.api.robot.WorstRobot;
+import dev.koru.api.robot.WorstRobotQuery;
+
+/** The endpoints of the robots' live state. */
+public final class RobotEndpoints {
+    public static final Endpoint<RobotCountsQuery, ItemList<RobotCounts>> COUNT_ROBOTS = Endpoint.ofList(
+            READ, "/fleet/live", VIEWER, RobotCountsQuery.class, RobotCounts.class, "Count robots by state and model");
+    public static final Endpoint<LiveRobotQuery, LiveRobotPage> LIST_LIVE_ROBOTS = Endpoint.of(
+            SLOW_READ,
+            "/fleet/live/robots",
+            VIEWER,
+            LiveRobotQuery.class,
+            LiveRobotPage.class,
+            "Get a page of robot states");
+    public static final Endpoint<TimelineQuery, RobotTimeline> GET_TIMELINE = Endpoint.of(
+            SLOW_READ,
+            "/fleet/timeline",
+            VIEWER,
+            TimelineQuery.class,
+            RobotTimeline.class,
+            "Get a robot's model changes");
+    public static final Endpoint<WorstRobotQuery, ItemList<WorstRobot>> LIST_WORST_ROBOTS = Endpoint.ofList(
+            SLOW_READ,
+            "/rollouts/{name}/robots",
+            VIEWER,
+            WorstRobotQuery.class,
+            WorstRobot.class,
+            "List the robots with the most events on a rollout's model");
+
+    private RobotEndpoints() {}
+}

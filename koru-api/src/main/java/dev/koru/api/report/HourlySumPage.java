@@ -1,0 +1,11 @@
+package dev.koru.api.report;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sums over one page of reports. A group can be on several pages, and its total is the sum of those.
+ *
+ * @param nextCursor absent on the last page
+ */
+public record HourlySumPage(List<HourlySum> sums, @Nullable String nextCursor) {}

@@ -1,0 +1,13 @@
+package dev.koru.api.robot;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of robots.
+ *
+ * @param matchCount the matches on all pages
+ * @param nextCursor absent on the last page
+ */
+public record LiveRobotPage(
+        List<LiveRobot> robots, int matchCount, @Nullable String nextCursor) {}

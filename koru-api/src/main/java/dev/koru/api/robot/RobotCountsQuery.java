@@ -1,0 +1,6 @@
+package dev.koru.api.robot;
+
+import org.jspecify.annotations.Nullable;
+
+/** Selects the cohorts of one site, or else all sites. */
+public record RobotCountsQuery(@Nullable String site) {}

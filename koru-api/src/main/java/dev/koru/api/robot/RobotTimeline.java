@@ -1,0 +1,26 @@
+package dev.koru.api.robot;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The models that a robot has run, oldest first.
+ *
+ * @param robot absent if the robot is retired
+ */
+public record RobotTimeline(@Nullable LiveRobot robot, List<ModelChange> changes) {
+    /**
+     * The start of a model, with the latest decision for the robot's current cohort that explains it, if there is one.
+     *
+     * @param approvedBy who last approved a stage of that rollout before the decision
+     */
+    public record ModelChange(
+            Instant time,
+            String model,
+            @Nullable String digest,
+            @Nullable String rollout,
+            @Nullable String decision,
+            @Nullable String actor,
+            @Nullable String approvedBy) {}
+}

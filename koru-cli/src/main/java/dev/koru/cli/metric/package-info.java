@@ -1,0 +1,2 @@
+/** The {@code koru metric} commands. */
+package dev.koru.cli.metric;

@@ -1,0 +1,2 @@
+/** The {@code koru robot} commands. */
+package dev.koru.cli.robot;

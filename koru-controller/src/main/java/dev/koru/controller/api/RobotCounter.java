@@ -1,0 +1,84 @@
+package dev.koru.controller.api;
+
+import dev.koru.api.robot.RobotCounts;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Inventory;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.ObservedModels;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Sums what the partitions last published about their robots, by site or by cohort. */
+final class RobotCounter {
+    private final Inventory inventory;
+    private final ModelNames models;
+    private final Map<Integer, List<ObservedModels.Count>> countsByCohort;
+
+    RobotCounter(ControllerState state, List<ObservedModels> observed) {
+        inventory = state.getInventory();
+        models = new ModelNames(state);
+        countsByCohort = observed.stream()
+                .flatMap(partition -> partition.getCountsList().stream())
+                .collect(Collectors.groupingBy(ObservedModels.Count::getCohortId));
+    }
+
+    List<RobotCounts> countSites() {
+        Map<String, List<Integer>> cohortIdsBySite = Cohorts.findOccupied(inventory).stream()
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        id -> Cohorts.getSite(inventory.getTable(), id).getName(), TreeMap::new, Collectors.toList()));
+        return cohortIdsBySite.values().stream()
+                .map(cohortIds -> sumCohorts(cohortIds, true))
+                .toList();
+    }
+
+    List<RobotCounts> countCohorts(BitSet cohortIds) {
+        return Cohorts.intersect(cohortIds, Cohorts.findOccupied(inventory)).stream()
+                .mapToObj(cohortId -> sumCohorts(List.of(cohortId), false))
+                .toList();
+    }
+
+    private RobotCounts sumCohorts(List<Integer> cohortIds, boolean isSite) {
+        List<ObservedModels.Count> counts = cohortIds.stream()
+                .flatMap(id -> countsByCohort.getOrDefault(id, List.of()).stream())
+                .toList();
+        int robotCount =
+                cohortIds.stream().mapToInt(inventory::getCohortRobotCounts).sum();
+        int connectedCount = counts.stream()
+                .mapToInt(ObservedModels.Count::getConnectedRobotCount)
+                .sum();
+        int offlineCount = counts.stream()
+                .mapToInt(ObservedModels.Count::getOfflineRobotCount)
+                .sum();
+        FleetTable.Cohort first = inventory.getTable().getCohorts(cohortIds.get(0));
+        return new RobotCounts(
+                inventory.getTable().getSites(first.getSiteId()).getName(),
+                isSite ? null : first.getHardwareRevision(),
+                isSite ? null : first.getTask(),
+                isSite ? null : cohortIds.get(0),
+                robotCount,
+                connectedCount,
+                offlineCount,
+                Math.max(0, robotCount - connectedCount - offlineCount),
+                counts.stream()
+                        .mapToInt(ObservedModels.Count::getStuckRobotCount)
+                        .sum(),
+                countModels(counts));
+    }
+
+    private List<RobotCounts.ModelCount> countModels(List<ObservedModels.Count> counts) {
+        Map<Long, Integer> robotCounts = new TreeMap<>();
+        counts.forEach(count -> robotCounts.merge(
+                count.getModelId(), count.getConnectedRobotCount() + count.getOfflineRobotCount(), Integer::sum));
+        return robotCounts.entrySet().stream()
+                .map(entry -> new RobotCounts.ModelCount(
+                        models.getName(entry.getKey()), models.findDigest(entry.getKey()), entry.getValue()))
+                .sorted(Comparator.comparingInt(count -> -count.robotCount()))
+                .toList();
+    }
+}

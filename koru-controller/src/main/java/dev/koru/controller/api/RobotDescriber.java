@@ -1,0 +1,85 @@
+package dev.koru.controller.api;
+
+import dev.koru.api.json.Json;
+import dev.koru.api.robot.LiveRobot;
+import dev.koru.api.robot.LiveState;
+import dev.koru.api.robot.WorstRobot;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.DesiredStates;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.report.RobotConditions;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.RobotStatusPage;
+import dev.koru.protocol.wire.WorstRobots;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Adds names to the robot states that partitions return. */
+final class RobotDescriber {
+    private static final String DUPLICATE_CAUSE = "several agents report under this robot id";
+
+    private final FleetTable table;
+    private final Assignments assignments;
+    private final ModelNames models;
+
+    RobotDescriber(ControllerState state) {
+        table = state.getInventory().getTable();
+        assignments = DesiredStates.buildAssignments(state);
+        models = new ModelNames(state);
+    }
+
+    LiveRobot describeRobot(RobotStatusPage.Robot robot) {
+        FleetTable.Cohort cohort = table.getCohorts(robot.getCohortId());
+        RobotStatus status = robot.getStatus();
+        long expirySeconds = status.getCertificateExpiryEpochSeconds();
+        return new LiveRobot(
+                getRobotName(robot.getRobotId()),
+                table.getSites(cohort.getSiteId()).getName(),
+                cohort.getHardwareRevision(),
+                cohort.getTask(),
+                robot.getCohortId(),
+                getState(robot),
+                robot.hasStatus() ? models.getName(status.getRunningModelId()) : null,
+                DesiredStates.findDesiredDigest(DesiredStates.getState(assignments, robot.getCohortId()))
+                        .map(digest -> models.getName(ModelDigests.toModelId(digest)))
+                        .orElse(null),
+                robot.hasStatus() ? Json.formatEnum(status.getCondition()).replace("condition_", "") : null,
+                robot.getDuplicated() ? DUPLICATE_CAUSE : toNullIfEmpty(status.getCause()),
+                robot.hasLastSeenAgeMillis() ? robot.getLastSeenAgeMillis() : null,
+                toNullIfEmpty(status.getAgentVersion()),
+                expirySeconds > 0 && expirySeconds < Instant.MAX.getEpochSecond()
+                        ? Instant.ofEpochSecond(expirySeconds)
+                        : null);
+    }
+
+    WorstRobot describeWorstRobot(WorstRobots.Robot robot, String metric) {
+        FleetTable.Cohort cohort = table.getCohorts(robot.getCohortId());
+        return new WorstRobot(
+                getRobotName(robot.getRobotId()),
+                table.getSites(cohort.getSiteId()).getName(),
+                cohort.getHardwareRevision(),
+                cohort.getTask(),
+                metric,
+                robot.getEventCount());
+    }
+
+    /** The partition may have applied an import that is newer than the state. */
+    private String getRobotName(int robotId) {
+        return robotId < table.getRobotNamesCount() ? table.getRobotNames(robotId) : "#" + robotId;
+    }
+
+    private static LiveState getState(RobotStatusPage.Robot robot) {
+        if (robot.getConnected()) {
+            return RobotConditions.STUCK.contains(robot.getStatus().getCondition())
+                    ? LiveState.STUCK
+                    : LiveState.CONNECTED;
+        }
+        return robot.hasStatus() ? LiveState.OFFLINE : LiveState.NEVER_CONNECTED;
+    }
+
+    private static @Nullable String toNullIfEmpty(String text) {
+        return text.isEmpty() ? null : text;
+    }
+}

@@ -1,0 +1,116 @@
+package dev.koru.controller.api;
+
+import dev.koru.api.json.Json;
+import dev.koru.api.robot.RobotTimeline;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.RobotStatusPage;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Matches one robot's model changes with the decisions that caused them. */
+final class TimelineBuilder {
+    /** Changes are dated to the second, and by another node's clock than decisions. */
+    private static final long CLOCK_MARGIN_MILLIS = 2000;
+
+    private static final Set<DecisionRecord.Kind> TO_CANDIDATE = EnumSet.of(
+            DecisionRecord.Kind.START,
+            DecisionRecord.Kind.ADVANCE,
+            DecisionRecord.Kind.PROMOTE,
+            DecisionRecord.Kind.DRAW,
+            DecisionRecord.Kind.PROBE_START,
+            DecisionRecord.Kind.PROBE_CLEAR,
+            DecisionRecord.Kind.PROBE_UNDECIDED);
+    private static final Set<DecisionRecord.Kind> FROM_CANDIDATE = EnumSet.of(
+            DecisionRecord.Kind.ROLLBACK,
+            DecisionRecord.Kind.COHORT_ROLLBACK,
+            DecisionRecord.Kind.SUSPEND,
+            DecisionRecord.Kind.RECALL,
+            DecisionRecord.Kind.PROBE_START,
+            DecisionRecord.Kind.PROBE_UNDECIDED,
+            DecisionRecord.Kind.EXCLUDE);
+
+    private final ControllerState state;
+    private final ModelNames models;
+    private final int cohortId;
+
+    TimelineBuilder(ControllerState state, int robotId) {
+        this.state = state;
+        models = new ModelNames(state);
+        cohortId = state.getInventory().getTable().getRobotCohortIds(robotId);
+    }
+
+    /** {@code records} has one element for each partition to which the robot has belonged. */
+    RobotTimeline buildTimeline(List<RobotStatusPage.Robot> records) {
+        List<RobotStatusPage.ModelChange> changes = records.stream()
+                .flatMap(record -> record.getModelChangesList().stream())
+                .sorted(Comparator.comparingLong(RobotStatusPage.ModelChange::getEpochSeconds))
+                .toList();
+        List<DecisionRecord> decisions =
+                state.getDecisionsList().stream().filter(this::concernsCohort).toList();
+        return new RobotTimeline(
+                records.stream()
+                        .filter(record -> cohortId != Cohorts.RETIRED && record.getCohortId() == cohortId)
+                        .findFirst()
+                        .map(new RobotDescriber(state)::describeRobot)
+                        .orElse(null),
+                IntStream.range(0, changes.size())
+                        .mapToObj(index -> describeChange(
+                                changes.get(index),
+                                index == 0 ? 0 : changes.get(index - 1).getModelId(),
+                                decisions))
+                        .toList());
+    }
+
+    private RobotTimeline.ModelChange describeChange(
+            RobotStatusPage.ModelChange change, long previousModelId, List<DecisionRecord> decisions) {
+        Instant time = Instant.ofEpochSecond(change.getEpochSeconds());
+        Optional<DecisionRecord> cause = findLast(decisions, time.toEpochMilli() + CLOCK_MARGIN_MILLIS, decision -> {
+            long candidateId =
+                    ModelDigests.toModelId(getRollout(decision).getModel().getDigest());
+            return (candidateId == change.getModelId() && TO_CANDIDATE.contains(decision.getKind()))
+                    || (candidateId == previousModelId && FROM_CANDIDATE.contains(decision.getKind()));
+        });
+        Optional<DecisionRecord> approval = cause.flatMap(found -> findLast(
+                decisions,
+                found.getOrigin().getEpochMillis(),
+                decision -> decision.getKind() == DecisionRecord.Kind.APPROVE
+                        && decision.getRolloutIndex() == found.getRolloutIndex()));
+        return new RobotTimeline.ModelChange(
+                time,
+                models.getName(change.getModelId()),
+                models.findDigest(change.getModelId()),
+                cause.map(decision -> getRollout(decision).getName()).orElse(null),
+                cause.map(decision -> Json.formatEnum(decision.getKind())).orElse(null),
+                cause.map(decision -> decision.getOrigin().getActor()).orElse(null),
+                approval.map(decision -> decision.getOrigin().getActor()).orElse(null));
+    }
+
+    private boolean concernsCohort(DecisionRecord decision) {
+        return decision.getCohortIdsCount() == 0
+                ? cohortId != Cohorts.RETIRED
+                        && Rollouts.getTargetCohorts(getRollout(decision)).get(cohortId)
+                : decision.getCohortIdsList().contains(cohortId);
+    }
+
+    private RolloutRecord getRollout(DecisionRecord decision) {
+        return state.getRollouts(decision.getRolloutIndex());
+    }
+
+    private static Optional<DecisionRecord> findLast(
+            List<DecisionRecord> decisions, long maxEpochMillis, Predicate<DecisionRecord> condition) {
+        return decisions.stream()
+                .filter(decision -> decision.getOrigin().getEpochMillis() <= maxEpochMillis && condition.test(decision))
+                .reduce((earlier, later) -> later);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.koru.ingest.segment;
+
+import dev.koru.ingest.proto.PartitionInventory;
+import dev.koru.protocol.report.MetricKey;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.MetricTotal;
+import dev.koru.protocol.wire.ReportCounts;
+import dev.koru.protocol.wire.StoredReport;
+import dev.koru.protocol.wire.StoredReportPage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Sums the reports of a segment by cohort, model and hour. Not thread-safe. */
+public final class SegmentSummer {
+    private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+    private record Placement(String robotName, String siteName) {}
+
+    private record Group(long epochHour, String siteName, FleetTable.Cohort cohort, long modelId) {}
+
+    private record Totals(ReportCounts.Builder counts, Map<MetricKey, MetricTotal.Builder> metrics) {}
+
+    private final Map<Placement, FleetTable.Cohort> cohorts = new HashMap<>();
+    private PartitionInventory indexedInventory = PartitionInventory.getDefaultInstance();
+
+    public List<StoredReportPage.Sum> sumSegment(byte[] file, ReportFilter filter, PartitionInventory inventory)
+            throws IOException {
+        indexInventory(inventory);
+        Map<Group, Totals> sums = new LinkedHashMap<>();
+        new SegmentReader(file, filter, 0).forEachRemaining(report -> {
+            if (report.getGapReportCount() == 0) {
+                addReport(
+                        report,
+                        sums.computeIfAbsent(
+                                getGroup(report),
+                                absent -> new Totals(ReportCounts.newBuilder(), new LinkedHashMap<>())));
+            }
+        });
+        return sums.entrySet().stream()
+                .map(entry -> buildSum(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private void indexInventory(PartitionInventory inventory) {
+        if (inventory.equals(indexedInventory)) {
+            return;
+        }
+        indexedInventory = inventory;
+        cohorts.clear();
+        Map<Integer, FleetTable.Cohort> cohortsById = inventory.getCohortsList().stream()
+                .collect(Collectors.toMap(PartitionInventory.Cohort::getId, PartitionInventory.Cohort::getAttributes));
+        for (int index = 0; index < inventory.getRobotIdsCount(); index++) {
+            FleetTable.Cohort cohort = cohortsById.get(inventory.getRobotCohortIds(index));
+            if (cohort != null) {
+                cohorts.put(
+                        new Placement(inventory.getRobotNames(index), inventory.getSiteNames(cohort.getSiteId())),
+                        cohort);
+            }
+        }
+    }
+
+    private Group getGroup(StoredReport report) {
+        return new Group(
+                Math.floorDiv(report.getEndEpochMillis(), HOUR_MILLIS),
+                report.getSiteName(),
+                cohorts.getOrDefault(
+                        new Placement(report.getRobotName(), report.getSiteName()),
+                        FleetTable.Cohort.getDefaultInstance()),
+                report.getModelId());
+    }
+
+    private static void addReport(StoredReport report, Totals totals) {
+        ReportCounts.Builder counts = totals.counts();
+        counts.setReportCount(counts.getReportCount() + 1)
+                .setLateReportCount(counts.getLateReportCount() + (report.getLate() ? 1 : 0))
+                .setWorkingMillis(counts.getWorkingMillis() + (report.getWorking() ? report.getIntervalMillis() : 0))
+                .setStuckCount(counts.getStuckCount() + report.getStuckCount())
+                .setSafetyStopCount(counts.getSafetyStopCount() + report.getSafetyStopCount())
+                .setTakeoverCount(counts.getTakeoverCount() + report.getTakeoverCount())
+                .setPickFailureCount(counts.getPickFailureCount() + report.getPickFailureCount())
+                .setPickAttemptCount(counts.getPickAttemptCount() + report.getPickAttemptCount());
+        for (StoredReport.Reading reading : report.getReadingsList()) {
+            MetricTotal.Builder total = totals.metrics()
+                    .computeIfAbsent(
+                            new MetricKey(reading.getName(), reading.getCounter()), absent -> MetricTotal.newBuilder());
+            total.setReadingCount(total.getReadingCount() + 1)
+                    .setSum(total.getSum() + reading.getValue())
+                    .setLastArrivalEpochMillis(
+                            Math.max(total.getLastArrivalEpochMillis(), report.getArrivalEpochMillis()));
+        }
+    }
+
+    private static StoredReportPage.Sum buildSum(Group group, Totals totals) {
+        StoredReportPage.Sum.Builder sum = StoredReportPage.Sum.newBuilder()
+                .setEpochHour(group.epochHour())
+                .setSiteName(group.siteName())
+                .setHardwareRevision(group.cohort().getHardwareRevision())
+                .setTask(group.cohort().getTask())
+                .setModelId(group.modelId())
+                .setCounts(totals.counts());
+        totals.metrics()
+                .forEach(
+                        (key, total) -> sum.addMetrics(total.setName(key.name()).setCounter(key.isCounter())));
+        return sum.build();
+    }
+}
