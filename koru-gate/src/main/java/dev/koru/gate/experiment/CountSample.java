@@ -69,7 +69,11 @@ public final class CountSample {
     }
 
     /** Thins the busier arm to the other's work. Otherwise the spread of its counts would reveal the draw. */
-    public void equalizeWork(double canaryWorkRatio, RandomGenerator random) {
+    public void equalizeWork(Period.ExposureRatios ratios, RandomGenerator random) {
+        double canaryWorkRatio = ratios.exposure();
+        for (int row = 0; row < members.length && ratios.workingTime() > 0 && canaryWorkRatio > 0; row++) {
+            expectedCounts[row] *= draw.isCanary(row) ? canaryWorkRatio / ratios.workingTime() : 1;
+        }
         double share = Math.min(canaryWorkRatio, 1 / canaryWorkRatio);
         for (int row = 0; row < members.length && share > 0 && share * MAX_EQUAL_WORK_RATIO <= 1; row++) {
             if (draw.isCanary(row) == (canaryWorkRatio > 1)) {

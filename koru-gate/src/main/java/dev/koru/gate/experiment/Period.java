@@ -26,6 +26,9 @@ public final class Period {
 
     private static final double MIN_ATTEMPT_COUNT = 400;
 
+    /** Canaries over controls. Exposure is attempts for a failure metric that has them, and otherwise working time. */
+    public record ExposureRatios(double workingTime, double exposure) {}
+
     /** The expected counted events per working robot-second. */
     public interface Rates {
         double getRate(int metric, int cohort);
@@ -95,20 +98,24 @@ public final class Period {
         return getCountedRate(metric, row) * getColumn(metric, DEBOUNCED_PERCENT)[row] / 100;
     }
 
-    /**
-     * Returns the canaries' work over the controls', each relative to its level at the draw. Work is attempts for a
-     * failure metric that has enough of them since {@code origin}, and otherwise {@code workingSeconds}.
-     */
-    public double computeWorkRatio(int metric, Origin origin, IntToDoubleFunction workingSeconds) {
-        if (layout.getMetric(metric).getKind() == MetricDefinition.Kind.KIND_FAILURES) {
-            OptionalDouble attemptRatio = computeDenominatorRatio(metric, origin, MIN_ATTEMPT_COUNT);
-            if (attemptRatio.isPresent()) {
-                return attemptRatio.getAsDouble();
-            }
-        }
+    /** Returns the canaries' working time over the controls', each per robot that worked at the draw. */
+    private double computeWorkRatio(IntToDoubleFunction workingSeconds) {
         // An idle cohort has no expected events, and must not cause thinning of the others.
         return compareArms(workingSeconds, row -> workingSeconds.applyAsDouble(row) > 0 ? getWorkingCount(row) : 0, 0)
                 .orElse(1);
+    }
+
+    /** Returns the same for the attempts of a failure metric; empty if there are too few. */
+    private OptionalDouble computeAttemptRatio(int metric, Origin origin) {
+        return layout.getMetric(metric).getKind() == MetricDefinition.Kind.KIND_FAILURES
+                ? computeDenominatorRatio(metric, origin, MIN_ATTEMPT_COUNT)
+                : OptionalDouble.empty();
+    }
+
+    /** Compares the arms' exposure to {@code metric}. Attempts are those since {@code origin}. */
+    public ExposureRatios compareExposure(int metric, Origin origin, IntToDoubleFunction workingSeconds) {
+        double workRatio = computeWorkRatio(workingSeconds);
+        return new ExposureRatios(workRatio, computeAttemptRatio(metric, origin).orElse(workRatio));
     }
 
     /**

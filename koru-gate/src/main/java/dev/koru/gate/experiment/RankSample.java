@@ -3,12 +3,12 @@ package dev.koru.gate.experiment;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.Observations.Field;
+import dev.koru.gate.proto.ArmSums;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -54,7 +54,7 @@ public final class RankSample {
                 numerators[row] = origin.getIncrease(Field.NUMERATOR, metric, row);
                 denominators[row] = origin.getIncrease(Field.DENOMINATOR, metric, row);
                 expectedNumerators[row] = denominators[row] * baselineNumerator / baselineDenominator;
-                weights[row] = Math.sqrt(isMean() ? baselineDenominator : baselineNumerator);
+                weights[row] = Math.sqrt(DenseArms.isMean(definition) ? baselineDenominator : baselineNumerator);
             }
         }
         memberRows = IntStream.range(0, rowCount)
@@ -95,25 +95,13 @@ public final class RankSample {
                 .toArray();
     }
 
-    /** Returns the canaries' change over the controls'; empty without canaries. */
-    public OptionalDouble estimateRatio() {
-        double controlLevel =
-                sumArm(false, numerators) > 0 ? sumArm(false, numerators) / sumArm(false, expectedNumerators) : 1;
-        return countCohorts(true) == 0
-                ? OptionalDouble.empty()
-                : OptionalDouble.of(sumArm(true, numerators) / sumArm(true, expectedNumerators) / controlLevel);
-    }
-
-    public Evidence.Arm.Builder describeArm(boolean canary) {
-        boolean completions = definition.getKind() == MetricDefinition.Kind.KIND_COMPLETIONS;
-        long count = Math.round(sumArm(canary, isMean() ? denominators : numerators));
-        Evidence.Arm.Builder arm = Evidence.Arm.newBuilder()
-                .setEventCount(count)
-                .setRawEventCount(count)
-                .setExpectedCount(sumArm(canary, isMean() ? denominators : expectedNumerators));
-        return countCohorts(canary) == 0
-                ? arm
-                : arm.setValue((completions ? 3600 : 1) * sumArm(canary, numerators) / sumArm(canary, denominators));
+    /** Returns the sums of the drawn members in one arm. */
+    public ArmSums sumArm(boolean canary) {
+        return ArmSums.newBuilder()
+                .setNumerator(sumValues(canary, numerators))
+                .setDenominator(sumValues(canary, denominators))
+                .setExpectedNumerator(sumValues(canary, expectedNumerators))
+                .build();
     }
 
     /** Returns the change of the canaries in each group that {@code scopeOfCohort} forms. */
@@ -140,15 +128,11 @@ public final class RankSample {
                 .toList();
     }
 
-    private boolean isMean() {
-        return definition.getKind() == MetricDefinition.Kind.KIND_VALUES && !Tolerances.isShare(definition);
-    }
-
     private IntStream streamArm(boolean canary) {
-        return Arrays.stream(memberRows).filter(row -> draw.isCanary(row) == canary);
+        return Arrays.stream(memberRows).filter(row -> row < draw.getDrawnCount() && draw.isCanary(row) == canary);
     }
 
-    private double sumArm(boolean canary, double[] values) {
+    private double sumValues(boolean canary, double[] values) {
         return streamArm(canary).mapToDouble(row -> values[row]).sum();
     }
 

@@ -2,6 +2,7 @@ package dev.koru.gate.rollout;
 
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.RankSample;
 import dev.koru.protocol.wire.Evidence;
@@ -126,7 +127,8 @@ final class DenseLooks {
         }
         double limit = Tolerances.getLimitRatio(definition, context.stage.getIndex() == 0);
         double tolerated = Tolerances.getToleratedRatio(definition);
-        double ratio = sample.estimateRatio().orElse(1);
+        double ratio = DenseArms.estimateRatio(sample.sumArm(true), sample.sumArm(false))
+                .orElse(1);
         // 0 at the tolerated ratio, and 1 at the limit.
         double severity = (ratio - tolerated) / (limit - tolerated);
         boolean certifiable = sample.countCohorts(true) >= MIN_CERTIFIED_CANARY_COUNT;
@@ -136,7 +138,8 @@ final class DenseLooks {
                 : severity < 1;
         boolean clearlyWorse = severity > 1
                 && Math.abs(ratio - tolerated)
-                                * Math.sqrt(sample.describeArm(true).getExpectedCount())
+                                * Math.sqrt(DenseArms.describeArm(definition, sample.sumArm(true))
+                                        .getExpectedCount())
                         >= MIN_SUSPICIOUS_DEVIATION;
         boolean suspected = certifiable
                 ? timedOut && !certified && !passedMetrics.contains(metric) && severity > 0.5

@@ -4,6 +4,7 @@ import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Period;
@@ -150,7 +151,13 @@ final class DenseProbe extends Probe {
 
     private BetRecord scoreTest(BetRecord test, double ratio, int sign, RandomGenerator random) {
         RankSample sample = readSample(test.getMetric());
-        return sample.hasEnoughEvents() ? Wealth.addPayoffs(test, sample.computePayoffs(ratio, sign, random)) : test;
+        if (!sample.hasEnoughEvents()) {
+            return test;
+        }
+        return Wealth.addPayoffs(test, sample.computePayoffs(ratio, sign, random)).toBuilder()
+                .setCanary(DenseArms.addSums(test.getCanary(), sample.sumArm(true)))
+                .setControl(DenseArms.addSums(test.getControl(), sample.sumArm(false)))
+                .build();
     }
 
     private RankSample readSample(int metric) {

@@ -43,6 +43,7 @@ final class Detectors {
         int windowCount;
         float windowExpectedCount;
         float slowScore;
+        int slowWindowCount;
         float slowObservedCount;
         float slowExpectedCount;
 
@@ -170,11 +171,13 @@ final class Detectors {
             // decision.
             if (detector.fast.getScore() >= Cusum.THRESHOLD
                     && !(layout.isPooled(scope) && grossHarm.isClose(scope, metric))) {
+                double seconds = detector.fast.getDurationSeconds();
                 raiseSuspicion(
                         scope,
                         metric,
                         detector.fast.getEventCount(),
-                        detector.rate * detector.fast.getDurationSeconds());
+                        detector.rate * seconds,
+                        context.getTimeMillis() - Math.round(1000 * seconds));
             }
         }
         fastAlarms.clear();
@@ -303,36 +306,60 @@ final class Detectors {
                             ? 0
                             : site.windowCount * Math.log(1 + cost / (site.windowExpectedCount + 1e-9)));
         }
+        detector.slowWindowCount = detector.slowScore > 0 ? detector.slowWindowCount + 1 : 1;
         detector.slowScore = (float) Math.max(0, detector.slowScore + gain);
         detector.slowObservedCount = detector.slowScore > 0 ? detector.slowObservedCount + count : 0;
         detector.slowExpectedCount = detector.slowScore > 0 ? detector.slowExpectedCount + expectedCount : 0;
         if (detector.slowScore >= Cusum.THRESHOLD && count > 0) {
-            raiseSuspicion(scope, metric, detector.slowObservedCount, detector.slowExpectedCount);
+            raiseSuspicion(
+                    scope,
+                    metric,
+                    detector.slowObservedCount,
+                    detector.slowExpectedCount,
+                    context.getTimeMillis() - detector.slowWindowCount * WINDOW_MILLIS);
         }
     }
 
-    /** Suspects one cohort of the scope instead, if it explains the rise better. */
-    private void raiseSuspicion(int scope, int metric, double observedCount, double expectedCount) {
+    /** Suspects one site or cohort of the scope instead, if it explains the events since {@code sinceMillis} better. */
+    private void raiseSuspicion(int scope, int metric, double observedCount, double expectedCount, long sinceMillis) {
         // Robots that halt for good have events but no working time.
         Alarm best = Alarm.ofSuspicion(scope, metric, observedCount, Math.max(expectedCount, 1e-3));
         if (best.getStrength() == 0) {
             return;
         }
-        for (int cohort : layout.getMembers(scope)) {
-            Detector detector = getDetector(cohort, metric);
-            readWorkingTime(cohort);
-            double cohortCount = detector.slowObservedCount + detector.windowCount;
-            double cohortExpectedCount = detector.slowExpectedCount
-                    + detector.windowExpectedCount
-                    + getRobotRate(metric, cohort) * windowSeconds[cohort];
-            if (watched[cohort] && Alarm.computeStrength(cohortCount, cohortExpectedCount) > best.getStrength()) {
-                best = Alarm.ofSuspicion(cohort, metric, cohortCount, cohortExpectedCount);
-            }
+        if (!layout.isCohort(scope)) {
+            best = narrowSuspicion(best, sinceMillis);
         }
         if (best.scope() != scope) {
             resetScores(scope, metric);
         }
         getDetector(scope, metric).fast.resetScore();
         context.alarms.raiseAlarm(best);
+    }
+
+    private Alarm narrowSuspicion(Alarm suspicion, long sinceMillis) {
+        int metric = suspicion.metric();
+        int[] counts = new int[layout.getFirstPooledScope()];
+        double[] rates = new double[counts.length];
+        context.eventLog.visitEvents(
+                metric,
+                sinceMillis,
+                (timeMillis, cohort, flags) -> counts[cohort] +=
+                        flags == (EventLog.COUNTED | EventLog.ON_CANDIDATE) && watched[cohort] ? 1 : 0);
+        for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
+            rates[cohort] = getDetector(cohort, metric).rate;
+            rates[layout.getSite(cohort)] += rates[cohort];
+            counts[layout.getSite(cohort)] += counts[cohort];
+        }
+        double seconds = suspicion.expectedCount() / getDetector(suspicion.scope(), metric).rate;
+        Alarm best = suspicion;
+        for (int cohort : layout.getMembers(suspicion.scope())) {
+            for (int local : new int[] {cohort, layout.getSite(cohort)}) {
+                if (Alarm.computeStrength(counts[local], rates[local] * seconds) > best.getStrength()) {
+                    best = Alarm.ofSuspicion(local, metric, counts[local], rates[local] * seconds);
+                }
+            }
+        }
+        return best;
     }
 }

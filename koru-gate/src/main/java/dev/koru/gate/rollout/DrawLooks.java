@@ -224,7 +224,7 @@ final class DrawLooks {
                 row -> counts[row],
                 row -> period.getDebouncedRate(test.metric, row) * seconds[row]);
         sample.cancelRatio(toleratedRatio, random);
-        sample.equalizeWork(period.computeWorkRatio(test.metric, origin, row -> seconds[row]), random);
+        sample.equalizeWork(period.compareExposure(test.metric, origin, row -> seconds[row]), random);
         return sample.computePValue(1);
     }
 }

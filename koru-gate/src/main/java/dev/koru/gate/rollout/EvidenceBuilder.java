@@ -3,6 +3,7 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.RankSample;
@@ -86,8 +87,7 @@ final class EvidenceBuilder {
         Origin origin = experiment == null ? null : experiment.findDenseOrigin();
         if (experiment != null && origin != null) {
             RankSample sample = new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(scope));
-            evidence.setCanary(sample.describeArm(true)).setControl(sample.describeArm(false));
-            sample.estimateRatio().ifPresent(evidence::setRatio);
+            DenseArms.describeArms(evidence, layout.getMetric(metric), sample.sumArm(true), sample.sumArm(false));
             if (detailed) {
                 ToDoubleFunction<Evidence.Contribution> harm =
                         contribution -> Tolerances.getHarmSign(layout.getMetric(metric)) * contribution.getRatio();

@@ -60,6 +60,7 @@ final class Experiment {
         }
 
         void readOrigin() {
+            peakUnswitchedCount = 0;
             switchedMillis = Long.MAX_VALUE;
             origin = records.readRecord(key, TotalsRecord.parser())
                     .filter(record -> period != null && record.getTimeMillis() >= period.getDrawMillis())
@@ -75,6 +76,7 @@ final class Experiment {
     private final Start incidentStart;
     private final Start denseStart;
     private @Nullable Period period;
+    private int peakUnswitchedCount;
 
     Experiment(String key, Observations observations, Records records) {
         periodKey = key + "/period";
@@ -130,13 +132,20 @@ final class Experiment {
      */
     void awaitOrigin(double switchedShare, long washoutMillis, boolean mustEnd) {
         incidentStart.awaitOrigin(
-                () -> switchedShare == 0 || hasSwitched(switchedShare, RobotGauge.WORKING, mustEnd), washoutMillis);
+                () -> switchedShare == 0
+                        || (hasSwitched(switchedShare, mustEnd)
+                                && (mustEnd
+                                        || getPeriod()
+                                                .getDraw()
+                                                .streamCanaryCohorts()
+                                                .anyMatch(cohort -> observations.getWorkingCount(cohort) > 0))),
+                washoutMillis);
     }
 
     /** The same for sums. A switch interrupts work, so nearly every robot must have finished it. */
     void awaitDenseOrigin(boolean mustEnd) {
         denseStart.awaitOrigin(
-                () -> hasSwitched(DENSE_SWITCHED_SHARE, RobotGauge.REPORTING, mustEnd),
+                () -> hasSwitched(DENSE_SWITCHED_SHARE, mustEnd),
                 SUM_DELAY_MILLIS + observations.getLayout().getSpec().getWarmUpMillis());
     }
 
@@ -153,7 +162,7 @@ final class Experiment {
                 .forEach(Start::readOrigin);
     }
 
-    private boolean hasSwitched(double share, RobotGauge gauge, boolean mustEnd) {
+    private boolean hasSwitched(double share, boolean mustEnd) {
         Draw draw = getPeriod().getDraw();
         long elapsedMillis = observations.getTimeMillis() - getPeriod().getDrawMillis();
         if (mustEnd && elapsedMillis >= SWITCH_TIMEOUT_MILLIS) {
@@ -163,13 +172,17 @@ final class Experiment {
         int[] candidateCounts = new int[2];
         for (int row = 0; row < draw.getDrawnCount(); row++) {
             int arm = draw.isCanary(row) ? 1 : 0;
-            robotCounts[arm] += observations.getCohort(draw.getCohorts()[row]).getRobotCount(gauge);
+            robotCounts[arm] += observations.getCohort(draw.getCohorts()[row]).getRobotCount(RobotGauge.REPORTING);
             candidateCounts[arm] +=
-                    observations.getCandidate(draw.getCohorts()[row]).getRobotCount(gauge);
+                    observations.getCandidate(draw.getCohorts()[row]).getRobotCount(RobotGauge.REPORTING);
         }
-        double requiredShare = elapsedMillis < STRAGGLER_TIMEOUT_MILLIS ? share : Math.min(share, 0.5);
+        int unswitchedCount = robotCounts[1] - candidateCounts[1] + candidateCounts[0];
+        peakUnswitchedCount = Math.max(peakUnswitchedCount, unswitchedCount);
+        boolean switched = candidateCounts[1] >= share * robotCounts[1]
+                && robotCounts[0] - candidateCounts[0] >= share * robotCounts[0];
         return (mustEnd || candidateCounts[1] > 0)
-                && candidateCounts[1] >= requiredShare * robotCounts[1]
-                && robotCounts[0] - candidateCounts[0] >= requiredShare * robotCounts[0];
+                && (switched
+                        || (elapsedMillis >= STRAGGLER_TIMEOUT_MILLIS
+                                && 2 * unswitchedCount <= (mustEnd ? peakUnswitchedCount : robotCounts[1])));
     }
 }

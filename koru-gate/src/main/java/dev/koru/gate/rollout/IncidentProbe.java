@@ -118,7 +118,7 @@ final class IncidentProbe extends Probe {
                 row -> referenceLevel * period.getDebouncedRate(metric, row) * origin.getWorkingSeconds(row));
         double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(metric));
         sample.cancelRatio(toleratedRatio, random);
-        sample.equalizeWork(period.computeWorkRatio(metric, origin, origin::getWorkingSeconds), random);
+        sample.equalizeWork(period.compareExposure(metric, origin, origin::getWorkingSeconds), random);
         double[] bets = context.layout.isPooled(state.getScope()) ? POOLED_BETS : LOCAL_BETS;
         double observedCount = state.getObservedCounts(metric);
         double expectedCount = state.getExpectedCounts(metric) + 1e-9;

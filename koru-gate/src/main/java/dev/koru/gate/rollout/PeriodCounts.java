@@ -19,7 +19,7 @@ final class PeriodCounts {
     private final double[] counts;
     private final double[] candidateCounts;
     private final double[] expectedCounts;
-    private final double workRatio;
+    private final Period.ExposureRatios exposureRatios;
     private final int[] washoutCountsByCohort;
 
     PeriodCounts(RolloutContext context, Period period, Origin origin, int metric) {
@@ -39,7 +39,7 @@ final class PeriodCounts {
         expectedCounts = IntStream.range(0, rowCount)
                 .mapToDouble(row -> period.getCountedRate(metric, row) * seconds[row])
                 .toArray();
-        workRatio = period.computeWorkRatio(metric, origin, row -> seconds[row]);
+        exposureRatios = period.compareExposure(metric, origin, row -> seconds[row]);
         washoutCountsByCohort = new int[context.layout.getCohortCount()];
         int washoutFlags = EventLog.COUNTED | EventLog.IN_WASHOUT;
         context.eventLog.visitEvents(
@@ -73,7 +73,7 @@ final class PeriodCounts {
     private CountSample createSample(int scope, IntToDoubleFunction observed, RandomGenerator random) {
         CountSample sample =
                 new CountSample(period, metric, context.selectTested(scope), observed, row -> expectedCounts[row]);
-        sample.equalizeWork(workRatio, random);
+        sample.equalizeWork(exposureRatios, random);
         return sample;
     }
 }

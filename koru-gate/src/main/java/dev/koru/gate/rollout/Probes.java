@@ -3,6 +3,8 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.DenseArms;
+import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.ProbeBudgetRecord;
 import dev.koru.gate.proto.ProbeRecord;
 import dev.koru.protocol.wire.Evidence;
@@ -142,13 +144,15 @@ final class Probes {
     }
 
     Evidence describeProbe(Probe probe) {
-        return evidence
+        BetRecord test = probe.getLeadingTest();
+        Evidence.Builder described = evidence
                 .describeAlarm(Alarm.ofExperiment(
-                        Evidence.Rule.RULE_PROBE,
-                        probe.state.getScope(),
-                        probe.getLeadingTest().getMetric(),
-                        probe.experiment))
-                .toBuilder()
+                        Evidence.Rule.RULE_PROBE, test.getScope(), test.getMetric(), probe.experiment))
+                .toBuilder();
+        if (layout.isDense(test.getMetric())) {
+            DenseArms.describeArms(described, layout.getMetric(test.getMetric()), test.getCanary(), test.getControl());
+        }
+        return described
                 .setHarmProgress(Math.max(0, Math.min(1, probe.getHarmProgress())))
                 .build();
     }

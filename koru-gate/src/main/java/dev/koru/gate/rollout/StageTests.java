@@ -33,6 +33,9 @@ final class StageTests {
     /** A swapped period lasts this share of the time since the swap began, so that long swaps need few switches. */
     private static final double SWAP_PERIOD_GROWTH = 0.2;
 
+    /** A test with less progress after the horizon is limited by drift, which only a new draw removes. */
+    private static final double MIN_HORIZON_PROGRESS = 0.5;
+
     private static final long REDRAW_INTERVAL_MILLIS = 60_000;
 
     private final RolloutContext context;
@@ -118,7 +121,10 @@ final class StageTests {
         stage.setRecord(stage.getRecord().toBuilder()
                 .setFinishedPeriodCount(periodNumber)
                 .setScored(certified));
-        if (endsDraw && !certified && context.canSwitchBack() && !decision.isFinal()) {
+        boolean futile = periodNumber >= StageSchedule.HORIZON_PERIOD_COUNT
+                && stage.listPendingCertifications().stream()
+                        .anyMatch(test -> test.getProgress() < MIN_HORIZON_PROGRESS);
+        if ((endsDraw || futile) && !certified && context.canSwitchBack() && !decision.isFinal()) {
             startSwapPeriod(decision);
         }
     }

@@ -1,0 +1,87 @@
+package dev.koru.gate.experiment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.koru.gate.design.GateCohort;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.Planner;
+import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.GateSpec;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DrawTest {
+    private static final int DRAW_COUNT = 4000;
+
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final Layout layout = new Layout(Planner.createPlan(
+            GateSpec.getDefaultInstance(),
+            IntStream.range(0, 41)
+                    .mapToObj(id -> new GateCohort(id, id * id / 200, "a", "pick", 10))
+                    .toList(),
+            FleetHistory.EMPTY,
+            0));
+    private final int[] cohorts = layout.streamCohorts().toArray();
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.5, 0.8})
+    void givesExactPValuesForHeavyTailedScores(double share) {
+        int[] scores = IntStream.generate(() -> (int) Math.min(300, 10 * Math.exp(random.nextGaussian())))
+                .limit(cohorts.length)
+                .toArray();
+        long significantCount = Stream.generate(() -> Draw.drawShare(layout, cohorts, share, random))
+                .limit(DRAW_COUNT)
+                .filter(draw -> draw.computeUpperTail(Arrays.stream(draw.getCohorts())
+                                .map(cohort -> scores[cohort])
+                                .toArray())
+                        <= 0.1)
+                .count();
+        assertThat((double) significantCount / DRAW_COUNT).isCloseTo(0.1, within(0.015));
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.5, 0.8})
+    void paysOneOnAverageIfTheLikelihoodsIgnoreTheDraw(double share) {
+        double[] logLikelihoods = random.doubles(cohorts.length, 0, 0.7).toArray();
+        double meanPayoff = Stream.generate(() -> Draw.drawShare(layout, cohorts, share, random))
+                .limit(DRAW_COUNT)
+                .mapToDouble(draw -> Math.exp(draw.computeLogPayoff(Arrays.stream(draw.getCohorts())
+                        .mapToDouble(cohort -> logLikelihoods[cohort])
+                        .toArray())))
+                .average()
+                .orElseThrow();
+        assertThat(meanPayoff).isCloseTo(1, within(0.04));
+    }
+
+    @Test
+    void givesALoneCohortEitherModel() {
+        long canaryCount = Stream.generate(() -> Draw.drawShare(layout, new int[] {3}, 0.5, random))
+                .limit(DRAW_COUNT)
+                .filter(draw -> draw.isCanary(0))
+                .count();
+        assertThat((double) canaryCount / DRAW_COUNT).isCloseTo(0.5, within(0.03));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 10, 100})
+    void approximatesSmallTailsFromAbove(int blockSize) {
+        ScoreDistribution distribution = new ScoreDistribution();
+        for (int block = 0; block < 160; block++) {
+            int[] scores = IntStream.generate(() -> (int) (4 * random.nextExponential()))
+                    .limit(blockSize)
+                    .toArray();
+            scores[0] += blockSize == 2 ? 3 : 2;
+            distribution.addBlock(scores, 0);
+        }
+        assertThat(distribution.convolveUpperTail()).isLessThan(1e-3);
+        assertThat(distribution.approximateUpperTail() / distribution.convolveUpperTail())
+                .isBetween(1.0, 1.15);
+    }
+}

@@ -1,0 +1,130 @@
+package dev.koru.gate.rollout;
+
+import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.gate.count.PartitionCounter;
+import dev.koru.protocol.wire.GateHold;
+import dev.koru.protocol.wire.GateStep;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AvailabilityRulesTest {
+    private final SimulatedFleet fleet = new SimulatedFleet(10, 5);
+
+    @Test
+    void rollsBackWhenTheCanariesGoSilent() {
+        fleet.setBehavior(robot -> robot.reporting = !robot.onCandidate || robot.secondsSinceAssignment < 30);
+        fleet.start(createSpec(0.1, 0.5));
+        assertWholeRollback(Duration.ofSeconds(70), "silence");
+    }
+
+    @Test
+    void rollsBackOneCohortThatStaysSilentAfterItsSwitch() {
+        fleet.start(createSpec(0.1, 0.5));
+        int lostId = fleet.listCandidateCohortIds().get(1);
+        fleet.setBehavior(robot -> robot.reporting = robot.cohort.id() != lostId || robot.secondsSinceAssignment < 30);
+        fleet.runFor(Duration.ofMinutes(9));
+        assertThat(fleet.listHoldKinds()).contains(GateHold.Kind.KIND_COHORT_LOST);
+        fleet.assertNoRollback();
+        assertThat(fleet.awaitRollback(Duration.ofMinutes(2)).getCohortIdsList())
+                .containsExactly(lostId);
+    }
+
+    @Test
+    void rollsBackAModelWhoseIncidentsCutTheLink() {
+        fleet.setBehavior(robot ->
+                robot.reporting = !robot.onCandidate || (fleet.nowMillis / 1000 + 37L * robot.robotId) % 450 >= 20);
+        fleet.start(createSpec(0.2, 0.5));
+        assertWholeRollback(Duration.ofMinutes(5), "silence");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, PartitionCounter.STOPPED})
+    void doesNotPromoteAFleetThatIsSilentOrSwitchedOff(int lastFlags) {
+        fleet.start(createSpec(1));
+        fleet.runFor(Duration.ofMinutes(25));
+        stopRobots(robot -> true, lastFlags);
+        fleet.runFor(Duration.ofHours(30));
+        assertThat(fleet.gate.getSaved().promoted()).isFalse();
+        assertThat(fleet.listHoldKinds()).contains(GateHold.Kind.KIND_NOT_ON_CANDIDATE);
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM).isEmpty())
+                .isEqualTo(lastFlags == PartitionCounter.STOPPED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, PartitionCounter.STOPPED})
+    void rollsNothingBackAtTheEndOfATasksShift(int lastFlags) {
+        fleet.start(createSpec(0.5));
+        fleet.runFor(Duration.ofMinutes(2));
+        stopRobots(robot -> robot.cohort.task().equals("pack"), lastFlags);
+        fleet.runFor(Duration.ofMinutes(30));
+        fleet.assertNoRollback();
+    }
+
+    @Test
+    void rollsNothingBackWhenOnlyTheCanariesStopInOrder() {
+        fleet.start(createSpec(0.1, 0.5));
+        fleet.runFor(Duration.ofMinutes(2));
+        stopRobots(robot -> robot.onCandidate, PartitionCounter.STOPPED);
+        fleet.runFor(Duration.ofMinutes(30));
+        fleet.assertNoRollback();
+        assertThat(fleet.gate.getSaved().stageIndex()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.01, 0.1, 1})
+    void rollsBackAModelThatNeverLoads(double fraction) {
+        fleet.setBehavior(robot -> {
+            robot.onCandidate = false;
+            if (robot.assignedCandidate && robot.secondsSinceAssignment == 2) {
+                robot.flags = PartitionCounter.CRASHED;
+            }
+        });
+        fleet.start(createSpec(fraction));
+        assertWholeRollback(Duration.ofSeconds(10), "crash");
+    }
+
+    @Test
+    void pagesIfTheRobotsNeverSwitchAndReportNoFailure() {
+        fleet.setBehavior(robot -> robot.onCandidate = false);
+        fleet.start(createSpec(0.1, 0.5));
+        fleet.awaitNotice(GateStep.Notice.Kind.KIND_ALARM, Duration.ofMinutes(65));
+        assertThat(fleet.listHoldKinds()).contains(GateHold.Kind.KIND_NOT_ON_CANDIDATE);
+        fleet.assertNoRollback();
+    }
+
+    @Test
+    void rollsBackACohortThatCrashesRepeatedlyInTheWatch() {
+        fleet.startWatch(createSpec());
+        fleet.setBehavior(
+                robot -> robot.flags = robot.onCandidate && robot.cohort.id() == 7 && fleet.nowMillis % 5000 == 0
+                        ? PartitionCounter.CRASHED
+                        : 0);
+        assertThat(fleet.awaitRollback(Duration.ofSeconds(15)).getCohortIdsList())
+                .containsExactly(7);
+    }
+
+    @Test
+    void rollsBackAModelWhoseAgentDiesWithItEvery75Seconds() {
+        fleet.setBehavior(robot -> robot.flags =
+                robot.onCandidate && robot.secondsSinceAssignment % 75 == 0 ? PartitionCounter.UNCLEAN_RESTART : 0);
+        fleet.start(createSpec(1));
+        assertWholeRollback(Duration.ofMinutes(15), "silence");
+    }
+
+    private void stopRobots(Predicate<RobotSecond> stopped, int lastFlags) {
+        fleet.setBehavior(robot -> robot.flags = stopped.test(robot) ? lastFlags : 0);
+        fleet.runFor(Duration.ofSeconds(1));
+        fleet.setBehavior(robot -> robot.reporting = !stopped.test(robot));
+    }
+
+    private void assertWholeRollback(Duration timeout, String metricName) {
+        GateStep.Rollback rollback = fleet.awaitRollback(timeout);
+        assertThat(rollback.getCohortIdsList()).isEmpty();
+        assertThat(rollback.getEvidence().getMetricName()).isEqualTo(metricName);
+    }
+}

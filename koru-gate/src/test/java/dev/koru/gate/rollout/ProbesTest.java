@@ -1,0 +1,122 @@
+package dev.koru.gate.rollout;
+
+import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
+import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.koru.gate.proto.GateSpec;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.GateStep;
+import dev.koru.protocol.wire.GateStep.Notice.Kind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ProbesTest {
+    private static final int SITE_ID = 3;
+    private static final List<Integer> SITE_COHORT_IDS = List.of(18, 19, 20, 21, 22, 23);
+
+    private final SimulatedFleet fleet = new SimulatedFleet(12, 6);
+
+    ProbesTest() {
+        fleet.importHistory(age -> 1);
+    }
+
+    @Test
+    void rollsBackGrossHarmAfterThePromotionAndDescribesIt() {
+        fleet.startWatch(createSpec());
+        long onsetMillis = fleet.nowMillis;
+        fleet.setBehavior(multiplyTakeovers(40, robot -> robot.cohort.siteId() < 8));
+        Evidence evidence = fleet.awaitRollback(Duration.ofSeconds(5)).getEvidence();
+        assertThat(evidence.getRule()).isEqualTo(Evidence.Rule.RULE_GROSS_HARM);
+        assertThat(evidence.getRatio()).isLessThan(1.5);
+        assertThat(evidence.getOnsetMillis()).isCloseTo(onsetMillis, within(1000L));
+        assertThat(evidence.getRatioSinceOnset()).isGreaterThan(10);
+        assertThat(evidence.getCanary().getRawEventCount())
+                .isGreaterThan(evidence.getCanary().getEventCount());
+        assertThat(evidence.getWorstSitesList())
+                .hasSize(5)
+                .allMatch(site -> site.getScope().getId() < 8);
+        assertThat(evidence.getSeries(evidence.getSeriesCount() - 1).getCanaryRatio())
+                .isGreaterThan(10);
+    }
+
+    @Test
+    void cutsASitesExposureAndThenRollsBackOnlyThatSite() {
+        startSiteHarm(createSpec());
+        fleet.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(5));
+        assertThat(fleet.listCandidateCohortIds()).hasSize(66).doesNotContainAnyElementsOf(SITE_COHORT_IDS);
+        GateStep.Rollback rollback = fleet.awaitRollback(Duration.ofMinutes(30));
+        assertThat(rollback.getCohortIdsList()).isEqualTo(SITE_COHORT_IDS);
+        assertThat(rollback.getEvidence().getRule()).isEqualTo(Evidence.Rule.RULE_PROBE);
+    }
+
+    @Test
+    void keepsAProbesEvidenceAcrossRestartsOfAllControllers() {
+        startSiteHarm(createSpec());
+        fleet.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(5));
+        for (int restart = 0; restart < 20 && fleet.listRollbacks().isEmpty(); restart++) {
+            double progress = fleet.gate.explain().probes().get(0).evidence().getHarmProgress();
+            fleet.gate.failOver();
+            assertThat(fleet.gate.explain().probes().get(0).evidence().getHarmProgress())
+                    .isEqualTo(progress);
+            fleet.runFor(Duration.ofSeconds(100));
+        }
+        assertThat(fleet.awaitRollback(Duration.ZERO).getCohortIdsList()).isEqualTo(SITE_COHORT_IDS);
+        assertThat(fleet.listNotices(Kind.KIND_PROBE_STARTED)).hasSize(1);
+    }
+
+    @Test
+    void clearsARiseThatTheOldModelSharesWithinTheSwitchLimit() {
+        fleet.startWatch(createSpec()
+                .setSwitchLimit(12)
+                .setWatchMillis(Duration.ofHours(5).toMillis()));
+        fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.siteId() == SITE_ID ? 4 : 1);
+        assertThat(fleet.runUntil(fleet.gate::hasEnded, Duration.ofHours(5))).isTrue();
+        fleet.assertNoRollback();
+        assertThat(fleet.listNotices(Kind.KIND_PROBE_CLEARED)).isNotEmpty();
+        assertThat(fleet.listCandidateCohortIds()).hasSize(72);
+        assertThat(SITE_COHORT_IDS)
+                .allMatch(id -> fleet.steps.stream()
+                                .filter(step -> step.getOldArmCohortIdsList().contains(id))
+                                .count()
+                        <= 6);
+    }
+
+    @Test
+    void pagesOnceIfProbesAreOff() {
+        startSiteHarm(createSpec().setProbesOff(true));
+        fleet.runFor(Duration.ofHours(1));
+        assertThat(fleet.listCandidateCohortIds()).hasSize(72);
+        assertThat(fleet.listNotices(Kind.KIND_ALARM))
+                .filteredOn(GateStep.Notice::getPage)
+                .hasSize(1);
+    }
+
+    @Test
+    void returnsNoCohortToTheCandidateDuringAFreeze() {
+        startSiteHarm(createSpec());
+        fleet.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(5));
+        fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of(SITE_ID)));
+        assertThat(fleet.runUntil(() -> fleet.listCandidateCohortIds().size() > 66, Duration.ofMinutes(30)))
+                .isFalse();
+        fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of()));
+        assertThat(fleet.awaitRollback(Duration.ofMinutes(30)).getCohortIdsList())
+                .isEqualTo(SITE_COHORT_IDS);
+    }
+
+    @Test
+    void waitsForSlowSwitches() {
+        fleet.switchSeconds = 150;
+        startSiteHarm(createSpec().addMetrics(BuiltInMetrics.ALL.get(BuiltInMetrics.TAKEOVER)));
+        assertThat(fleet.awaitRollback(Duration.ofHours(1)).getCohortIdsList()).isEqualTo(SITE_COHORT_IDS);
+    }
+
+    private void startSiteHarm(GateSpec.Builder spec) {
+        fleet.startWatch(spec);
+        fleet.setBehavior(multiplyTakeovers(20, robot -> robot.cohort.siteId() == SITE_ID));
+    }
+}
