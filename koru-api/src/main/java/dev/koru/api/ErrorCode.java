@@ -1,8 +1,10 @@
 package dev.koru.api;
 
-/** The cause of a failed request. Every code but {@link #OUTCOME_UNKNOWN} and {@link #INTERNAL} means no effect. */
+/** The cause of a failed request. {@link #isRefusal} tells whether it had no effect. */
 public enum ErrorCode {
-    INVALID(400),
+    /** Robots are leaving the model of a rollback or recall that no majority has saved yet. */
+REVERTING(202),
+INVALID(400),
     UNAUTHENTICATED(401),
     FORBIDDEN(403),
     NOT_FOUND(404),
@@ -29,7 +31,7 @@ public enum ErrorCode {
 
     /** Returns whether the request is known to have had no effect. */
     public boolean isRefusal() {
-        return this != OUTCOME_UNKNOWN && this != INTERNAL;
+        return this != REVERTING && this != OUTCOME_UNKNOWN && this != INTERNAL;
     }
 
     /** Returns whether the same request may succeed later or on another replica. */

@@ -1,5 +1,7 @@
 package dev.koru.cluster;
 
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.ControllerRequest;
@@ -38,7 +40,10 @@ public final class ControllerClient {
         /** Runs when a replica first answers a heartbeat as the leader. Not a basis for fencing. */
         default void onNewLeader() {}
 
-        default NodeHeartbeat createHeartbeat() {
+        /** Runs, on a gateway only, each time that a replica sends an order that it has not settled. */
+default void onOrder(RevertOrder order) {}
+
+default NodeHeartbeat createHeartbeat() {
             return NodeHeartbeat.getDefaultInstance();
         }
     }
@@ -47,11 +52,17 @@ public final class ControllerClient {
     private final EventLoop eventLoop;
     private final Listener listener;
     private final Map<String, Replica> replicas = new TreeMap<>();
-    private ClusterView view = ClusterView.EMPTY;
+    private ClusterView view;
     private long leaderContactDeadlineMillis = Long.MIN_VALUE;
 
     public ControllerClient(NodeContext context, EventLoop eventLoop, Listener listener) {
-        this.context = context;
+this(context, eventLoop, listener, ClusterView.EMPTY);
+}
+
+/** Creates a client that delivers only the views that are newer than {@code initialView}. */
+public ControllerClient(NodeContext context, EventLoop eventLoop, Listener listener, ClusterView initialView) {
+this.view = initialView;
+this.context = context;
         this.eventLoop = eventLoop;
         this.listener = listener;
     }
@@ -95,7 +106,7 @@ public final class ControllerClient {
         private final String name;
         private final Connection<ControllerRequest> connection;
         private ClusterView replicaView = ClusterView.EMPTY;
-        private final NodeHeartbeat.Builder heartbeat = NodeHeartbeat.newBuilder();
+        private final NodeHeartbeat.Builder heartbeat = NodeHeartbeat.newBuilder().setMinFeatureLevel(FeatureLevels.MIN_WRITTEN).setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
         private long lastMessageMillis = eventLoop.getTimeMillis();
         private boolean leader;
 
@@ -125,8 +136,17 @@ public final class ControllerClient {
                 heartbeat.setEchoedTimeMillis(response.getHeartbeat().getTimeMillis());
             }
             if (response.hasViewUpdate()) {
-                applyUpdate(response.getViewUpdate());
-            }
+                replicaView = replicaView.applyUpdate(response.getViewUpdate()).shareSections(view);
+ if (!Stamps.isOlder(replicaView.stamp(), view.stamp())) {
+ context.directory().update(replicaView.stamp(), replicaView.topology());
+ }
+ adoptView(replicaView);
+ } else if (response.hasStoredView()) {
+ // The replica's disk may be old, so the directory keeps its topology.
+ adoptView(ClusterView.EMPTY.applyUpdate(response.getStoredView()).shareSections(view));
+ } else if (response.hasRevertOrder()) {
+ listener.onOrder(response.getRevertOrder());
+ }
             // The survivors of a generation that a forced recovery replaced may still form a majority of their own.
             if (replicaView.stamp().getGeneration() < Math.max(1, view.stamp().getGeneration())) {
                 return;
@@ -148,12 +168,10 @@ public final class ControllerClient {
             leader = nowLeader;
         }
 
-        private void applyUpdate(ViewUpdate update) {
-            replicaView = replicaView.applyUpdate(update).shareSections(view);
-            if (Stamps.isOlder(view.stamp(), replicaView.stamp())) {
-                view = replicaView;
-                context.directory().update(view.stamp(), view.topology());
-                listener.onView(view);
+        private void adoptView(ClusterView candidate) {
+if (Stamps.isOlder(view.stamp(), candidate.stamp())) {
+view = candidate;
+listener.onView(view);
             }
         }
 

@@ -1,5 +1,8 @@
 package dev.koru.cluster;
 
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.security.OrderSignatures;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.SuspendRequest;
@@ -41,15 +44,15 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
         sendToAll(
                         gateways,
                         SuspendRequest.getDefaultInstance(),
-                        response -> findRolloutId(response, rollout).ifPresent(rolloutId -> match.complete(response)))
+                        response -> findRollout(response, rollout).ifPresent(found -> match.complete(response)))
                 .thenAccept(responses -> match.completeExceptionally(
                         responses.isEmpty()
                                 ? new IOException("no gateway is reachable")
                                 : new IllegalArgumentException(
                                         "no reachable gateway knows an active rollout named " + rollout)));
         return match.thenCompose(status -> {
-            SuspendOrder order = Signatures.signSuspendOrder(
-                    status.getClusterId(), findRolloutId(status, rollout).orElseThrow(), reason, operator);
+            SuspendResponse.Rollout target = findRollout(status, rollout).orElseThrow();
+RevertOrder order = OrderSignatures.signAsOperator(RevertOrders.createSuspension(status.getClusterId(), target.getDigest(), target.getRolloutId(), reason), operator);
             List<NodeAddress> targets = status.getTopology().getNodesList().stream()
                     .filter(Topology.Node::getGateway)
                     .map(node -> new NodeAddress(node.getName(), node.getHost(), node.getBasePort()))
@@ -76,11 +79,11 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
                 .handle((done, failure) -> responses);
     }
 
-    private static Optional<Long> findRolloutId(SuspendResponse response, String rollout) {
+    private static Optional<SuspendResponse.Rollout> findRollout(SuspendResponse response, String rollout) {
         return response.getRolloutsList().stream()
                 .filter(active -> active.getName().equals(rollout)
                         || HexFormat.of().toHexDigits(active.getRolloutId()).equals(rollout))
-                .map(SuspendResponse.Rollout::getRolloutId)
+                
                 .findFirst();
     }
 

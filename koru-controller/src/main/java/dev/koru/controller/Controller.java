@@ -1,5 +1,6 @@
 package dev.koru.controller;
 
+import dev.koru.controller.service.FeatureLevelRaiser;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.cluster.NodeContext;
@@ -107,7 +108,9 @@ public final class Controller {
         Replica replica = new Replica(context, replicaLoop);
         PartitionTracker tracker = new PartitionTracker(replicaLoop);
         GateRunner gateRunner = new GateRunner(environment, replica, tracker);
-        NodeService service = new NodeService(context, replica, gateRunner);
+        NodeCaller nodes = new NodeCaller(context, peerLoop);
+NodeService service = new NodeService(context, replica, gateRunner, nodes);
+replica.getReverter().setListener(service::sendOrder);
         // The view is published first, so that nothing else delays a committed rollback.
         replica.addListener(service::onState);
         replica.addListener(gateRunner::onState);
@@ -125,6 +128,7 @@ public final class Controller {
                 Replica.openLogDirectory(environment.getDisk())));
         gateRunner.start();
         new FreezeDriver(environment, replica).start();
+FeatureLevelRaiser.start(replica, service, nodes);
         service.listen(
                 environment.getNetwork(),
                 IntStream.range(0, CONNECTION_LOOP_COUNT)
@@ -134,7 +138,7 @@ public final class Controller {
         ControllerMetrics.start(context, registry, replicaLoop, observer);
 
         RequestExecutor requests = new RequestExecutor(environment, replica);
-        NodeCaller nodes = new NodeCaller(context, peerLoop);
+        
         PartitionCaller partitions = new PartitionCaller(context, peerLoop);
         ModelCopies modelCopies = new ModelCopies(nodes, replica);
         return new Controller(

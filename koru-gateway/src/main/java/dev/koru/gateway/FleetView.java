@@ -1,5 +1,9 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.RevertOrder;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import dev.koru.protocol.RevertOrders;
+import java.util.function.Predicate;
 import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.ClusterSettings;
@@ -16,9 +20,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** The committed view and the suspend orders, indexed by robot. Immutable. */
+/** The committed view and the unsettled revert orders, indexed by robot. Immutable, apart from a thread-safe cache. */
 final class FleetView {
-    static final FleetView EMPTY = new FleetView(ClusterView.EMPTY, Map.of(), Set.of(), List.of());
+    static final FleetView EMPTY = new FleetView(ClusterView.EMPTY, Map.of(), List.of());
+
+    /** Keeps a message within its size limit. Further orders follow as earlier ones are settled. */
+    private static final int MAX_ORDERS_PER_MESSAGE = 128;
 
     /** A robot's position in the inventory. */
     record Placement(int robotId, int cohortId, int siteId) {}
@@ -26,25 +33,24 @@ final class FleetView {
     private final ClusterView clusterView;
     private final Map<String, Integer> robotIds;
     private final Set<String> revokedNames;
-    private final List<SuspendOrder> orders;
+    private final Set<Long> settledOrderIds;
+    private final List<RevertOrder> orders;
+    private final AddressLists addresses;
+    private final AtomicReferenceArray<CohortDirective> directives;
 
-    private FleetView(
-            ClusterView clusterView,
-            Map<String, Integer> robotIds,
-            Set<String> revokedNames,
-            List<SuspendOrder> orders) {
+    private FleetView(ClusterView clusterView, Map<String, Integer> robotIds, List<RevertOrder> knownOrders) {
         this.clusterView = clusterView;
         this.robotIds = robotIds;
-        this.revokedNames = revokedNames;
-        this.orders = orders;
+        revokedNames = Set.copyOf(clusterView.revocations().getRobotNamesList());
+        settledOrderIds = Set.copyOf(clusterView.revocations().getSettledOrderIdsList());
+        orders = knownOrders.stream().filter(order -> !settledOrderIds.contains(order.getOrderId())).toList();
+        addresses = new AddressLists(clusterView.topology());
+        directives = new AtomicReferenceArray<>(clusterView.fleet().getCohortsCount());
     }
 
-    FleetView update(ClusterView next, List<SuspendOrder> nextOrders) {
-        return new FleetView(
-                next,
-                next.fleet().equals(clusterView.fleet()) ? robotIds : indexRobots(next.fleet()),
-                Set.copyOf(next.revocations().getRobotNamesList()),
-                nextOrders);
+    /** Returns a view with those of {@code knownOrders} that {@code next} has not settled. */
+    FleetView update(ClusterView next, List<RevertOrder> knownOrders) {
+        return new FleetView(next, next.fleet().equals(clusterView.fleet()) ? robotIds : indexRobots(next.fleet()), knownOrders);
     }
 
     ClusterView getClusterView() {
@@ -74,45 +80,52 @@ final class FleetView {
         return clusterView.fleet().equals(other.clusterView.fleet()) && revokedNames.equals(other.revokedNames);
     }
 
-    /** Returns true if the parts of a directive that all cohorts share are equal. */
-    boolean hasSameSettings(FleetView other) {
-        return clusterView.settings().equals(other.clusterView.settings());
+    List<RevertOrder> getOrders() {
+        return orders;
+    }
+
+    boolean isSettled(long orderId) {
+        return settledOrderIds.contains(orderId);
+    }
+
+    boolean knowsOrder(long orderId) {
+        return isSettled(orderId) || orders.stream().anyMatch(order -> order.getOrderId() == orderId);
+    }
+
+    /** Returns the orders for one message to a robot or a gateway. */
+    List<RevertOrder> selectOrders(Predicate<RevertOrder> filter) {
+        return orders.stream().filter(filter).limit(MAX_ORDERS_PER_MESSAGE).map(order -> order.toBuilder().clearCommand().build()).toList();
+    }
+
+    AddressLists getAddresses() {
+        return addresses;
     }
 
     long getGeneration() {
         return clusterView.stamp().getGeneration();
     }
 
-    boolean hasSameAssignments(FleetView other) {
-        return clusterView.assignments().equals(other.clusterView.assignments()) && orders.equals(other.orders);
+    /** Returns true if no robot's directive differs in more than its stamp. */
+    boolean hasSameDirectives(FleetView other) {
+        return clusterView.assignments().equals(other.clusterView.assignments())
+                && clusterView.settings().equals(other.clusterView.settings())
+                && clusterView.topology().equals(other.clusterView.topology())
+                && clusterView.revocations().equals(other.clusterView.revocations())
+                && clusterView.fleet().equals(other.clusterView.fleet())
+                && orders.equals(other.orders);
     }
 
     boolean isOlderThan(Stamp stamp) {
         return Stamps.isOlder(clusterView.stamp(), stamp);
     }
 
-    /** Returns the rollout whose candidate the cohort may run, or 0. */
-    long getCanaryRolloutId(int cohortId) {
-        DesiredState desired = clusterView.getDesiredState(cohortId);
-        return desired.hasCandidate() && findOrders(desired).isEmpty() ? desired.getRolloutId() : 0;
-    }
-
-    DirectiveUpdate createDirectiveUpdate(Placement robot) {
-        ClusterSettings settings = clusterView.settings();
-        DesiredState desired = clusterView.getDesiredState(robot.cohortId());
-        return DirectiveUpdate.newBuilder()
-                .addAllSuspendOrders(findOrders(desired))
-                .setDirective(Directive.newBuilder()
-                        .setClusterId(settings.getClusterId())
-                        .setStamp(clusterView.stamp())
-                        .setDesired(desired)
-                        .setSiteId(robot.siteId())
-                        .setCohortId(robot.cohortId())
-                        .setHardwareRevision(
-                                clusterView.fleet().getCohorts(robot.cohortId()).getHardwareRevision())
-                        .setGrantTtlMillis(settings.getGrantTtlMillis())
-                        .setLeaseMillis(settings.getLeaseMillis()))
-                .build();
+    CohortDirective getDirective(int cohortId) {
+        CohortDirective directive = directives.get(cohortId);
+        if (directive == null) {
+            directive = CohortDirective.create(createDirective(cohortId), selectOrders(order -> RevertOrders.coversCohort(order, cohortId)));
+            directives.set(cohortId, directive);
+        }
+        return directive;
     }
 
     /** Returns this gateway's share of a cluster-wide rate. */
@@ -125,12 +138,19 @@ final class FleetView {
                                 .count());
     }
 
-    private List<SuspendOrder> findOrders(DesiredState desired) {
-        return orders.isEmpty()
-                ? orders
-                : orders.stream()
-                        .filter(order -> order.getRolloutId() == desired.getRolloutId())
-                        .toList();
+    private Directive createDirective(int cohortId) {
+        ClusterSettings settings = clusterView.settings();
+        FleetTable.Cohort cohort = clusterView.fleet().getCohorts(cohortId);
+        return Directive.newBuilder()
+                .setClusterId(settings.getClusterId())
+                .setStamp(clusterView.stamp())
+                .setDesired(clusterView.getDesiredState(cohortId))
+                .setSiteId(cohort.getSiteId())
+                .setCohortId(cohortId)
+                .setHardwareRevision(cohort.getHardwareRevision())
+                .setGrantTtlMillis(settings.getGrantTtlMillis())
+                .setLeaseMillis(settings.getLeaseMillis())
+                .build();
     }
 
     private static Map<String, Integer> indexRobots(FleetTable fleet) {

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
@@ -25,26 +26,25 @@ public final class Gateway {
     private final List<Shard> shards = new ArrayList<>();
     private final ControllerClient controllers;
     private final QuorumConfirmer confirmer;
-    private final SuspendService suspensions;
+    private final EventLoop controlLoop;
+private final ViewKeeper keeper;
+private final OrderRelay relay;
+private final OrderMigration migration;
     private final ModelCache modelCache;
     private final GatewayServices services;
-    private FleetView view = FleetView.EMPTY;
+    private volatile boolean hasView;
 
     private Gateway(NodeContext context, MeterRegistry registry, int shardCount) throws IOException {
         this.context = context;
         Environment environment = context.environment();
-        EventLoop controlLoop = environment.createEventLoop("gateway-control");
+        controlLoop = environment.createEventLoop("gateway-control");
         SessionRegistry sessions = new SessionRegistry();
-        controllers = new ControllerClient(context, controlLoop, new ControllerListener());
+        keeper = new ViewKeeper(environment, controlLoop, this::publishView);
+controllers = new ControllerClient(context, controlLoop, new ControllerListener(), keeper.getView().getClusterView());
         confirmer = new QuorumConfirmer(controlLoop, controllers::broadcast);
-        suspensions = new SuspendService(
-                context,
-                controlLoop,
-                controllers::broadcast,
-                confirmer,
-                sessions::getActiveCount,
-                () -> publishView(view.getClusterView()));
-        modelCache = new ModelCache(context);
+        relay = new OrderRelay(context, controlLoop, keeper, controllers::broadcast);
+        migration = new OrderMigration(context);
+modelCache = new ModelCache(context);
         EventLoop forwardLoop = environment.createEventLoop("gateway-forward");
         long bootId = environment.createRandom().nextLong();
         List<PartitionLink> partitions = IntStream.range(
@@ -53,8 +53,7 @@ public final class Gateway {
                 .toList();
         services = new GatewayServices(
                 environment.getNetwork(),
-                confirmer,
-                partitions,
+                confirmer, relay, partitions,
                 new SiteRateLimiter(),
                 sessions,
                 new GatewayMetrics(registry, sessions));
@@ -75,10 +74,17 @@ public final class Gateway {
         return confirmer.hasMajority();
     }
 
-    private void startServices() {
+    /** Returns true if the gateway has a view, and can therefore admit robots and deliver reverts. Thread-safe. */
+public boolean canRevert() {
+return hasView;
+}
+
+private void startServices() {
+publishView(keeper.getView());
         controllers.start();
         confirmer.start();
-        suspensions.start();
+        relay.start();
+new SuspendService(context, keeper, relay, services.sessions()).listen(controlLoop);
         modelCache.start();
         services.partitions().forEach(PartitionLink::start);
         List<EventLoop> eventLoops = shards.stream().map(Shard::getEventLoop).toList();
@@ -91,9 +97,8 @@ public final class Gateway {
                                 connection, shards.get(eventLoops.indexOf(connection.getEventLoop()))));
     }
 
-    private void publishView(ClusterView clusterView) {
-        FleetView published = view.update(clusterView, suspensions.getOrders());
-        view = published;
+    private void publishView(FleetView published) {
+hasView = published.getGeneration() != 0;
         services.partitions().forEach(partition -> partition.setGeneration(published.getGeneration()));
         shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.applyView(published)));
         modelCache.applyView(published);
@@ -103,9 +108,14 @@ public final class Gateway {
     private final class ControllerListener implements ControllerClient.Listener {
         @Override
         public void onView(ClusterView clusterView) {
-            publishView(clusterView);
-            suspensions.applyView(clusterView);
-        }
+            migration.convertOrders(clusterView, relay::acceptOrder);
+keeper.applyView(clusterView);
+}
+
+@Override
+public void onOrder(RevertOrder order) {
+relay.acceptOrder(order);
+}
 
         @Override
         public void onConfirmation(long requestId) {

@@ -10,7 +10,7 @@ import java.util.List;
  */
 record GatewayServices(
         Network network,
-        QuorumConfirmer confirmer,
+        QuorumConfirmer confirmer, OrderRelay relay,
         List<PartitionLink> partitions,
         SiteRateLimiter activationLimiter,
         SessionRegistry sessions,

@@ -37,7 +37,9 @@ final class GrantIssuer {
         for (var iterator = requests.entrySet().iterator(); iterator.hasNext(); ) {
             var entry = iterator.next();
             if (entry.getValue().ticket <= confirmedRound && entry.getKey().isOpen()) {
-                entry.getKey().send(createAnswer(entry.getKey(), entry.getValue().request, view));
+                // A grant must not overtake an order.
+entry.getKey().sendOutdatedDirective();
+entry.getKey().send(createAnswer(entry.getKey(), entry.getValue().request, view));
                 iterator.remove();
             }
         }
@@ -50,15 +52,17 @@ final class GrantIssuer {
     }
 
     private GatewayMessage createAnswer(RobotSession session, GrantRequest request, FleetView view) {
-        Directive directive = view.createDirectiveUpdate(session.getPlacement()).getDirective();
-        String digest = request.getDigest();
-        boolean isCandidate =
-                digest.equals(directive.getDesired().getCandidate().getDigest())
-                        && view.getCanaryRolloutId(directive.getCohortId()) != 0;
+        CohortDirective current = view.getDirective(session.getPlacement().cohortId());
+Directive directive = current.masked();
+String digest = request.getDigest();
+boolean isCandidate = digest.equals(directive.getDesired().getCandidate().getDigest());
         if (!isCandidate && !digest.equals(directive.getDesired().getKnownGood().getDigest())) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
         }
-        if (isCandidate && !session.isMonitored()) {
+        if (directive.getDesired().getFrozen() && !request.getRunning() && !session.isOutOfService()) {
+return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
+}
+if (isCandidate && !session.isMonitored()) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_MONITORED);
         }
         double rate = view.getGatewayShare(view.getClusterView().settings().getSiteActivationsPerSecond());
@@ -72,7 +76,7 @@ final class GrantIssuer {
                 .setGrant(Grant.newBuilder()
                         .setNonce(request.getNonce())
                         .setDigest(digest)
-                        .setDirective(directive))
+                        .setDirective(session.selectDirective(current)))
                 .build();
     }
 

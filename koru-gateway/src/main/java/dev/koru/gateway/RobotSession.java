@@ -1,5 +1,8 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.FrameDecoder;
 import dev.koru.protocol.report.RobotLimits;
@@ -21,6 +24,9 @@ final class RobotSession {
     /** Longer than the robot's frame period, so that a healthy connection needs no separate heartbeat. */
     private static final long HEARTBEAT_MILLIS = 1250;
 
+    /** For a robot that requests its acknowledgements. With the shard's scan period, the silence is at most 2.5 s. */
+    private static final long ON_REQUEST_HEARTBEAT_MILLIS = 2250;
+
     /** A standby has no idle timeout. TCP closes it when it cannot deliver these heartbeats. */
     private static final long STANDBY_HEARTBEAT_MILLIS = 30_000;
 
@@ -33,11 +39,15 @@ final class RobotSession {
 
     private final Connection<GatewayMessage> connection;
     private final Shard shard;
-    private final ReportForwarder forwarder;
+    private final DirectiveTracker directives;
+private final boolean acknowledgesOnRequest;
+private ReportForwarder forwarder;
     private FleetView.Placement placement;
     private FrameDecoder decoder;
-    private DesiredState sentState = DesiredState.getDefaultInstance();
-    private long canaryRolloutId;
+    
+    private boolean directiveOutdated;
+private boolean sentDegraded;
+private boolean outOfService;
     /** The robot's highest stamp, while this gateway is behind it. */
     private @Nullable Stamp awaitedStamp;
 
@@ -54,6 +64,8 @@ final class RobotSession {
         this.shard = shard;
         this.placement = placement;
         this.standby = hello.getStandby();
+this.directives = new DirectiveTracker(hello, shard.getView().getDirective(placement.cohortId()));
+this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
         this.decoder = new FrameDecoder(pauseCutoffMillis);
         this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
@@ -83,7 +95,12 @@ final class RobotSession {
         return standby;
     }
 
-    boolean isMonitored() {
+    /** Returns whether the robot has reported that it has no known-good model. */
+boolean isOutOfService() {
+return outOfService;
+}
+
+boolean isMonitored() {
         return forwarder.getLease().isMonitored(getEventLoop().getTimeMillis());
     }
 
@@ -97,7 +114,7 @@ final class RobotSession {
         }
     }
 
-    /** Answers the first Hello, or the one that makes a standby session active. */
+    /** Answers the first Hello, or one that switches between the active and the standby mode. */
     void acceptHello(Hello hello, long nowMillis) {
         decoder = new FrameDecoder(nowMillis);
         sendTimeMillis = nowMillis;
@@ -106,8 +123,15 @@ final class RobotSession {
             // This Hello and the frames behind it may have waited in the socket during a pause that has just ended.
             pauseCutoffMillis = nowMillis - RobotLimits.SILENCE_TIMEOUT_MILLIS;
             standby = false;
-            shard.getServices().sessions().recordActivation();
+            shard.getServices().sessions().recordModeChange(this);
+        } else if (!standby && hello.getStandby()) {
+            standby = true;
+            shard.getServices().sessions().recordModeChange(this);
+            shard.getGrantIssuer().removeRequest(this);
+            forwarder.close();
+            forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
         }
+        acceptOrders(hello.getHeldOrdersList());
         awaitedStamp = shard.getView().isOlderThan(hello.getHighestStamp()) ? hello.getHighestStamp() : null;
         sendDirective();
     }
@@ -128,7 +152,15 @@ final class RobotSession {
         if (!standby) {
             forwarder.forwardFrame(frame, blockTotals, awaitedStamp == null, nowMillis);
         }
-        if (standby || forwarder.isAcknowledgementPending()) {
+        if (frame.hasStatus()) {
+outOfService = frame.getStatus().getKnownGoodModelId() == 0;
+}
+if (frame.getHeldOrdersCount() > 0) {
+            acceptOrders(frame.getHeldOrdersList());
+            directiveOutdated = true;
+        }
+        sendOutdatedDirective();
+        if (standby || (acknowledgesOnRequest ? frame.getAcknowledgementRequested() : forwarder.isAcknowledgementPending())) {
             sendAcknowledgement(nowMillis);
         }
     }
@@ -138,42 +170,53 @@ final class RobotSession {
         FleetView.Placement current = shard.getView().findRobot(getRobotName()).orElse(null);
         if (current == null || current.siteId() != placement.siteId() || current.robotId() != placement.robotId()) {
             connection.close();
-        } else if (!current.equals(placement)) {
+        } else {
             placement = current;
+        }
+    }
+
+    /** Sends the directive at once if it takes the robot off its model. */
+    void sendWithdrawal() {
+        if (directives.isWithdrawal(shard.getView().getDirective(placement.cohortId()))) {
             sendDirective();
         }
     }
 
-    void sendDirectiveIfChanged() {
-        FleetView view = shard.getView();
-        if (isOpen()
-                && (canaryRolloutId != view.getCanaryRolloutId(placement.cohortId())
-                        || !sentState.equals(view.getClusterView().getDesiredState(placement.cohortId())))) {
+    /** Returns whether the directive has changed. It then shares a packet with the answer to the next frame, or with the next heartbeat. */
+    boolean checkDirective() {
+        directiveOutdated = directives.isOutdated(shard.getView(), placement);
+        return directiveOutdated;
+    }
+
+    void sendOutdatedDirective() {
+        if (directiveOutdated) {
             sendDirective();
         }
     }
 
-    void sendDirective() {
-        if (!isOpen()) {
-            return;
+    Directive selectDirective(CohortDirective directive) {
+        return directives.selectDirective(directive);
+    }
+
+    private void sendDirective() {
+        directiveOutdated = false;
+        if (isOpen()) {
+            sentDegraded = isDegraded(getEventLoop().getTimeMillis());
+            send(GatewayMessage.newBuilder().setDirectiveUpdate(directives.takeUpdate(shard.getView(), placement).setDegraded(sentDegraded)).build());
         }
-        DirectiveUpdate update = shard.getView().createDirectiveUpdate(placement);
-        sentState = update.getDirective().getDesired();
-        canaryRolloutId = shard.getView().getCanaryRolloutId(placement.cohortId());
-        send(GatewayMessage.newBuilder()
-                .setDirectiveUpdate(
-                        update.toBuilder().setDegraded(isDegraded(getEventLoop().getTimeMillis())))
-                .build());
     }
 
     void sendAcknowledgement(long nowMillis) {
+        sendOutdatedDirective();
+        sentDegraded = isDegraded(nowMillis);
         Acknowledgement.Builder acknowledgement = forwarder
                 .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
-                .setLeaseRolloutId(canaryRolloutId)
+                
                 .setSessionMillis(decoder.getSessionMillis(nowMillis))
+                .setLeaseRolloutId(directives.getCanaryRolloutId())
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
-                .setDegraded(isDegraded(nowMillis));
+                .setDegraded(sentDegraded);
         GatewayMessage message =
                 GatewayMessage.newBuilder().setAcknowledgement(acknowledgement).build();
         for (SequenceRange range : message.getAcknowledgement().getRangesList()) {
@@ -197,7 +240,7 @@ final class RobotSession {
             connection.close();
         } else if (!standby && idleMillis > IDLE_TIMEOUT_MILLIS) {
             connection.close();
-        } else if (nowMillis - sendTimeMillis >= (standby ? STANDBY_HEARTBEAT_MILLIS : HEARTBEAT_MILLIS)) {
+        } else if (isHeartbeatDue(nowMillis)) {
             sendAcknowledgement(nowMillis);
         }
     }
@@ -216,6 +259,16 @@ final class RobotSession {
         }
     }
 
+    private boolean isHeartbeatDue(long nowMillis) {
+        long silenceMillis = nowMillis - sendTimeMillis;
+        if (standby) {
+            return silenceMillis >= STANDBY_HEARTBEAT_MILLIS;
+        }
+        return acknowledgesOnRequest
+                ? silenceMillis >= ON_REQUEST_HEARTBEAT_MILLIS || sentDegraded != isDegraded(nowMillis)
+                : silenceMillis >= HEARTBEAT_MILLIS;
+    }
+
     /** Returns true after a pause of this gateway that made the robot close the connection. */
     private boolean isAbandoned() {
         return !standby && shard.getPauseDetector().hasPausedSince(pauseCutoffMillis);
@@ -229,5 +282,16 @@ final class RobotSession {
     private long getHealthyMillis(long nowMillis) {
         return Math.min(
                 shard.getHealthyMillis(nowMillis), forwarder.getPartition().getHealthyMillis(nowMillis));
+    }
+
+    /** Passes on the orders that the robot holds, because their issuer may be gone. */
+    private void acceptOrders(List<RevertOrder> heldOrders) {
+        HealthReport.checkRange("the number of held orders", heldOrders.size(), RobotLimits.MAX_CARRIED_ORDERS);
+        for (RevertOrder order : heldOrders) {
+            if (!shard.getView().knowsOrder(order.getOrderId())) {
+                shard.getServices().relay().acceptCarriedOrder(order);
+            }
+            directives.trackOrder(order);
+        }
     }
 }

@@ -23,10 +23,10 @@ final class SessionRegistry {
         sessionsByRobotName.remove(session.getRobotName(), session);
     }
 
-    /** Records that a standby session has become active. */
-    void recordActivation() {
-        standbyCount.decrementAndGet();
-        activeCount.incrementAndGet();
+    /** Records that a standby session has become active, or the reverse. */
+    void recordModeChange(RobotSession session) {
+        (session.isStandby() ? activeCount : standbyCount).decrementAndGet();
+        getCounter(session).incrementAndGet();
     }
 
     int getActiveCount() {

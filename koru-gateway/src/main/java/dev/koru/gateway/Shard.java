@@ -11,8 +11,11 @@ import java.util.concurrent.TimeUnit;
 final class Shard {
     private static final Duration SCAN_PERIOD = Duration.ofMillis(250);
 
-    /** Most directives on standby connections are duplicates, so they wait until the other fan-out has ended. */
-    private static final Duration STANDBY_DIRECTIVE_DELAY = Duration.ofMillis(250);
+    /**
+     * How many directives that revert nothing one thread of all gateways together sends at once. The others wait for their
+     * robots' next frames, which spreads them, and the downloads and grants that follow, over a second.
+     */
+    private static final int MAX_DIRECTIVE_BURST = 500;
 
     private final EventLoop eventLoop;
     private final GatewayServices services;
@@ -81,29 +84,42 @@ final class Shard {
             sessions.forEach(RobotSession::close);
         }
         boolean robotsChanged = !next.hasSameRobots(view);
-        boolean settingsChanged = !next.hasSameSettings(view);
-        boolean assignmentsChanged = !next.hasSameAssignments(view);
-        view = next;
+        boolean directivesChanged = !next.hasSameDirectives(view);
+view = next;
         if (robotsChanged) {
             sessions.forEach(RobotSession::refreshPlacement);
         }
-        if (settingsChanged) {
-            sessions.forEach(RobotSession::sendDirective);
-        } else if (assignmentsChanged) {
+        if (directivesChanged) {
             sendChangedDirectives();
         }
     }
 
     private void sendChangedDirectives() {
         long startNanos = eventLoop.getNanoTime();
+        sendWithdrawals(false);
+sendWithdrawals(true);
+        // This task runs after the connections have flushed the withdrawals.
+        eventLoop.execute(() -> {
+            services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            sendOtherChanges();
+        });
+    }
+
+    private void sendWithdrawals(boolean standby) {
         for (RobotSession session : sessions) {
-            if (!session.isStandby()) {
-                session.sendDirectiveIfChanged();
+            if (session.isStandby() == standby) {
+                session.sendWithdrawal();
             }
         }
-        eventLoop.execute(
-                () -> services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS));
-        eventLoop.schedule(STANDBY_DIRECTIVE_DELAY, () -> sessions.forEach(RobotSession::sendDirectiveIfChanged));
+    }
+
+    private void sendOtherChanges() {
+        double remainingCount = view.getGatewayShare(MAX_DIRECTIVE_BURST);
+        for (RobotSession session : sessions) {
+            if (session.checkDirective() && remainingCount-- > 0) {
+                session.sendOutdatedDirective();
+            }
+        }
     }
 
     void applyConfirmation(long round) {

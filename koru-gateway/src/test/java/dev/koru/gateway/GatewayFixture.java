@@ -1,5 +1,7 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.security.Credentials;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
 import dev.koru.cluster.SuspendClient;
@@ -56,7 +58,8 @@ import java.util.function.Predicate;
 /** A real gateway between a scripted controller, a scripted partition and scripted robots. */
 final class GatewayFixture {
     static final ClusterAuthority AUTHORITY = ClusterAuthority.create();
-    static final String CANDIDATE = "c".repeat(64);
+    static final Credentials NODE_CREDENTIALS = AUTHORITY.issueNodeCredentials("node", "node");
+static final String CANDIDATE = "c".repeat(64);
     static final long ROLLOUT_ID = 77;
     private static final NodeAddress GATEWAY = new NodeAddress("gateway", "gateway", 0);
     private static final Topology TOPOLOGY = Topology.newBuilder()
@@ -108,7 +111,7 @@ final class GatewayFixture {
                             "cluster",
                             "gateway",
                             new NodeDirectory(TOPOLOGY),
-                            AUTHORITY.getTrustRoots()),
+                            NODE_CREDENTIALS),
                     new SimpleMeterRegistry(),
                     2);
         } catch (IOException e) {
@@ -121,7 +124,7 @@ final class GatewayFixture {
         simulation.runFor(Duration.ofMillis(millis));
     }
 
-    void publishView(boolean rolloutActive) {
+    private static Assignments createAssignments(boolean rolloutActive) {
         DesiredState control = DesiredState.newBuilder()
                 .setKnownGood(ModelManifest.newBuilder().setDigest("a".repeat(64)))
                 .build();
@@ -129,16 +132,22 @@ final class GatewayFixture {
                 .setCandidate(ModelManifest.newBuilder().setDigest(CANDIDATE))
                 .setRolloutId(ROLLOUT_ID)
                 .build();
-        publishUpdate(ViewUpdate.newBuilder()
+        return Assignments.newBuilder().addStates(rolloutActive ? canary : control).addStates(control).addAllCohortStateIndexes(List.of(0, 1)).build();
+}
+
+void publishAssignments(boolean rolloutActive) {
+publishUpdate(ViewUpdate.newBuilder().setAssignments(createAssignments(rolloutActive)));
+runForMillis(50);
+}
+
+void publishView(boolean rolloutActive) {
+publishUpdate(ViewUpdate.newBuilder()
                 .setFleet(FleetTable.newBuilder()
                         .addSites(FleetTable.Site.getDefaultInstance())
                         .addAllCohorts(Collections.nCopies(2, FleetTable.Cohort.getDefaultInstance()))
                         .addAllRobotNames(List.of("canary", "control"))
                         .addAllRobotCohortIds(List.of(0, 1)))
-                .setAssignments(Assignments.newBuilder()
-                        .addStates(rolloutActive ? canary : control)
-                        .addStates(control)
-                        .addAllCohortStateIndexes(List.of(0, 1)))
+                .setTopology(TOPOLOGY).setAssignments(createAssignments(rolloutActive))
                 .setRollouts(MonitoredRollouts.newBuilder()
                         .addRollouts(MonitoredRollout.newBuilder().setRolloutId(ROLLOUT_ID))));
     }
@@ -164,7 +173,7 @@ final class GatewayFixture {
                 .build());
     }
 
-    SuspendResponse sendOrder(SuspendOrder order) {
+    SuspendResponse sendOrder(RevertOrder order) {
         Environment operator = simulation.addMachine("operator").start();
         return simulation.awaitResult(
                 SuspendClient.send(
@@ -176,7 +185,17 @@ final class GatewayFixture {
                 Duration.ofSeconds(1));
     }
 
-    Robot connectRobot(String name) {
+    void sendFromController(RevertOrder order) {
+subscriber.send(ControllerResponse.newBuilder().setRevertOrder(order).build());
+runForMillis(50);
+}
+
+/** Connects a robot with the current agent. */
+Robot connectAgent(String name, Hello.Builder hello) {
+return new Robot(name, hello.setObeysRevertOrders(true).setAcknowledgeOnRequest(true));
+}
+
+Robot connectRobot(String name) {
         return new Robot(name, createStamp(0));
     }
 
@@ -285,7 +304,11 @@ final class GatewayFixture {
             return getMessages(GatewayMessage::hasDirectiveUpdate, GatewayMessage::getDirectiveUpdate);
         }
 
-        List<Acknowledgement> getAcknowledgements() {
+        DirectiveUpdate getLastUpdate() {
+return getDirectiveUpdates().get(getDirectiveUpdates().size() - 1);
+}
+
+List<Acknowledgement> getAcknowledgements() {
             return getMessages(GatewayMessage::hasAcknowledgement, GatewayMessage::getAcknowledgement);
         }
 

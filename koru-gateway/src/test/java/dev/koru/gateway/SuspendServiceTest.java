@@ -1,11 +1,18 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.RevertOrders;
+import dev.koru.security.OrderSignatures;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.protocol.wire.Revocations;
+import java.io.IOException;
+import java.util.Base64;
+import dev.koru.protocol.wire.Hello;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GrantRefusal;
-import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Signatures;
@@ -15,20 +22,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SuspendServiceTest {
-    private static final SuspendOrder ORDER = createOrder("cluster", GatewayFixture.AUTHORITY);
+    private static final RevertOrder ORDER = createOrder("cluster", GatewayFixture.AUTHORITY);
 
-    private final GatewayFixture fixture = new GatewayFixture();
-    private final GatewayFixture.Robot robot = fixture.connectRobot("canary");
+    /** Serialized by the classes of 1197fe1. */
+private static final String FIRST_RELEASE_FILE = "CmgKB2NsdXN0ZXIRTQAAAAAAAAAaCmNvbGxpc2lvbnMiSDBGAiEAthSKdOoUts+t7n3LTQAUH4dX73O3FjlIBBV0mBVp95ECIQDg+0q5OKMJTgcygJ2h10MI5iFPr1Nae0/0R6K6xIKZzA==";
+
+private final GatewayFixture fixture = new GatewayFixture();
+    private final GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder());
 
     @Test
     void deliversAnOrderWithoutAMajority() {
         fixture.hasMajority = false;
         fixture.runForMillis(5000);
 
-        assertThat(fixture.sendOrder(ORDER).getRollouts(0).getSuspended()).isTrue();
+        assertThat(fixture.sendOrder(ORDER).getError()).isEmpty();
         fixture.runForMillis(10);
         assertThat(robot.getDirectiveUpdates())
-                .flatMap(DirectiveUpdate::getSuspendOrdersList)
+                .flatMap(DirectiveUpdate::getRevertOrdersList)
                 .containsExactly(ORDER);
     }
 
@@ -42,33 +52,45 @@ class SuspendServiceTest {
     }
 
     @Test
-    void repeatsAnOrderAfterARestartUntilTheRolloutEnds() {
+    void repeatsAnOrderAfterARestartUntilItIsSettled() {
         fixture.sendOrder(ORDER);
         fixture.runForMillis(300_000);
         fixture.restartGateway();
         fixture.controllerRequests.clear();
         fixture.runForMillis(2000);
         assertThat(fixture.controllerRequests)
-                .extracting(ControllerRequest::getSuspendOrder)
+                .extracting(ControllerRequest::getRevertOrder)
                 .contains(ORDER);
 
-        fixture.publishView(false);
-        fixture.runForMillis(160_000);
+        fixture.publishUpdate(ViewUpdate.newBuilder().setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
+fixture.runForMillis(100);
         fixture.controllerRequests.clear();
         fixture.runForMillis(2000);
-        assertThat(fixture.controllerRequests).isNotEmpty().noneMatch(ControllerRequest::hasSuspendOrder);
+        assertThat(fixture.controllerRequests).isNotEmpty().noneMatch(ControllerRequest::hasRevertOrder);
     }
 
-    @ParameterizedTest
+    @Test
+void obeysAnOrderThatTheFirstReleaseStored() throws IOException {
+fixture.gatewayMachine.kill();
+fixture.gatewayMachine.getDisk().wipe();
+fixture.gatewayMachine.getDisk().getRoot().replaceFile("suspend-orders.v1", Base64.getDecoder().decode(FIRST_RELEASE_FILE));
+
+fixture.restartGateway();
+
+assertThat(fixture.connectRobot("canary").getLastUpdate().getDirective().getDesired().hasCandidate()).isFalse();
+assertThat(fixture.controllerRequests).extracting(request -> request.getRevertOrder().getReason()).contains("collisions");
+}
+
+@ParameterizedTest
     @MethodSource("listInvalidOrders")
-    void refusesAnInvalidOrder(SuspendOrder order) {
+    void refusesAnInvalidOrder(RevertOrder order) {
         SuspendResponse response = fixture.sendOrder(order);
 
         assertThat(response.getError()).contains("operator key");
-        assertThat(response.getRollouts(0).getSuspended()).isFalse();
+        assertThat(robot.getDirectiveUpdates()).hasSize(1);
     }
 
-    static List<SuspendOrder> listInvalidOrders() {
+    static List<RevertOrder> listInvalidOrders() {
         return List.of(
                 createOrder("cluster", ClusterAuthority.create()),
                 createOrder("other", GatewayFixture.AUTHORITY),
@@ -76,7 +98,7 @@ class SuspendServiceTest {
                 ORDER.toBuilder().clearSignature().build());
     }
 
-    private static SuspendOrder createOrder(String clusterId, ClusterAuthority authority) {
-        return Signatures.signSuspendOrder(clusterId, GatewayFixture.ROLLOUT_ID, "collisions", authority.operator());
+    private static RevertOrder createOrder(String clusterId, ClusterAuthority authority) {
+        return OrderSignatures.signAsOperator(RevertOrders.createSuspension(clusterId, GatewayFixture.CANDIDATE, GatewayFixture.ROLLOUT_ID, "collisions"), authority.operator());
     }
 }

@@ -1,5 +1,6 @@
 package dev.koru.protocol;
 
+import dev.koru.protocol.wire.RevertOrderOrBuilder;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.Collections;
 
@@ -18,4 +19,22 @@ public final class RevertOrders {
     public static boolean matchesModel(RevertOrder order, String digest, long rolloutId) {
         return order.getDigest().equals(digest) && (order.getRolloutId() == 0 || order.getRolloutId() == rolloutId);
     }
+
+    /** Returns the id of the request that {@code order} describes. It is the same on every node. */
+    public static long computeId(RevertOrderOrBuilder order) {
+        RevertOrder request = RevertOrder.newBuilder()
+                .setDigest(order.getDigest())
+                .setRolloutId(order.getRolloutId())
+                .addAllCohortIds(order.getCohortIdsList())
+                .setActor(order.getActor())
+                .setIdempotencyKey(order.getIdempotencyKey())
+                .build();
+        return ModelDigests.toModelId(ModelDigests.computeDigest(request.toByteArray())) | 1;
+    }
+
+/** Returns the unsigned order that suspends a rollout. */
+public static RevertOrder.Builder createSuspension(String clusterId, String digest, long rolloutId, String reason) {
+RevertOrder.Builder order = RevertOrder.newBuilder().setClusterId(clusterId).setDigest(digest).setRolloutId(rolloutId).setReason(reason);
+return order.setOrderId(computeId(order));
+}
 }

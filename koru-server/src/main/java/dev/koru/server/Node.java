@@ -1,5 +1,6 @@
 package dev.koru.server;
 
+import dev.koru.security.Credentials;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.Validation;
 import dev.koru.api.cluster.NodeRole;
@@ -30,15 +31,14 @@ public final class Node {
     private final MeterRegistry registry;
     private final List<BooleanSupplier> readinessChecks = new CopyOnWriteArrayList<>();
 
-    public Node(Environment environment, NodeConfig config, TrustRoots trustRoots, MeterRegistry registry)
+    public Node(Environment environment, NodeConfig config, Credentials credentials, MeterRegistry registry)
             throws IOException {
         claimDisk(environment.getDisk(), config);
         this.context = new NodeContext(
                 environment,
                 config.clusterId(),
                 config.node().name(),
-                TopologyCache.openDirectory(environment, config),
-                trustRoots);
+                TopologyCache.openDirectory(environment, config), credentials);
         this.registry = registry;
     }
 

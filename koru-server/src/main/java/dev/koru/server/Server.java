@@ -61,7 +61,7 @@ public final class Server {
         PrometheusMeterRegistry registry = createRegistry(layout.getDataDirectory());
         SystemEnvironment environment =
                 new SystemEnvironment(layout.getDataDirectory(), credentials, bindHost, basePort);
-        Node node = new Node(environment, config, credentials.trustRoots(), registry);
+        Node node = new Node(environment, config, credentials, registry);
         ControllerApi api = null;
         if (roles.contains(NodeRole.CONTROLLER)) {
             api = node.startController(new CertificateAuthority(

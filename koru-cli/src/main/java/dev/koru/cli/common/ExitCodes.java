@@ -30,7 +30,7 @@ public final class ExitCodes {
             case CONFLICT -> CONFLICT;
             case UNAUTHENTICATED, FORBIDDEN -> ACCESS_DENIED;
             case NOT_LEADER, NO_MAJORITY, UNAVAILABLE -> UNAVAILABLE;
-            case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
+            case REVERTING, OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
             case INTERNAL -> FAILURE;
         };
     }

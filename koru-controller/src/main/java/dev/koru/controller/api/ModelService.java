@@ -127,7 +127,7 @@ public final class ModelService implements ModelApi {
     public CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, RecallRequest request) {
         return describeResult(
                 model,
-                requests.saveCommand(requests.createDecision(context, "model.recall", model, request.reason())
+                requests.revertAndSave(requests.createDecision(context, "model.recall", model, request.reason())
                         .setConfirmed(request.confirm())
                         .setRecallModel(model)));
     }

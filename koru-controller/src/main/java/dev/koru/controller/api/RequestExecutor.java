@@ -84,10 +84,15 @@ public final class RequestExecutor {
                 .whenCompleteAsync((result, failure) -> {}, queryWorker);
     }
 
-    /** Saves {@code command}. The quorum is confirmed first, so that an isolated leader refuses without appending. */
+    
     CompletableFuture<ControllerState> saveCommand(Command.Builder command) {
         Command built = command.build();
-        return startOnReplica(() -> replica.confirmState().thenCompose(state -> replica.propose(built)));
+        return startOnReplica(() -> replica.confirmAndPropose(built));
+    }
+
+    /** Sends a rollback or recall to the robots, and then saves it. */
+    CompletableFuture<ControllerState> revertAndSave(Command.Builder command) {
+        return startOnReplica(new RevertRequest(replica, command.build())::execute);
     }
 
     /** Saves the command that {@code preparation} completes, unless a request with the same idempotency key was saved. */

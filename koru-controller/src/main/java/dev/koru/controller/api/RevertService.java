@@ -20,7 +20,7 @@ final class RevertService {
         String target = request.cohortIds().isEmpty() ? rollout : rollout + " cohorts " + request.cohortIds();
         return queries.describeResult(
                 rollout,
-                requests.saveCommand(requests.createDecision(context, "rollout.rollback", target, request.reason())
+                requests.revertAndSave(requests.createDecision(context, "rollout.rollback", target, request.reason())
                         .setRollBack(RollBack.newBuilder().setRollout(rollout).addAllCohortIds(request.cohortIds()))));
     }
 }

@@ -1,5 +1,7 @@
 package dev.koru.controller.replica;
 
+import dev.koru.controller.state.OrderControl;
+import dev.koru.consensus.UnreadableDataException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
@@ -38,17 +40,16 @@ public final class DecisionStateMachine implements StateMachine<Optional<ApiExce
     }
 
     @Override
-    public Optional<ApiException> apply(LogPosition position, ByteString command) {
+    public Optional<ApiException> apply(LogPosition position, ByteString entry) {
+Command command = parseCommand(entry);
         ControllerState next = setStamp(state, position);
         Optional<ApiException> rejection = Optional.empty();
         try {
-            next = Commands.applyCommand(next, Command.parseFrom(command));
+            next = Commands.applyCommand(next, command);
         } catch (ApiException e) {
             rejection = Optional.of(e);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException("entry " + position + " is not a command", e);
-        }
-        replaceState(next);
+        } 
+replaceState(OrderControl.settleOrder(next, command));
         return rejection;
     }
 
@@ -79,7 +80,12 @@ public final class DecisionStateMachine implements StateMachine<Optional<ApiExce
         listener.onLeadershipChanged(false);
     }
 
-    private void replaceState(ControllerState next) {
+    static Command parseCommand(ByteString entry) {
+try { return Command.parseFrom(entry); } catch (InvalidProtocolBufferException e) {
+throw new UnreadableDataException("an entry of the decision log is not a command", e); }
+}
+
+private void replaceState(ControllerState next) {
         state = next;
         listener.onEntryApplied();
     }

@@ -1,5 +1,6 @@
 package dev.koru.controller.replica;
 
+import dev.koru.controller.state.OrderControl;
 import dev.koru.api.ApiException;
 import dev.koru.consensus.RefusedException;
 import dev.koru.consensus.ReplicatedLog;
@@ -65,7 +66,7 @@ final class Proposer {
     /** Has the contract of {@link ReplicatedLog#propose}. */
     CompletableFuture<Optional<ApiException>> propose(Command command) {
         Proposal proposal = new Proposal(command, new CompletableFuture<>());
-        boolean rollback = command.hasRollBack() || command.hasRecallModel();
+        boolean rollback = OrderControl.isRevert(command);
         if (rollback) {
             rollbacksFinished =
                     CompletableFuture.allOf(rollbacksFinished, proposal.result.handle((result, failure) -> true));

@@ -1,5 +1,6 @@
 package dev.koru.controller.replica;
 
+import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogOptions;
@@ -32,21 +33,28 @@ public final class Replica {
     private static final String DIRECTORY_NAME = "controller";
     private static final Duration CATCH_UP_CHECK_PERIOD = Duration.ofMillis(100);
 
+    /** Three heartbeats. Followers that act while they have a leader would raise the rate of false rollbacks by a third. */
+    private static final Duration LEADER_LOSS_TIMEOUT = Duration.ofMillis(150);
+
     private final NodeContext context;
     private final EventLoop eventLoop;
     private final DecisionStateMachine stateMachine = new DecisionStateMachine(new Events());
     private final Proposer proposer;
     private final List<Consumer<ControllerState>> listeners = new ArrayList<>();
-    private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
+    
+private final Reverter reverter;
+private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
     private Stamp publishedStamp = Stamp.getDefaultInstance();
     private List<String> desiredNodeNames = List.of();
     private boolean leader;
+
     private volatile boolean caughtUp;
 
     public Replica(NodeContext context, EventLoop eventLoop) {
         this.context = context;
         this.eventLoop = eventLoop;
         proposer = new Proposer(this::appendCommand, eventLoop);
+reverter = new Reverter(context, this);
     }
 
     /** Opens the group. Call it from any thread, after the listeners are added and before any other use. */
@@ -54,6 +62,7 @@ public final class Replica {
         eventLoop.execute(() -> {
             openLog = host.openGroup(GROUP_NAME, eventLoop, stateMachine, LogOptions.DEFAULT);
             eventLoop.scheduleRepeating(CATCH_UP_CHECK_PERIOD, this::publishState);
+reverter.start();
         });
     }
 
@@ -64,6 +73,29 @@ public final class Replica {
     /** Passes committed states to {@code listener} once the replica has caught up. Intermediate states can be skipped. */
     public void addListener(Consumer<ControllerState> listener) {
         listeners.add(listener);
+    }
+
+    
+
+    /** Returns whether this replica leads, or has lost contact with the leader. */
+    public boolean mayActOnAlarm() {
+        return leader || getLeaderSilence().compareTo(LEADER_LOSS_TIMEOUT) >= 0;
+    }
+
+    public Reverter getReverter() {
+        return reverter;
+    }
+
+    /**
+     * Sends a rollback or recall to the robots at once, and has whichever replica leads save it. Returns the first state that
+     * has settled the order, however long that takes. Equal commands share one order, also between replicas.
+     */
+    public CompletableFuture<ControllerState> revert(Command command) {
+        try {
+            return reverter.issueOrder(command).map(Reverter.PendingOrder::settlement).orElseGet(() -> propose(command));
+        } catch (ApiException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /** Thread-safe. */
@@ -95,7 +127,15 @@ public final class Replica {
         return leader && !proposer.isTakingOver();
     }
 
-    public void overrideRestartRule() {
+    public Duration getTakeoverWait() {
+return Proposer.computeExpiryWait(getState().getGrantBound());
+}
+
+public Duration getLeaderSilence() {
+return getLog().getLeaderSilence();
+}
+
+public void overrideRestartRule() {
         getLog().overrideRestartRule();
     }
 
@@ -114,6 +154,11 @@ public final class Replica {
         });
     }
 
+    /** Like {@link #propose}, but confirms the quorum first, so that an isolated leader refuses without appending. */
+    public CompletableFuture<ControllerState> confirmAndPropose(Command command) {
+        return confirmState().thenCompose(state -> propose(command));
+    }
+
     /** Returns a state that includes every entry committed before this call, after the listeners have received it. */
     public CompletableFuture<ControllerState> confirmState() {
         return getLog().confirmLeadership().handle((position, failure) -> {
@@ -126,6 +171,12 @@ public final class Replica {
     public CompletableFuture<ControllerState> confirmStateForGrants() {
         return proposer.awaitRollbacks().thenCompose(finished -> confirmState());
     }
+
+    List<ByteString> listUnappliedCommands() {
+        return getLog().listUnappliedCommands();
+    }
+
+    
 
     private CompletableFuture<Optional<ApiException>> appendCommand(Command command) {
         Origin.Builder origin = command.getOrigin().toBuilder()
@@ -152,6 +203,7 @@ public final class Replica {
             adoptTopology(state);
             listeners.forEach(listener -> listener.accept(state));
         }
+reverter.settleOrders(state);
         return state;
     }
 
@@ -183,6 +235,7 @@ public final class Replica {
             if (isLeader) {
                 proposer.beginTakeover(getState().getGrantBound());
                 publishState();
+eventLoop.execute(reverter::repeatOrders);
             } else {
                 proposer.cancelTakeover();
             }

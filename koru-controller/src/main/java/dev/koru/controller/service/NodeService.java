@@ -1,5 +1,11 @@
 package dev.koru.controller.service;
 
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.controller.peer.NodeCaller;
+import java.util.Objects;
+import dev.koru.protocol.Stamps;
+import java.util.concurrent.CompletableFuture;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
@@ -25,20 +31,25 @@ public final class NodeService {
     private static final long HEARTBEAT_TIMEOUT_MILLIS = 3000;
 
     /** The latest heartbeat of a connection. */
-    private record Contact(long timeMillis, NodeHeartbeat heartbeat) {}
+    private record Contact(long timeMillis, NodeHeartbeat heartbeat) {
+boolean isGateway() {
+return heartbeat.hasConnectedRobotCount();
+}
+}
 
     private final Replica replica;
     private final GateRunner gateRunner;
-    private final SuspendOrderHandler suspendOrders;
+    private final NodeCaller nodes;
     private final ViewBuilder viewBuilder = new ViewBuilder();
     private final Map<NodeSession, Contact> subscribers = new LinkedHashMap<>();
     private final String nodeName;
     private ClusterView view = ClusterView.EMPTY;
+private CompletableFuture<?> forwarding = CompletableFuture.allOf();
 
-    public NodeService(NodeContext context, Replica replica, GateRunner gateRunner) {
+    public NodeService(NodeContext context, Replica replica, GateRunner gateRunner, NodeCaller nodes) {
         this.replica = replica;
         this.gateRunner = gateRunner;
-        suspendOrders = new SuspendOrderHandler(context, replica);
+        this.nodes = nodes;
         nodeName = context.nodeName();
     }
 
@@ -53,6 +64,19 @@ public final class NodeService {
     public void onState(ControllerState state) {
         view = viewBuilder.buildView(state);
         subscribers.keySet().forEach(session -> session.publishView(view));
+    }
+
+    /** Sends {@code order} to the gateways. They pass it to the leader, and so does this replica, in case none can. */
+    public void sendOrder(RevertOrder order) {
+        subscribers.forEach((session, contact) -> {
+            if (contact.isGateway()) {
+                session.sendOrder(order);
+            }
+        });
+        ControllerRequest request = ControllerRequest.newBuilder().setRevertOrder(order).build();
+        replica.getLogStatus().leaderName()
+                .filter(leaderName -> !leaderName.equals(nodeName) && forwarding.isDone())
+                .ifPresent(leaderName -> forwarding = nodes.sendRequests(leaderName, Services.CONTROLLER, List.of(request)));
     }
 
     /** Returns the merged heartbeats of each node that sent one during the last 3 s, by node name. */
@@ -75,7 +99,8 @@ public final class NodeService {
             case CONFIRMATION_REQUEST ->
                 confirmQuorum(session, request.getConfirmationRequest().getRequestId());
             case PARTITION_UPDATE -> gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
-            case SUSPEND_ORDER -> suspendOrders.handleOrder(request.getSuspendOrder());
+            case REVERT_ORDER -> replica.getReverter().acceptOrder(request.getRevertOrder());
+case STORED_ORDER_ID -> replica.getReverter().findOrder(request.getStoredOrderId()).ifPresent(pending -> pending.storage().complete(null));
             case REPLICA_STATUS_QUERY -> sendReplicaStatus(session);
             case RESTART_RULE_OVERRIDE -> {
                 replica.overrideRestartRule();
@@ -94,13 +119,31 @@ public final class NodeService {
     }
 
     private void recordContact(NodeSession session, NodeHeartbeat heartbeat) {
-        if (subscribers.put(session, new Contact(replica.getEventLoop().getTimeMillis(), heartbeat)) == null) {
+        Contact contact = new Contact(replica.getEventLoop().getTimeMillis(), heartbeat);
+        Contact previous = subscribers.put(session, contact);
+        if (contact.isGateway() && (previous == null || !previous.isGateway())) {
+            replica.getReverter().listOrders().forEach(session::sendOrder);
+        }
+        if (previous == null) {
             session.publishView(view);
+        }
+    }
+
+    /** A restarted replica may be the only node that has a revocation, and may get no leader for a long time. */
+    private void offerStoredView(NodeSession session, NodeHeartbeat heartbeat) {
+        LogStatus log = replica.getLogStatus();
+        if (!replica.hasCaughtUp()
+                && log.leaderName().isEmpty()
+                && log.appliedIndex() >= log.commitIndex()
+                && heartbeat.hasConnectedRobotCount()
+                && Stamps.isOlder(heartbeat.getViewStamp(), replica.getState().getStamp())) {
+            session.sendStoredView(viewBuilder.buildView(replica.getState()));
         }
     }
 
     private void handleHeartbeat(NodeSession session, NodeHeartbeat heartbeat) {
         recordContact(session, heartbeat);
+        offerStoredView(session, heartbeat);
         session.sendResponse(ControllerResponse.newBuilder()
                 .setHeartbeat(ControllerHeartbeat.newBuilder()
                         .setLeader(replica.isLeader())
@@ -112,13 +155,19 @@ public final class NodeService {
         if (!subscribers.containsKey(session)) {
             recordContact(session, NodeHeartbeat.getDefaultInstance());
         }
-        if (replica.isLeader()) {
-            // The replica passes the confirmed state to onState first, so the view precedes the response.
+        if (replica.isLeader() && supportsCommittedLevel(session)) {
+// The replica passes the confirmed state to onState first, so the view precedes the response.
             replica.confirmStateForGrants()
                     .whenComplete((state, failure) -> sendConfirmation(session, requestId, failure == null));
         } else {
             sendConfirmation(session, requestId, false);
         }
+    }
+
+    /** A gateway of an earlier release could misread the view, so it must not grant models or renew leases. */
+    private boolean supportsCommittedLevel(NodeSession session) {
+        int maxLevel = Objects.requireNonNull(subscribers.get(session)).heartbeat.getMaxFeatureLevel();
+        return Math.max(FeatureLevels.MIN_WRITTEN, maxLevel) >= FeatureLevels.getCommittedLevel(view.settings());
     }
 
     private static void sendConfirmation(NodeSession session, long requestId, boolean confirmed) {
@@ -135,10 +184,7 @@ public final class NodeService {
                 .setNodeName(nodeName)
                 .setState(ReplicaStatus.State.valueOf("STATE_" + log.participation()))
                 .addAllAwaitedNodeNames(log.awaitedNodes())
-                .setGeneration(log.generation())
-                .setLastTerm(log.lastTerm())
-                .setLastIndex(log.lastIndex())
-                .setHaltReason(log.haltReason());
+                .setGeneration(log.generation()).setLastTerm(log.lastTerm()).setLastIndex(log.lastIndex()).setHaltReason(log.haltReason()).setMinFeatureLevel(FeatureLevels.MIN_WRITTEN).setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
         session.sendResponse(
                 ControllerResponse.newBuilder().setReplicaStatus(status).build());
     }

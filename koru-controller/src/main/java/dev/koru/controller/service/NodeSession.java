@@ -1,5 +1,6 @@
 package dev.koru.controller.service;
 
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
@@ -26,6 +27,7 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
     private int unreadResponseCount;
     private long echoedTimeMillis;
     private boolean omitGatePlans;
+private boolean storedViewSent;
 
     NodeSession(Connection<ControllerResponse> connection, EventLoop replicaLoop, NodeService service) {
         this.connection = connection;
@@ -46,6 +48,20 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
                 sendLatestView();
             }
         });
+    }
+
+    /** Sends a view that no leader has confirmed, at most once per connection. */
+    void sendStoredView(ClusterView view) {
+        connection.getEventLoop().execute(() -> {
+            if (!storedViewSent) {
+                storedViewSent = true;
+                connection.send(ControllerResponse.newBuilder().setStoredView(createUpdate(ClusterView.EMPTY, view)).build());
+            }
+        });
+    }
+
+    void sendOrder(RevertOrder order) {
+        sendResponse(ControllerResponse.newBuilder().setRevertOrder(order).build());
     }
 
     /** Sends {@code response}. A confirmation follows the view that the calling thread last published. */
@@ -86,13 +102,18 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
 
     private void sendLatestView() {
         if (!latestView.stamp().equals(sentView.stamp())) {
-            ViewUpdate.Builder update = sentView.computeUpdate(latestView).toBuilder();
-            if (omitGatePlans && update.hasRollouts()) {
-                update.getRolloutsBuilder().getRolloutsBuilderList().forEach(rollout -> rollout.clearGatePlan());
-            }
-            sentView = latestView;
+            ViewUpdate.Builder update = createUpdate(sentView, latestView);
+sentView = latestView;
             connection.send(
                     ControllerResponse.newBuilder().setViewUpdate(update).build());
         }
     }
+
+private ViewUpdate.Builder createUpdate(ClusterView previous, ClusterView next) {
+ViewUpdate.Builder update = previous.computeUpdate(next).toBuilder();
+if (omitGatePlans && update.hasRollouts()) {
+update.getRolloutsBuilder().getRolloutsBuilderList().forEach(rollout -> rollout.clearGatePlan());
+}
+return update;
+}
 }

@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.consensus.UnreadableDataException;
 import dev.koru.api.ApiException;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
@@ -43,11 +44,11 @@ public final class Commands {
      * Returns the state after {@code command}. The stamp of {@code state} must be that of the command's entry.
      *
      * @throws ApiException if the command is invalid in this state
-     * @throws IllegalStateException if a later version of Koru wrote the command
+     * @throws UnreadableDataException if a later version of Koru wrote the command
      */
     public static ControllerState applyCommand(ControllerState state, Command command) {
         Upgrades.checkReadable(command, command.getFeatureLevel());
-        if (AuditLog.containsRequest(state, command)) {
+        if (OrderControl.isRepeatedOrder(state, command) || AuditLog.containsRequest(state, command)) {
             return state;
         }
         Transaction transaction = new Transaction(Upgrades.raiseLevel(state, command.getFeatureLevel()), command);
@@ -60,7 +61,10 @@ public final class Commands {
     }
 
     private static void applyBody(Transaction transaction, Command command) {
-        switch (command.getBodyCase()) {
+        if (OrderControl.trySaveByDigest(transaction, command)) {
+return;
+}
+switch (command.getBodyCase()) {
             case STAGE_FRAGMENT -> InventoryControl.stageFragment(transaction, command.getStageFragment());
             case COMMIT_IMPORT -> InventoryControl.commitImport(transaction, command.getCommitImport());
             case ANNOUNCE_MODEL -> ModelControl.announceModel(transaction, command.getAnnounceModel());

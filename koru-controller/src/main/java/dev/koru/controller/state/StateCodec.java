@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.consensus.UnreadableDataException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.protocol.FeatureLevels;
@@ -46,7 +47,7 @@ public final class StateCodec {
      * Reads a state of any supported feature level.
      *
      * @throws IOException if {@code source} is truncated, corrupt or of another format
-     * @throws IllegalStateException if a later version of Koru wrote the state
+     * @throws UnreadableDataException if a later version of Koru wrote the state
      */
     public static ControllerState readState(InputStream source) throws IOException {
         CRC32C checksum = new CRC32C();

@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.consensus.UnreadableDataException;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.koru.controller.proto.ControllerState;
@@ -16,10 +17,10 @@ import java.util.Set;
 final class Upgrades {
     private Upgrades() {}
 
-    /** Throws {@link IllegalStateException} if {@code message} has a feature level or a field that this release lacks. */
+    /** Throws {@link UnreadableDataException} if {@code message} has a feature level or a field that this release lacks. */
     static void checkReadable(Message message, int featureLevel) {
         if (featureLevel < FeatureLevels.FIRST || featureLevel > FeatureLevels.MAX_SUPPORTED) {
-            throw new IllegalStateException(
+            throw new UnreadableDataException(
                     "a %s has feature level %d, but this release supports levels %d to %d; upgrade this node"
                             .formatted(
                                     message.getDescriptorForType().getName(),
@@ -81,7 +82,7 @@ final class Upgrades {
     private static void checkFields(Message message) {
         Set<Integer> unknownNumbers = message.getUnknownFields().asMap().keySet();
         if (!unknownNumbers.isEmpty()) {
-            throw new IllegalStateException(
+            throw new UnreadableDataException(
                     "a %s has the fields %s, which this release does not know; upgrade this node"
                             .formatted(message.getDescriptorForType().getName(), unknownNumbers));
         }

@@ -1,5 +1,8 @@
 package dev.koru.controller.service;
 
+import dev.koru.protocol.RevertOrders;
+import dev.koru.security.OrderSignatures;
+import dev.koru.protocol.wire.RevertOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.rollout.Decision;
@@ -103,7 +106,7 @@ class NodeServiceTest {
 
     @Test
     void savesSuspendOrderOnce() {
-        SuspendOrder order = Signatures.signSuspendOrder(
+        RevertOrder order = signOrder(
                 ControllerCluster.CLUSTER_ID, startRelease(), "collisions", ControllerCluster.AUTHORITY.operator());
 
         sendOrders(order, order, order);
@@ -121,13 +124,11 @@ class NodeServiceTest {
         Identity operator = ControllerCluster.AUTHORITY.operator();
 
         sendOrders(
-                Signatures.signSuspendOrder(
-                        ControllerCluster.CLUSTER_ID,
-                        rolloutId,
+                signOrder(ControllerCluster.CLUSTER_ID, rolloutId,
                         "",
                         ClusterAuthority.create().operator()),
-                Signatures.signSuspendOrder("other-cluster", rolloutId, "", operator),
-                Signatures.signSuspendOrder(ControllerCluster.CLUSTER_ID, rolloutId + 1, "", operator));
+                signOrder("other-cluster", rolloutId, "", operator),
+                signOrder(ControllerCluster.CLUSTER_ID, rolloutId + 1, "", operator));
 
         assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.RUNNING);
     }
@@ -136,9 +137,13 @@ class NodeServiceTest {
         return HexFormat.fromHexDigitsToLong(cluster.startRelease().id());
     }
 
-    private void sendOrders(SuspendOrder... orders) {
+    private static RevertOrder signOrder(String clusterId, long rolloutId, String reason, Identity signer) {
+return OrderSignatures.signAsOperator(RevertOrders.createSuspension(clusterId, ControllerCluster.getDigest("v2"), rolloutId, reason), signer);
+}
+
+private void sendOrders(RevertOrder... orders) {
         Stream.of(orders)
-                .forEach(order -> edge.broadcast(ControllerRequest.newBuilder().setSuspendOrder(order)));
+                .forEach(order -> edge.broadcast(ControllerRequest.newBuilder().setRevertOrder(order)));
         cluster.runSeconds(1);
     }
 }

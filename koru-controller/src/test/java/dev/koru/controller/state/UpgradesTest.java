@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.consensus.UnreadableDataException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,7 +65,7 @@ class UpgradesTest {
                 command -> command.setFeatureLevel(FeatureLevels.MAX_SUPPORTED + 1));
         for (UnaryOperator<Command.Builder> body : bodies) {
             assertThatThrownBy(() -> fixture.applyCommand(body))
-                    .isInstanceOf(IllegalStateException.class)
+                    .isInstanceOf(UnreadableDataException.class)
                     .hasMessageContaining("upgrade this node");
         }
     }

@@ -1,5 +1,6 @@
 package dev.koru.controller.testing;
 
+import dev.koru.security.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ApiException;
@@ -68,7 +69,8 @@ public final class ControllerCluster {
     public static final StageSpec FIRST_STAGE = new StageSpec(25, false, 10L, null, false, 4.0, 6.0);
 
     public static final StageSpec LAST_STAGE = StageSpec.of(100, false, 10L);
-    private static final Duration TIMEOUT = Duration.ofMinutes(20);
+    private static final Credentials NODE_CREDENTIALS = AUTHORITY.issueNodeCredentials("node", "node");
+private static final Duration TIMEOUT = Duration.ofMinutes(20);
 
     private final Simulation simulation = new Simulation(1);
     private final Map<String, SimulatedMachine> machines = new TreeMap<>();
@@ -295,6 +297,6 @@ public final class ControllerCluster {
         Topology topology =
                 knownTopologies.computeIfAbsent(name, added -> awaitView().topology());
         NodeDirectory directory = new NodeDirectory(topology, List.of(), changed -> knownTopologies.put(name, changed));
-        return new NodeContext(getMachine(name).start(), CLUSTER_ID, name, directory, AUTHORITY.getTrustRoots());
+        return new NodeContext(getMachine(name).start(), CLUSTER_ID, name, directory, NODE_CREDENTIALS);
     }
 }

@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.security.Credentials;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Signatures;
@@ -11,7 +12,8 @@ import java.util.stream.Stream;
 /** The keys of all seeds. Signatures are cached, because elliptic-curve operations would dominate a run. */
 final class SharedCredentials {
     static final ClusterAuthority AUTHORITY = ClusterAuthority.create();
-    static final SignatureVerifier VERIFIER = new SignatureVerifier(AUTHORITY.getTrustRoots());
+    static final Credentials NODE = AUTHORITY.issueNodeCredentials("node", "node");
+static final SignatureVerifier VERIFIER = new SignatureVerifier(AUTHORITY.getTrustRoots());
     /** A signature has 70 to 72 bytes at random. One length keeps file sizes, and so torn writes, reproducible. */
     private static final int SIGNATURE_BYTES = 71;
 

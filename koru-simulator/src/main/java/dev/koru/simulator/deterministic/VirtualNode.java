@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.security.Credentials;
 import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.ErrorCode;
@@ -130,7 +131,7 @@ final class VirtualNode {
     private void startProcess() throws IOException {
         LOG.info("Starting {}", getName());
         Environment environment = machine.start();
-        Node node = new Node(environment, config, trustRoots, new CompositeMeterRegistry());
+        Node node = new Node(environment, config, new Credentials(SharedCredentials.NODE.identity(), trustRoots), new CompositeMeterRegistry());
         ControllerApi api = null;
         if (isController()) {
             api = node.startController(SharedCredentials.AUTHORITY.robots());

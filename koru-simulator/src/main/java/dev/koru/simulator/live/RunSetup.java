@@ -1,5 +1,6 @@
 package dev.koru.simulator.live;
 
+import dev.koru.security.Credentials;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
@@ -72,17 +73,15 @@ record RunSetup(
                 : WorkerProtocol.createAddress(
                         SystemEnvironment.LOOPBACK_HOST,
                         FreePorts.findBasePorts(1).get(0));
-        SystemEnvironment environment = new SystemEnvironment(
-                workDirectory,
-                authority.issueNodeCredentials(address.name(), address.host()),
+        Credentials credentials = authority.issueNodeCredentials(address.name(), address.host());
+SystemEnvironment environment = new SystemEnvironment( workDirectory, credentials,
                 address.host(),
                 address.basePort());
         NodeContext nodeContext = new NodeContext(
                 environment,
                 description.clusterId(),
                 address.name(),
-                new NodeDirectory(description.cluster().toTopology()),
-                authority.getTrustRoots());
+                new NodeDirectory(description.cluster().toTopology()), credentials);
         RolloutEvents events = new RolloutEvents();
         Canaries canaries = new Canaries(model.getLayout());
         ClusterObserver observer =

@@ -1,0 +1,22 @@
+package dev.koru.cli.common;
+
+import java.util.function.Consumer;
+import dev.koru.api.ApiException;
+import java.util.function.Supplier;
+import java.util.Optional;
+import dev.koru.api.ErrorCode;
+/** The result of a rollback or recall that robots obey, but that no majority has saved yet. */
+public record UnsavedRevert(String state, boolean saved, String message) {
+    /** Returns the response to a saved {@code request}, or passes the unsaved result to {@code listener}. */
+    public static <R> Optional<R> sendRequest(Supplier<R> request, Consumer<UnsavedRevert> listener) {
+        try {
+            return Optional.of(request.get());
+        } catch (ApiException e) {
+            if (e.code() != ErrorCode.REVERTING) {
+                throw e;
+            }
+            listener.accept(new UnsavedRevert("reverting", false, String.valueOf(e.getMessage())));
+            return Optional.empty();
+        }
+    }
+}

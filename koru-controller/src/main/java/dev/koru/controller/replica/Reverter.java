@@ -1,0 +1,193 @@
+package dev.koru.controller.replica;
+
+import dev.koru.controller.state.Commands;
+import dev.koru.cluster.NodeContext;
+import dev.koru.consensus.LogStatus;
+import java.util.function.BiConsumer;
+import dev.koru.protocol.RevertOrders;
+import java.util.HashSet;
+import com.google.protobuf.ByteString;
+import dev.koru.security.OrderSignatures;
+import dev.koru.controller.proto.Command;
+import java.util.List;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+import dev.koru.protocol.wire.RevertOrder;
+import java.util.HexFormat;
+import dev.koru.api.ApiException;
+import dev.koru.controller.proto.ControllerState;
+import org.slf4j.Logger;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import dev.koru.controller.state.OrderControl;
+import dev.koru.consensus.UnreadableDataException;
+/**
+ * Reverts first and saves next. It holds every unsettled revert order that this replica has issued or received, passes
+ * each to its listener until the order is settled, and proposes it while this replica leads. Call it on the replica's
+ * event loop.
+ */
+public final class Reverter {
+    private static final Logger LOG = LoggerFactory.getLogger(Reverter.class);
+    private static final Duration REPEAT_PERIOD = Duration.ofMillis(500);
+
+    /** Beyond this, a revert needs a majority. Orders from other nodes are still accepted. */
+    private static final int MAX_ISSUED_ORDERS = 4096;
+
+    /**
+     * An order that is not settled yet.
+     *
+     * @param storage completes once a gateway has fsynced the order
+     * @param settlement completes with the first applied state that has settled it
+     */
+    public record PendingOrder(RevertOrder order, CompletableFuture<Void> storage, CompletableFuture<ControllerState> settlement) {}
+
+    private final NodeContext context;
+    private final Replica replica;
+    private final Map<Long, PendingOrder> pendingOrders = new LinkedHashMap<>();
+    private final Set<Long> proposedOrderIds = new HashSet<>();
+    private Consumer<RevertOrder> listener = order -> {};
+    private long scannedIndex;
+
+    Reverter(NodeContext context, Replica replica) {
+        this.context = context;
+        this.replica = replica;
+    }
+
+    public void setListener(Consumer<RevertOrder> orderListener) {
+        listener = orderListener;
+    }
+
+    public List<RevertOrder> listOrders() {
+        return pendingOrders.values().stream().map(PendingOrder::order).toList();
+    }
+
+    /**
+     * Sends the order for a rollback or recall. The result is empty, and nothing is sent, if that order is already
+     * settled or exceeds a limit.
+     *
+     * @throws ApiException if {@code command} is invalid as far as this replica knows
+     */
+    public Optional<PendingOrder> issueOrder(Command command) {
+        ControllerState state = replica.publishState();
+        if (replica.getLogStatus().leaderName().isEmpty()) {
+            state = applyLogTail(state, (previous, entry) -> {});
+        }
+        if (!command.getOrigin().getIdempotencyKey().isEmpty()) {
+            // An earlier order may have taken the fallback that this one relies on.
+            for (RevertOrder earlier : listOrders()) {
+                state = tryApply(state, OrderControl.createCommand(state, earlier)).orElse(state);
+            }
+        }
+        return issueOrder(state, command);
+    }
+
+    /** Accepts an order from another node, unless it is known or not authentic. */
+    public void acceptOrder(RevertOrder order) {
+        if (isKnown(order)) {
+            return;
+        }
+        if (context.isAuthentic(order)) {
+            adoptOrder(order);
+        } else {
+            LOG.warn("Ignoring a revert order for model {} that no node or operator of this cluster signed", order.getDigest());
+        }
+    }
+
+    private boolean isKnown(RevertOrder order) {
+        return pendingOrders.containsKey(order.getOrderId()) || OrderControl.isSettled(replica.getState(), order.getOrderId());
+    }
+
+    private Optional<PendingOrder> adoptOrder(RevertOrder order) {
+        if (!isKnown(order)) {
+            pendingOrders.put(order.getOrderId(), new PendingOrder(order, new CompletableFuture<>(), new CompletableFuture<>()));
+            sendOrder(order);
+            LOG.info("Reverting model {} by order {}", order.getDigest(), HexFormat.of().toHexDigits(order.getOrderId()));
+        }
+        return findOrder(order.getOrderId());
+    }
+
+    public Optional<PendingOrder> findOrder(long orderId) {
+        return Optional.ofNullable(pendingOrders.get(orderId));
+    }
+
+    void start() {
+        replica.getEventLoop().scheduleRepeating(REPEAT_PERIOD, this::repeatOrders);
+        // The first signature of a process takes far longer than the others.
+        context.environment().createWorker("controller-signature-warm-up")
+                .execute(() -> OrderSignatures.signAsNode(RevertOrder.newBuilder(), context.credentials().identity()));
+    }
+
+    void settleOrders(ControllerState state) {
+        for (PendingOrder pending : List.copyOf(pendingOrders.values())) {
+            if (OrderControl.isSettled(state, pending.order.getOrderId())) {
+                pendingOrders.remove(pending.order.getOrderId());
+                pending.settlement.complete(state);
+            }
+        }
+    }
+
+    void repeatOrders() {
+        listOrders().forEach(this::sendOrder);
+        LogStatus log = replica.getLogStatus();
+        if (log.leaderName().isEmpty() && log.appliedIndex() >= log.commitIndex() && scannedIndex != log.lastIndex()) {
+            // Without a leader, no replica may know that the last entries were committed.
+            scannedIndex = log.lastIndex();
+            applyLogTail(replica.getState(), this::resendRevert);
+        }
+    }
+
+    private void resendRevert(ControllerState state, Command entry) {
+        if (entry.hasRevertOrder()) {
+            adoptOrder(entry.getRevertOrder().toBuilder().setCommand(entry.toByteString()).build());
+        } else if (OrderControl.isRevert(entry)) {
+            issueOrder(state, entry);
+        }
+    }
+
+    private Optional<PendingOrder> issueOrder(ControllerState state, Command command) {
+        RevertOrder.Builder unsigned = OrderControl.createOrder(state, command);
+        if (pendingOrders.containsKey(unsigned.getOrderId()) || pendingOrders.size() >= MAX_ISSUED_ORDERS) {
+            return findOrder(unsigned.getOrderId());
+        }
+        RevertOrder order = OrderSignatures.signAsNode(unsigned, context.credentials().identity());
+        return order.getSerializedSize() - order.getCommand().size() > RevertOrders.MAX_ORDER_BYTES ? Optional.empty() : adoptOrder(order);
+    }
+
+    private void sendOrder(RevertOrder order) {
+        listener.accept(order);
+        if (replica.isLeader() && proposedOrderIds.add(order.getOrderId())) {
+            replica.propose(OrderControl.createCommand(replica.getState(), order))
+                    .whenComplete((state, failure) -> proposedOrderIds.remove(order.getOrderId()));
+        }
+    }
+
+    /** Returns the state after the unapplied entries, and passes each valid one to {@code visitor} with the state before it. */
+    private ControllerState applyLogTail(ControllerState applied, BiConsumer<ControllerState, Command> visitor) {
+        ControllerState state = applied;
+        try {
+            for (ByteString bytes : replica.listUnappliedCommands()) {
+                Command entry = DecisionStateMachine.parseCommand(bytes);
+                Optional<ControllerState> next = tryApply(state, entry);
+                if (next.isPresent()) {
+                    visitor.accept(state, entry);
+                    state = next.get();
+                }
+            }
+        } catch (UnreadableDataException e) {
+            LOG.warn("Ignoring the end of the decision log: {}", e.getMessage());
+        }
+        return state;
+    }
+
+    private static Optional<ControllerState> tryApply(ControllerState state, Command command) {
+        try {
+            return Optional.of(Commands.applyCommand(state, command));
+        } catch (ApiException rejection) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.koru.controller.service;
+
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.controller.state.Commands;
+import dev.koru.controller.replica.Replica;
+import dev.koru.controller.peer.NodeReplicas;
+import dev.koru.controller.peer.NodeCaller;
+import dev.koru.controller.proto.ControllerState;
+import java.util.List;
+import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.protocol.wire.ReplicaStatus;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.Map;
+/** Raises the committed feature level once every node supports a higher one. Runs on the replica's event loop. */
+public final class FeatureLevelRaiser {
+    private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
+
+    private final Replica replica;
+    private final NodeService service;
+    private final NodeCaller nodes;
+    private CompletableFuture<?> attempt = CompletableFuture.allOf();
+
+    private FeatureLevelRaiser(Replica replica, NodeService service, NodeCaller nodes) {
+        this.replica = replica;
+        this.service = service;
+        this.nodes = nodes;
+    }
+
+    /** Thread-safe. */
+    public static void start(Replica replica, NodeService service, NodeCaller nodes) {
+        replica.getEventLoop().scheduleRepeating(CHECK_PERIOD, new FeatureLevelRaiser(replica, service, nodes)::checkLevels);
+    }
+
+    private void checkLevels() {
+        if (!replica.canAppend() || !attempt.isDone()) {
+            return;
+        }
+        if (getCommittedLevel() < FeatureLevels.MIN_WRITTEN) {
+            // No node below this level can connect.
+            attempt = raiseLevel(FeatureLevels.MIN_WRITTEN);
+        } else if (getCommittedLevel() < FeatureLevels.MAX_SUPPORTED) {
+            attempt = NodeReplicas.queryNodes(nodes, replica.getState().getTopology())
+                    .thenComposeAsync(cluster -> raiseLevel(findCommonLevel(cluster)), replica.getEventLoop());
+        }
+    }
+
+    /** Returns 0 if a node is unreachable. */
+    private int findCommonLevel(List<NodeReplicas> cluster) {
+        Map<String, NodeHeartbeat> heartbeats = service.getRecentHeartbeats();
+        return cluster.stream()
+                .mapToInt(node -> node.node().getController()
+                        ? node.controller().map(ReplicaStatus::getMaxFeatureLevel).orElse(0)
+                        : heartbeats.getOrDefault(node.node().getName(), NodeHeartbeat.getDefaultInstance()).getMaxFeatureLevel())
+                .min()
+                .orElse(0);
+    }
+
+    private CompletableFuture<ControllerState> raiseLevel(int level) {
+        return level > getCommittedLevel() ? replica.propose(Commands.createUpgrade(level)) : CompletableFuture.completedFuture(replica.getState());
+    }
+
+    private int getCommittedLevel() {
+        return FeatureLevels.getCommittedLevel(replica.getState().getSettings());
+    }
+}

@@ -1,0 +1,162 @@
+package dev.koru.controller.replica;
+
+import java.util.List;
+import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.api.MutationContext;
+import dev.koru.api.access.Role;
+import dev.koru.api.rollout.RolloutState;
+import java.util.HexFormat;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.security.OrderSignatures;
+import dev.koru.api.rollout.Decision;
+import java.util.LinkedHashMap;
+import org.junit.jupiter.api.Test;
+import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.runtime.EventLoop;
+import java.util.Map;
+import dev.koru.cluster.ClusterView;
+import dev.koru.api.rollout.RollbackRequest;
+import java.util.concurrent.CompletableFuture;
+import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.api.ErrorCode;
+import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.api.rollout.DecisionKind;
+import dev.koru.api.access.TokenRequest;
+import dev.koru.protocol.wire.RevertOrder;
+import java.time.Duration;
+import dev.koru.cluster.ControllerClient;
+import dev.koru.cluster.NodeContext;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.koru.controller.testing.ApiAssertions.assertFails;
+
+class ReverterTest {
+    private final ControllerCluster cluster = ControllerCluster.createWithFleet();
+    private final RolloutStatus release = cluster.startRelease();
+    private final String leader = cluster.awaitLeader();
+    private final String follower = ControllerCluster.listOthers(leader).get(0);
+
+    @Test
+    void followerSavesARollbackWithoutAGateway() {
+        assertThat(cluster.await(cluster.requestRollback(follower)).state()).isEqualTo(RolloutState.ROLLED_BACK);
+    }
+
+    @Test
+    void equalRequestsToAllReplicasShareOneOrder() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        MutationContext context = cluster.createContext();
+
+        ControllerCluster.NAMES.stream().map(name -> requestRollback(name, context)).toList().forEach(cluster::await);
+
+        assertThat(gateway.orders).hasSize(1);
+        assertThat(cluster.listDecisions()).extracting(Decision::kind).containsOnlyOnce(DecisionKind.ROLLBACK);
+    }
+
+    @Test
+    void restartedReplicaRevertsAloneAndALaterMajoritySavesTheOrder() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        restartAlone(follower);
+
+        assertFails(ErrorCode.REVERTING, "reverting, not yet saved", () -> cluster.await(cluster.requestRollback(follower)));
+
+        gateway.assertOrderForRelease();
+        ControllerCluster.NAMES.forEach(cluster::startController);
+        cluster.awaitRelease(status -> status.state() == RolloutState.ROLLED_BACK);
+    }
+
+    @Test
+    void outcomeIsUnknownUntilAGatewayHasStoredTheOrder() {
+        restartAlone(follower);
+
+        assertFails(ErrorCode.OUTCOME_UNKNOWN, "nor a gateway", () -> cluster.await(cluster.requestRollback(follower)));
+    }
+
+    @Test
+    void restartedReplicaDeliversTheRollbackAtTheEndOfItsLog() {
+        NodeContext gatewayContext = cluster.startProcess("gateway");
+        cluster.await(cluster.requestRollback(follower));
+        cluster.getSimulation().runFor(Duration.ofMillis(50));
+        restartAlone(follower);
+
+        ScriptedGateway gateway = new ScriptedGateway(gatewayContext);
+
+        assertThat(gateway.view.fleet().getRobotNamesCount()).isEqualTo(400);
+        gateway.assertOrderForRelease();
+    }
+
+    @Test
+    void orderOfARevokedTokenIsSettledWithoutARollback() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        cluster.mutate((api, context) -> api.access().createToken(context, new TokenRequest("former", Role.OPERATOR, "1".repeat(64), null)));
+        cluster.runSeconds(1);
+        cluster.isolateController(follower);
+        cluster.mutate((api, context) -> api.access().revokeToken(context, "former"));
+
+        assertFails(ErrorCode.REVERTING, "not yet saved", () -> cluster.await(requestRollback(follower, new MutationContext("former", "key"))));
+
+        assertThat(gateway.view.revocations().getSettledOrderIdsList()).isNotEmpty().containsExactlyElementsOf(gateway.orders.keySet());
+        assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.RUNNING);
+    }
+
+    @Test
+    void orderOfAnErasedRolloutRevokesItsModel() {
+        String digest = ControllerCluster.getDigest("erased");
+        RevertOrder order = OrderSignatures.signAsOperator(RevertOrders.createSuspension(ControllerCluster.CLUSTER_ID, digest, 5, ""), ControllerCluster.AUTHORITY.operator());
+
+        cluster.getEdge().broadcast(ControllerRequest.newBuilder().setRevertOrder(order));
+        cluster.runSeconds(1);
+
+        assertThat(cluster.awaitView().assignments().getStatesList()).allMatch(desired -> desired.getRevokedDigestsList().contains(digest));
+    }
+
+    private CompletableFuture<RolloutStatus> requestRollback(String nodeName, MutationContext context) {
+        return cluster.getApi(nodeName).rollouts().rollBack(context, "release", new RollbackRequest(List.of(), null));
+    }
+
+    private void restartAlone(String nodeName) {
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).losePower());
+        cluster.startController(nodeName);
+        cluster.runSeconds(1);
+    }
+
+    /** Acknowledges each order, and repeats it to the controllers. */
+    private final class ScriptedGateway implements ControllerClient.Listener {
+        private final Map<Long, RevertOrder> orders = new LinkedHashMap<>();
+        private final ControllerClient client;
+        private ClusterView view = ClusterView.EMPTY;
+
+        ScriptedGateway() {
+            this(cluster.startProcess("gateway"));
+        }
+
+        ScriptedGateway(NodeContext context) {
+            EventLoop eventLoop = context.environment().createEventLoop("control");
+            client = new ControllerClient(context, eventLoop, this);
+            client.start();
+            eventLoop.scheduleRepeating(Duration.ofSeconds(1),
+                    () -> orders.values().forEach(order -> client.broadcast(ControllerRequest.newBuilder().setRevertOrder(order).build())));
+            cluster.runSeconds(1);
+        }
+
+        @Override
+        public void onView(ClusterView next) {
+            view = next;
+        }
+
+        @Override
+        public void onOrder(RevertOrder order) {
+            orders.put(order.getOrderId(), order);
+            client.broadcast(ControllerRequest.newBuilder().setStoredOrderId(order.getOrderId()).build());
+        }
+
+        @Override
+        public NodeHeartbeat createHeartbeat() {
+            return NodeHeartbeat.newBuilder().setConnectedRobotCount(0).build();
+        }
+
+        void assertOrderForRelease() {
+            assertThat(orders.values()).extracting(RevertOrder::getDigest, RevertOrder::getRolloutId)
+                    .containsExactly(tuple(ControllerCluster.getDigest("v2"), HexFormat.fromHexDigitsToLong(release.id())));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.koru.gateway;
+
+import java.util.function.Consumer;
+import dev.koru.cluster.ClusterView;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.security.OrderSignatures;
+import org.slf4j.LoggerFactory;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.FirstLevelOrders;
+import java.io.IOException;
+import org.slf4j.Logger;
+import dev.koru.cluster.NodeContext;
+import java.util.HashMap;
+import java.util.Map;
+import dev.koru.protocol.wire.DesiredState;
+/** Turns the suspend orders that the first release stored into revert orders. Runs on the gateway's control event loop. */
+final class OrderMigration {
+    private static final Logger LOG = LoggerFactory.getLogger(OrderMigration.class);
+    private static final String FILE_NAME = "suspend-orders.v1";
+
+    private final NodeContext context;
+    private final Map<Long, String> reasonsByRolloutId = new HashMap<>();
+
+    /** Reads the file, and therefore blocks. */
+    OrderMigration(NodeContext context) {
+        this.context = context;
+        try {
+            FirstLevelOrders.parseFrom(context.environment().getDisk().readFile(FILE_NAME).orElse(new byte[0]))
+                    .getOrdersList()
+                    .forEach(order -> reasonsByRolloutId.put(order.getRolloutId(), order.getReason()));
+        } catch (IOException e) {
+            LOG.warn("Ignoring the unreadable file {}: {}", FILE_NAME, e.toString());
+        }
+    }
+
+    /** The stored orders lack the digest, so each waits for a view that has its rollout's candidate. */
+    void convertOrders(ClusterView view, Consumer<RevertOrder> listener) {
+        for (DesiredState desired : view.assignments().getStatesList()) {
+            String reason = desired.hasCandidate() ? reasonsByRolloutId.remove(desired.getRolloutId()) : null;
+            if (reason != null) {
+                listener.accept(OrderSignatures.signAsNode(
+                        RevertOrders.createSuspension(context.clusterId(), desired.getCandidate().getDigest(), desired.getRolloutId(), reason),
+                        context.credentials().identity()));
+            }
+        }
+    }
+}

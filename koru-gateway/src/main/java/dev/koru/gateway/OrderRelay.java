@@ -1,0 +1,97 @@
+package dev.koru.gateway;
+
+import java.util.Random;
+import java.util.Collections;
+import java.util.List;
+import java.util.ArrayList;
+import dev.koru.protocol.Services;
+import dev.koru.runtime.EventLoop;
+import java.util.function.Consumer;
+import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.cluster.NodeContext;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.SuspendRequest;
+import java.time.Duration;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.security.OrderSignatures;
+import dev.koru.cluster.SuspendClient;
+/**
+ * Accepts revert orders, and repeats them to the controllers and to other gateways until they are settled. Runs on the
+ * gateway's control event loop, unless a method is marked thread-safe.
+ */
+final class OrderRelay {
+    private static final Duration RELAY_PERIOD = Duration.ofSeconds(1);
+
+    /** Every gateway passes orders on, so a few handshakes per period reach all gateways of a large cluster. */
+    private static final int PEERS_PER_PERIOD = 4;
+
+    private final NodeContext context;
+    private final EventLoop eventLoop;
+    private final ViewKeeper keeper;
+    private final Consumer<ControllerRequest> controllers;
+    private final Random random;
+
+    OrderRelay(NodeContext context, EventLoop eventLoop, ViewKeeper keeper, Consumer<ControllerRequest> controllers) {
+        this.context = context;
+        this.eventLoop = eventLoop;
+        this.keeper = keeper;
+        this.controllers = controllers;
+        random = new Random(context.environment().createRandom().nextLong());
+    }
+
+    /** Thread-safe. */
+    void start() {
+        eventLoop.scheduleRepeating(RELAY_PERIOD, () -> {
+            keeper.getView().getOrders().forEach(this::sendToControllers);
+            sendToGateways();
+        });
+    }
+
+    /** Returns whether an order from a robot or an operator may be accepted. Nodes pass on only such orders. Thread-safe. */
+    boolean isValid(RevertOrder order) {
+        return order.getSerializedSize() <= RevertOrders.MAX_ORDER_BYTES
+                && order.getCommand().isEmpty()
+                && context.isAuthentic(order);
+    }
+
+    /**
+     * Accepts an order that a robot holds. Thread-safe.
+     *
+     * @throws IllegalArgumentException if the order is not valid
+     */
+    void acceptCarriedOrder(RevertOrder order) {
+        if (!isValid(order)) {
+            throw new IllegalArgumentException("a held order is not signed by a node or the operator of this cluster");
+        }
+        eventLoop.execute(() -> acceptOrder(order));
+    }
+
+    /** Delivers {@code order} at once, and acknowledges it to the controllers once it is fsynced. */
+    void acceptOrder(RevertOrder order) {
+        if (keeper.addOrder(order)) {
+            sendToControllers(order);
+        }
+        keeper.awaitWrite().thenAccept(stored -> {
+            if (stored) {
+                controllers.accept(ControllerRequest.newBuilder().setStoredOrderId(order.getOrderId()).build());
+            }
+        });
+    }
+
+    void sendToGateways() {
+        if (keeper.getView().getOrders().isEmpty()) {
+            return;
+        }
+        SuspendRequest request = SuspendRequest.newBuilder().addAllOrders(keeper.getView().selectOrders(order -> true)).build();
+        List<String> peerNames = new ArrayList<>(context.directory().getNodeNames(node -> node.getGateway() && !node.getName().equals(context.nodeName())));
+        Collections.shuffle(peerNames, random);
+        peerNames.stream()
+                .limit(PEERS_PER_PERIOD)
+                .flatMap(name -> context.directory().findAddress(name).stream())
+                .forEach(address -> SuspendClient.send(context.environment().getNetwork(), eventLoop, Services.SUSPEND_RELAY, address, request));
+    }
+
+    private void sendToControllers(RevertOrder order) {
+        controllers.accept(ControllerRequest.newBuilder().setRevertOrder(order).build());
+    }
+}

@@ -1,0 +1,124 @@
+package dev.koru.gateway;
+
+import dev.koru.protocol.RevertOrders;
+import dev.koru.security.OrderSignatures;
+import java.util.List;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.protocol.wire.Revocations;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.wire.ControllerRequest;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.koru.security.Credentials;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.koru.protocol.wire.Hello;
+import static org.assertj.core.api.Assertions.assertThat;
+class GatewayOrderTest {
+    private static final RevertOrder ORDER = signOrder(GatewayFixture.ROLLOUT_ID, GatewayFixture.NODE_CREDENTIALS);
+
+    private final GatewayFixture fixture = new GatewayFixture();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliversAnOrderAtOnceAlthoughTheDiskHangs(boolean standby) {
+        GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder().setStandby(standby));
+        fixture.gatewayMachine.setWorkerDelay(Duration.ofHours(1));
+
+        fixture.sendFromController(ORDER.toBuilder().setCommand(ByteString.copyFromUtf8("evidence")).build());
+
+        assertThat(robot.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
+        assertThat(fixture.controllerRequests).noneMatch(ControllerRequest::hasStoredOrderId);
+    }
+
+    @Test
+    void deliversAnAcknowledgedOrderAfterAPowerLossWithoutAController() {
+        fixture.sendFromController(ORDER);
+        fixture.simulation.runUntil(() -> fixture.controllerRequests.stream().anyMatch(ControllerRequest::hasStoredOrderId), Duration.ofSeconds(1));
+
+        restartAlone();
+
+        assertThat(fixture.connectAgent("canary", Hello.newBuilder()).getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
+    }
+
+    @Test
+    void deliversASavedRollbackAfterAPowerLossWithoutAController() {
+        fixture.publishView(false);
+        fixture.runForMillis(100);
+
+        restartAlone();
+
+        Directive directive = fixture.connectRobot("canary").getLastUpdate().getDirective();
+        assertThat(directive.getStamp()).isEqualTo(GatewayFixture.createStamp(2));
+        assertThat(directive.getDesired().hasCandidate()).isFalse();
+    }
+
+    @Test
+    void admitsNoRobotFromACorruptView() {
+        fixture.gatewayMachine.getDisk().corruptFile(path -> path.contains("gateway-view"));
+
+        restartAlone();
+
+        assertThat(fixture.connectRobot("canary").getRejections()).containsExactly("the gateway has not reached a controller yet");
+    }
+
+    @Test
+    void revokesTheModelForAnAgentThatIgnoresOrders() {
+        GatewayFixture.Robot robot = fixture.connectRobot("canary");
+
+        fixture.sendFromController(ORDER);
+
+        Directive directive = robot.getLastUpdate().getDirective();
+        assertThat(directive.getStamp()).isEqualTo(GatewayFixture.createStamp(1));
+        assertThat(directive.getDesired().hasCandidate()).isFalse();
+        assertThat(directive.getDesired().getRevokedDigestsList()).containsExactly(GatewayFixture.CANDIDATE);
+    }
+
+    @Test
+    void grantsTheModelOfALaterRollout() {
+        GatewayFixture.Robot robot = fixture.connectRobot("canary");
+        robot.sendEverySecond(1, 1);
+
+        fixture.sendFromController(signOrder(GatewayFixture.ROLLOUT_ID - 1, GatewayFixture.NODE_CREDENTIALS));
+        robot.requestGrant();
+
+        assertThat(robot.messages).anyMatch(message -> message.getGrant().getDirective().getDesired().hasCandidate());
+    }
+
+    @Test
+    void passesAHeldOrderToTheControllersAndReportsItsSettlement() {
+        GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder().addHeldOrders(ORDER));
+        fixture.runForMillis(50);
+        assertThat(fixture.controllerRequests).extracting(ControllerRequest::getRevertOrder).contains(ORDER);
+        assertThat(robot.getLastUpdate().getSettledOrderIdsList()).isEmpty();
+
+        fixture.publishUpdate(ViewUpdate.newBuilder().setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
+        fixture.runForMillis(50);
+
+        assertThat(robot.getLastUpdate().getRevertOrdersList()).isEmpty();
+        assertThat(robot.getLastUpdate().getSettledOrderIdsList()).containsExactly(ORDER.getOrderId());
+    }
+
+    @Test
+    void rejectsARobotWhoseOrderHasARobotsSignature() {
+        RevertOrder order = signOrder(GatewayFixture.ROLLOUT_ID, GatewayFixture.AUTHORITY.issueRobotCredentials("control"));
+
+        GatewayFixture.Robot robot = fixture.connectAgent("control", Hello.newBuilder().addHeldOrders(order));
+        fixture.runForMillis(2000);
+
+        assertThat(robot.getRejections()).singleElement().asString().contains("not signed by a node");
+        assertThat(fixture.controllerRequests).noneMatch(ControllerRequest::hasRevertOrder);
+    }
+
+    private void restartAlone() {
+        fixture.simulation.getNetwork().partition(List.of("gateway"), List.of("server"));
+        fixture.gatewayMachine.losePower();
+        fixture.restartGateway();
+    }
+
+    private static RevertOrder signOrder(long rolloutId, Credentials issuer) {
+        return OrderSignatures.signAsNode(RevertOrders.createSuspension("cluster", GatewayFixture.CANDIDATE, rolloutId, ""), issuer.identity());
+    }
+}

@@ -1,0 +1,73 @@
+package dev.koru.gateway;
+
+import java.util.List;
+import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.protocol.wire.Hello;
+import java.util.stream.IntStream;
+import dev.koru.protocol.wire.SequenceRange;
+import org.junit.jupiter.api.Test;
+import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.protocol.wire.Acknowledgement;
+import java.util.Collections;
+import dev.koru.protocol.wire.FleetChange;
+import static org.assertj.core.api.Assertions.assertThat;
+class GatewayPacketTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder());
+
+    @Test
+    void acknowledgesOnlyOnRequest() {
+        robot.sendEverySecond(1, 2);
+        assertThat(robot.getAcknowledgements()).isEmpty();
+
+        robot.sendFrame(GatewayFixture.Robot.createFrame(3).setAcknowledgementRequested(true));
+        fixture.runForMillis(50);
+
+        assertThat(robot.getAcknowledgements()).extracting(Acknowledgement::getSummarySequence).containsExactly(2L);
+    }
+
+    @Test
+    void demotedSessionStoresNothingUntilItIsActiveAgain() {
+        robot.sendHello(Hello.newBuilder().setStandby(true));
+        robot.sendEverySecond(1, 1);
+        robot.sendHello(Hello.newBuilder());
+        robot.sendEverySecond(2, 2);
+        fixture.runForMillis(2000);
+
+        assertThat(robot.getAcknowledgements()).flatMap(Acknowledgement::getRangesList).extracting(SequenceRange::getFirstSequence).containsExactly(2L);
+    }
+
+    @Test
+    void sendsTheAddressesOnlyToARobotThatLacksThem() {
+        ClusterAddresses addresses = robot.getLastUpdate().getAddresses();
+        assertThat(addresses.getGatewaysList()).extracting(ClusterAddresses.Address::getHost).containsExactly("gateway");
+
+        GatewayFixture.Robot other = fixture.connectAgent("control", Hello.newBuilder().setAddressListId(addresses.getListId()));
+
+        assertThat(other.getLastUpdate().hasAddresses()).isFalse();
+    }
+
+    @Test
+    void pacesTheStartOfAStageButNotItsRollback() {
+        fixture.publishView(false);
+        List<String> names = IntStream.range(0, 1100).mapToObj(index -> "robot-" + index).toList();
+        fixture.publishUpdate(ViewUpdate.newBuilder().setFleetChange(FleetChange.newBuilder()
+                .setAdditions(FleetTable.newBuilder().addAllRobotNames(names).addAllRobotCohortIds(Collections.nCopies(names.size(), 0)))));
+        List<GatewayFixture.Robot> robots = names.stream().map(fixture::connectStandby).toList();
+
+        fixture.publishAssignments(true);
+        assertThat(robots).anyMatch(GatewayPacketTest::hasCandidate).anyMatch(other -> !hasCandidate(other));
+        robots.forEach(other -> other.sendFrame(ReportFrame.newBuilder().setLeaseNonce(1)));
+        fixture.runForMillis(50);
+        assertThat(robots).allMatch(GatewayPacketTest::hasCandidate);
+
+        fixture.publishAssignments(false);
+        assertThat(robots).noneMatch(GatewayPacketTest::hasCandidate);
+    }
+
+    private static boolean hasCandidate(GatewayFixture.Robot robot) {
+        return robot.getLastUpdate().getDirective().getDesired().hasCandidate();
+    }
+}
