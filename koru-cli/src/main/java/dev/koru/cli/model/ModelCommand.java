@@ -1,5 +1,6 @@
 package dev.koru.cli.model;
 
+import dev.koru.cli.common.UnsavedRevert;
 import dev.koru.api.ActionRequest;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
@@ -227,10 +228,8 @@ public final class ModelCommand {
 
         @Override
         protected void execute(KoruClient client) {
-            output.printResult(
-                    client.call(
-                            ModelEndpoints.RECALL_MODEL.forName(model), new RecallRequest(reason.getText(), confirm)),
-                    recalled -> "Recalled model " + recalled.name());
+            UnsavedRevert.sendRequest(() -> client.call(ModelEndpoints.RECALL_MODEL.forName(model), new RecallRequest(reason.getText(), confirm)), unsaved -> output.printResult(unsaved, UnsavedRevert::message))
+.ifPresent(info -> output.printResult(info, recalled -> "Recalled model " + recalled.name()));
         }
     }
 }

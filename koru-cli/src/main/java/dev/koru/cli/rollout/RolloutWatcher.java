@@ -1,5 +1,8 @@
 package dev.koru.cli.rollout;
 
+import dev.koru.api.endpoint.ClusterEndpoints;
+import java.util.function.Supplier;
+import java.util.Optional;
 import dev.koru.api.ApiException;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RolloutState;
@@ -23,7 +26,8 @@ final class RolloutWatcher {
     @Nullable
     Long timeoutSeconds;
 
-    private String lastLine = "";
+    private final long startNanos = System.nanoTime();
+private String lastLine = "";
 
     enum Goal {
         /** The model is promoted, or it is rolled back and every robot has reverted. */
@@ -45,34 +49,53 @@ final class RolloutWatcher {
 
     /** Prints each change and the final status, and returns the exit code. */
     int watchRollout(KoruClient client, String rollout, Goal goal, OutputOptions output) throws InterruptedException {
-        long startNanos = System.nanoTime();
+        
         RolloutReport report = RolloutReport.fetch(client, rollout);
         printIfChanged(RolloutText.formatProgressLine(report), output);
         while (!goal.isReached(report)
-                && (timeoutSeconds == null
-                        || System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(timeoutSeconds))) {
+                && hasTimeLeft()) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
-            try {
-                report = RolloutReport.fetch(client.withRetryTimeout(Duration.ZERO), rollout);
-                printIfChanged(RolloutText.formatProgressLine(report), output);
-            } catch (ApiException e) {
-                if (!e.code().isRetryable()) {
-                    throw e;
-                }
-                printIfChanged("waiting for the controllers: " + e.getMessage(), output);
-            }
+            Optional<RolloutReport> fetched = tryFetch(() -> RolloutReport.fetch(client.withRetryTimeout(Duration.ZERO), rollout), output);
+fetched.ifPresent(current -> printIfChanged(RolloutText.formatProgressLine(current), output));
+report = fetched.orElse(report);
         }
         output.printResult(report, RolloutText::formatReport);
         if (!goal.isReached(report)) {
-            output.printProgress("error: timed out after " + timeoutSeconds + " s");
-            return ExitCodes.WAIT_TIMEOUT;
+            printTimeout(output);
+return ExitCodes.WAIT_TIMEOUT;
         }
         return (goal == Goal.REVERTED || report.status().state() == RolloutState.PROMOTED)
                 ? ExitCodes.SUCCESS
                 : ExitCodes.ROLLED_BACK;
     }
 
-    private void printIfChanged(String line, OutputOptions output) {
+    /** Returns false if the timeout passes before the controllers have a majority. */
+boolean awaitMajority(KoruClient client, OutputOptions output) throws InterruptedException {
+while (hasTimeLeft()) {
+Thread.sleep(POLL_INTERVAL_MILLIS);
+if (tryFetch(() -> client.withRetryTimeout(Duration.ZERO).call(ClusterEndpoints.GET_SETTINGS), output).isPresent()) { return true; }
+}
+printTimeout(output);
+return false;
+}
+
+private <R> Optional<R> tryFetch(Supplier<R> request, OutputOptions output) {
+try { return Optional.of(request.get()); } catch (ApiException e) {
+if (!e.code().isRetryable()) { throw e; }
+printIfChanged("waiting for the controllers: " + e.getMessage(), output);
+return Optional.empty();
+}
+}
+
+private boolean hasTimeLeft() {
+return timeoutSeconds == null || System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(timeoutSeconds);
+}
+
+private void printTimeout(OutputOptions output) {
+output.printProgress("error: timed out after " + timeoutSeconds + " s");
+}
+
+private void printIfChanged(String line, OutputOptions output) {
         if (!line.equals(lastLine)) {
             lastLine = line;
             output.printProgress(TextFormats.formatValue(Instant.now()) + "  " + line);

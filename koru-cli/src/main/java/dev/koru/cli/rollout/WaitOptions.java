@@ -15,10 +15,14 @@ final class WaitOptions {
     @Mixin
     RolloutWatcher watcher;
 
-    /** Prints {@code status}, or with {@code --wait} the final status, and returns the exit code. */
+    boolean isEnabled() {
+return enabled || watcher.hasTimeout();
+}
+
+/** Prints {@code status}, or with {@code --wait} the final status, and returns the exit code. */
     int reportRollout(KoruClient client, RolloutStatus status, RolloutWatcher.Goal goal, OutputOptions output)
             throws InterruptedException {
-        if (enabled || watcher.hasTimeout()) {
+        if (isEnabled()) {
             return watcher.watchRollout(client, status.id(), goal, output);
         }
         output.printResult(status, RolloutText::formatStatus);
