@@ -70,12 +70,12 @@ public final class Controller {
                 bootstrap.topology(),
                 TokenSecrets.computeDigest(bootstrap.adminToken()),
                 bootstrap.time());
-        formatGroup(nodeDisk, nodeName, listControllers(state), state);
+format(nodeDisk, nodeName, state);
     }
 
     /**
      * Makes this node the only voter of a new generation that continues from {@code backup}. Call it on one controller;
-     * the others discard their logs and rejoin. See {@link Generations#createRecoveredState} for the effect on robots.
+     * the others halt until an operator lets them rejoin. See {@link Generations#createRecoveredState} for the effect on robots.
      *
      * @throws IllegalArgumentException if the node is not a controller in the backup
      */
@@ -86,6 +86,15 @@ public final class Controller {
                     "node " + nodeName + " is not one of the controllers " + listControllers(survivor));
         }
         formatGroup(nodeDisk, nodeName, List.of(nodeName), Generations.createRecoveredState(survivor, time));
+    }
+
+    /** Creates a replica that starts from {@code state}. Call it with the same state on each of that state's controllers. */
+    public static void format(Disk nodeDisk, String nodeName, ControllerState state) throws IOException {
+        formatGroup(nodeDisk, nodeName, listControllers(state), state);
+    }
+
+    public static ModelStore openModelStore(Disk nodeDisk) throws IOException {
+        return ModelStore.open(nodeDisk.openDirectory(MODEL_DIRECTORY_NAME));
     }
 
     /** Like {@link #restore}, from this node's own log. That state is first written to a backup file in {@code nodeDisk}. */
@@ -103,12 +112,12 @@ public final class Controller {
         Environment environment = context.environment();
         EventLoop replicaLoop = environment.createEventLoop("controller");
         EventLoop peerLoop = environment.createEventLoop("controller-peers");
-        ModelStore modelStore = ModelStore.open(environment.getDisk().openDirectory(MODEL_DIRECTORY_NAME));
+        ModelStore modelStore = openModelStore(environment.getDisk());
 
         Replica replica = new Replica(context, replicaLoop);
         PartitionTracker tracker = new PartitionTracker(replicaLoop);
         GateRunner gateRunner = new GateRunner(environment, replica, tracker);
-        NodeCaller nodes = new NodeCaller(context, peerLoop);
+        NodeCaller nodes = new NodeCaller(environment.getNetwork(), context.directory(), peerLoop);
 NodeService service = new NodeService(context, replica, gateRunner, nodes);
 replica.getReverter().setListener(service::sendOrder);
         // The view is published first, so that nothing else delays a committed rollback.
@@ -155,7 +164,7 @@ FeatureLevelRaiser.start(replica, service, nodes);
                         new ReportService(requests, partitions, options.maxHeapBytes()),
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),
-                        new ClusterService(context, requests, observer, nodes, partitions, modelCopies),
+                        new ClusterService(context, requests, observer, nodes, partitions, modelCopies, modelStore),
                         new AccessService(requests, tokenCache, context.trustRoots(), options.robotAuthority()),
                         new WebhookService(requests)));
     }

@@ -43,6 +43,7 @@ final class OrderRelay {
     void start() {
         eventLoop.scheduleRepeating(RELAY_PERIOD, () -> {
             keeper.getView().getOrders().forEach(this::sendToControllers);
+keeper.findSupersededView().ifPresent(view -> controllers.accept(ControllerRequest.newBuilder().setSupersededView(view).build()));
             sendToGateways();
         });
     }

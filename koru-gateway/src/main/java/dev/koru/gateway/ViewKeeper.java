@@ -1,5 +1,7 @@
 package dev.koru.gateway;
 
+import java.util.Optional;
+import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.RevertOrder;
 import org.slf4j.Logger;
 import dev.koru.runtime.Environment;
@@ -49,7 +51,19 @@ store = new ViewStore(environment.getDisk());
         return view;
     }
 
+    /** Returns the revocations that a restore may have lost. */
+    Optional<ViewUpdate> findSupersededView() {
+        return Optional.of(supersededView).filter(ViewUpdate::hasStamp);
+    }
+
     void applyView(ClusterView next) {
+        ClusterView previous = view.getClusterView();
+        if (next.stamp().getGeneration() != previous.stamp().getGeneration() && !supersededView.hasStamp()) {
+            supersededView = ViewUpdate.newBuilder().setStamp(previous.stamp()).setAssignments(previous.assignments()).setRevocations(previous.revocations()).build();
+        }
+        if (!Stamps.isOlder(next.revocations().getRecoveredStamp(), supersededView.getStamp())) {
+            supersededView = ViewUpdate.getDefaultInstance();
+        }
         replaceView(view.update(next, view.getOrders()));
     }
 

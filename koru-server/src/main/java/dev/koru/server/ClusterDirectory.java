@@ -51,14 +51,10 @@ public record ClusterDirectory(Path root) {
     /** Creates the credentials and formats every node. Refuses a directory that has any content. */
     public static ClusterDirectory create(Path root, ClusterSpec spec, List<String> certificateNames)
             throws IOException {
-        Validation.require(
-                LocalDisk.open(root).listNames().isEmpty(), root + " is not empty; a cluster is formatted only once");
-        ClusterDirectory directory = new ClusterDirectory(root);
         Description description = new Description(UUID.randomUUID().toString(), spec, certificateNames);
         String adminToken = TokenSecrets.generateSecret();
         Instant time = Instant.now();
-        ClusterAuthority.create().save(root);
-        SecretFiles.write(root.resolve(TOKEN_FILE_NAME), adminToken + "\n");
+        ClusterDirectory directory = createKeys(root, ClusterAuthority.create(), adminToken);
         for (NodeSpec node : spec.nodes()) {
             NodeDirectoryLayout layout = directory.writeNode(description, node);
             Node.format(LocalDisk.open(layout.getDataDirectory()), layout.readConfig(), adminToken, time);
@@ -67,8 +63,27 @@ public record ClusterDirectory(Path root) {
         return directory;
     }
 
-    public boolean exists() {
-        return Files.exists(root.resolve(DESCRIPTION_FILE_NAME));
+    /** Creates a directory with keys and no nodes. Refuses a directory that has any content. */
+    public static ClusterDirectory createKeys(Path root, ClusterAuthority authority, String adminToken) throws IOException {
+        Validation.require(LocalDisk.open(root).listNames().isEmpty(), root + " is not empty; a cluster is formatted only once");
+        authority.save(root);
+        ClusterDirectory directory = new ClusterDirectory(root);
+        directory.writeAdminToken(adminToken);
+        return directory;
+    }
+
+    /** Returns the file that the client profile names. */
+    public Path writeAdminToken(String secret) throws IOException {
+        Path file = root.resolve(TOKEN_FILE_NAME);
+        SecretFiles.write(file, secret + "\n");
+        return file;
+    }
+
+    public Path getNodesDirectory() {
+        return root.resolve("nodes");
+    }
+
+    public boolean exists() throws IOException { return LocalDisk.pathExists(root.resolve(DESCRIPTION_FILE_NAME));
     }
 
     public Description readDescription() throws IOException {
@@ -77,12 +92,12 @@ public record ClusterDirectory(Path root) {
     }
 
     public NodeDirectoryLayout getNodeLayout(String nodeName) {
-        return new NodeDirectoryLayout(root.resolve("nodes").resolve(nodeName));
+        return new NodeDirectoryLayout(getNodesDirectory().resolve(nodeName));
     }
 
     /** Lists the node directories that are present, including those of removed nodes. */
     public List<NodeDirectoryLayout> listNodeLayouts() throws IOException {
-        try (Stream<Path> paths = Files.list(root.resolve("nodes"))) {
+        try (Stream<Path> paths = Files.list(getNodesDirectory())) {
             return paths.filter(Files::isDirectory)
                     .map(NodeDirectoryLayout::new)
                     .toList();
@@ -115,7 +130,7 @@ public record ClusterDirectory(Path root) {
                             !(other.name().equals(replacedName) && ClusterSpec.hasOverlappingPorts(other, node)));
             ClusterSpec extended =
                     spec.withNodes(Stream.concat(otherNodes, Stream.of(node)).toList());
-            Validation.require(!Files.exists(layout.root()), layout.root() + " already exists; use another node name");
+            Validation.require(!LocalDisk.pathExists(layout.root()), layout.root() + " already exists; use another node name");
             writeNode(description, node);
             writeDescription(description.withCluster(extended));
         }
@@ -124,7 +139,7 @@ public record ClusterDirectory(Path root) {
         } catch (ApiException e) {
             if (isNew && e.code().isRefusal()) {
                 writeDescription(description);
-                LocalDisk.open(root.resolve("nodes")).delete(node.name());
+                LocalDisk.open(getNodesDirectory()).delete(node.name());
             }
             throw e;
         }
@@ -168,7 +183,8 @@ public record ClusterDirectory(Path root) {
                         node.roles().contains(NodeRole.CONTROLLER));
     }
 
-    private NodeDirectoryLayout writeNode(Description description, NodeSpec node) throws IOException {
+    /** Writes the credentials and the configuration of a node. */
+public NodeDirectoryLayout writeNode(Description description, NodeSpec node) throws IOException {
         NodeDirectoryLayout layout = getNodeLayout(node.name());
         writeCredentials(description, node);
         layout.writeConfig(NodeConfig.create(description.clusterId(), node, description.cluster()));
@@ -176,7 +192,7 @@ public record ClusterDirectory(Path root) {
     }
 
     /** Replaces the list of nodes and the endpoints of the client profile. */
-    private void writeDescription(Description description) throws IOException {
+    public void writeDescription(Description description) throws IOException {
         new ClientProfile(
                         description.cluster().listNodes(NodeRole.CONTROLLER).stream()
                                 .map(NodeSpec::toUrl)

@@ -40,6 +40,7 @@ public final class Node {
                 config.node().name(),
                 TopologyCache.openDirectory(environment, config), credentials);
         this.registry = registry;
+config.checkAddress(context.directory().getTopology());
     }
 
     /** Formats the disk of one of a cluster's initial nodes. {@code time} must be the same for all of them. */

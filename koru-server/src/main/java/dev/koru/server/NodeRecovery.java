@@ -1,5 +1,10 @@
 package dev.koru.server;
 
+import dev.koru.controller.state.StateCodec;
+import dev.koru.server.backup.ClusterBackup;
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import dev.koru.server.config.NodeConfig;
 import dev.koru.api.Validation;
 import dev.koru.controller.Controller;
 import dev.koru.ingest.IngestNode;
@@ -12,21 +17,26 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 
-/** Recovery operations on the disk of a stopped node. Each starts a new generation, which the other nodes then join. */
+/** Recovery operations on the disk of a stopped node. Each starts a new generation, which supersedes the other nodes' logs. */
 public final class NodeRecovery implements Closeable {
-    private final String nodeName;
+    private final NodeConfig config;
+private final String nodeName;
     private final LocalDisk disk;
     private final Closeable lock;
 
     /** Locks the data directory, and so fails while the node runs. */
     public NodeRecovery(NodeDirectoryLayout layout) throws IOException {
-        nodeName = layout.readConfig().node().name();
+        config = layout.readConfig();
+nodeName = config.node().name();
         disk = LocalDisk.open(layout.getDataDirectory());
         lock = disk.lock();
     }
 
-    public void restoreController(InputStream backup) throws IOException {
-        Controller.restore(disk, nodeName, backup, Instant.now());
+    public void restoreController(Path backupFile) throws IOException {
+        ClusterBackup backup = ClusterBackup.open(backupFile, config.clusterId());
+        config.checkAddress(backup.state().getTopology());
+        backup.copyModels(disk);
+        Controller.restore(disk, nodeName, new ByteArrayInputStream(StateCodec.encodeState(backup.state())), Instant.now());
     }
 
     public void recoverController() throws IOException {

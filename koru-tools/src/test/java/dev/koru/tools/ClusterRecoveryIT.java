@@ -1,5 +1,8 @@
 package dev.koru.tools;
 
+import dev.koru.api.json.Yaml;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.server.ClusterDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.client.KoruClient;
@@ -51,9 +54,8 @@ class ClusterRecoveryIT {
 
     @Test
     void restoreKeepsRolloutRolledBackAlthoughTheBackupShowsItRunning() throws Exception {
-        String backupFile = directory.resolve("backup.bin").toString();
-        runCommand("cluster", "backup", backupFile);
-        runCommand("rollout", "rollback", "release");
+        String backupFile = createBackup();
+runCommand("rollout", "rollback", "release");
         cluster.stop();
 
         runOnFirstNode("cluster", "restore", backupFile);
@@ -65,7 +67,68 @@ class ClusterRecoveryIT {
     }
 
     @Test
-    void lastSurvivorRecoversAndItsReplacedPeersOutliveIt() throws Exception {
+    void restoreRecoversTheRevocationsThatGatewaysHave() throws Exception {
+        runCommand("token", "create", "former", "--role=viewer", "--secret-file=" + directory.resolve("former.token"));
+        String backupFile = createBackup();
+        runCommand("model", "recall", "v2");
+        runCommand("token", "revoke", "former");
+        nodes.get(0).kill();
+
+        runOnFirstNode("cluster", "restore", backupFile);
+        nodes.get(0).start();
+
+        assertThat(Polling.pollUntil(() -> runCommand("audit").parseJson().findValuesAsText("action"),
+                actions -> actions.contains("cluster.recover_revocations"), Duration.ofMillis(250), CONVERGENCE_TIMEOUT))
+                .contains("cluster.recover_revocations").doesNotContain("model.recall");
+        assertThat(runCommand("model", "list").parseJson().findValuesAsText("recalled")).containsExactly("false", "true");
+        assertThat(runCommand("token", "list").parseJson().findValuesAsText("revoked")).containsExactly("false", "true");
+    }
+
+    @Test
+    void backupAndKeysRebuildTheClusterAtOtherAddresses() throws Exception {
+        String backupFile = createBackup();
+        Path nodesFile = directory.resolve("nodes.yaml");
+        Yaml.write(nodesFile, new ClusterSpec(ClusterSpec.createLocal(3, 0).nodes(), null));
+        cluster.stop();
+        LocalDisk.open(cluster.directory().root()).delete("nodes");
+        Files.delete(cluster.directory().root().resolve("admin.token"));
+        String clusterOption = "--cluster-directory=" + cluster.directory().root();
+
+        CommandResult.run("cluster", "rebuild", backupFile, nodesFile.toString(), clusterOption).expectExitCode(0);
+        for (LocalNode node : cluster.listNodes()) {
+            node.start();
+        }
+        Polling.pollUntil(() -> CommandResult.run("cluster", "reset-admin-token", clusterOption),
+                result -> result.exitCode() != 6, Duration.ofMillis(250), CONVERGENCE_TIMEOUT).expectExitCode(0);
+
+        // A lost decision may have promoted v2. The status would warn if no controller had its file.
+        runCommand("model", "baseline", "v2");
+        awaitHealthyCluster();
+    }
+
+    @Test
+    void drillsChangeNothingInTheLiveCluster() throws Exception {
+        String backupFile = createBackup();
+        runCommand("rollout", "pause", "release");
+        LocalCluster drill = new LocalCluster(new ClusterDirectory(directory.resolve("drill")));
+
+        CommandResult.run("cluster", "drill", backupFile, drill.directory().root().toString(), "--cluster-directory=" + cluster.directory().root()).expectExitCode(0);
+        try {
+            drill.start();
+            assertThat(CommandResult.run("model", "list", "--json", "--cluster-directory=" + drill.directory().root()).parseJson().findValuesAsText("name")).containsExactly("v1", "v2");
+        } finally {
+            drill.stop();
+        }
+        assertRestoreFails(backupFile, drill.listNodes().get(0).layout().root(), "is a backup of cluster");
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        Files.writeString(copy.resolve("node.yaml"), Files.readString(nodes.get(0).layout().root().resolve("node.yaml")).replace("127.0.0.1", "127.0.0.2"));
+        assertRestoreFails(backupFile, copy, "koru cluster drill");
+
+        awaitHealthyCluster();
+        assertThat(runCommand("rollout", "history", "release").parseJson().findValuesAsText("kind")).containsExactly("start", "pause");
+    }
+
+    @Test void lastSurvivorRecoversAndItsReplacedPeersOutliveIt() throws Exception {
         List<Integer> basePorts = ClusterSpec.createLocal(2, 0).nodes().stream()
                 .map(NodeSpec::basePort)
                 .toList();
@@ -117,6 +180,16 @@ class ClusterRecoveryIT {
                         .parseJson()
                         .findValuesAsText("state"))
                 .containsExactly("running");
+    }
+
+    private String createBackup() {
+        String backupFile = directory.resolve("backup.bin").toString();
+        runCommand("cluster", "backup", backupFile);
+        return backupFile;
+    }
+
+    private static void assertRestoreFails(String backupFile, Path nodeDirectory, String expectedMessage) {
+        assertThat(CommandResult.run("cluster", "restore", backupFile, "--node-directory=" + nodeDirectory).expectExitCode(2).errors()).contains(expectedMessage);
     }
 
     private void awaitHealthyCluster() throws Exception {

@@ -1,5 +1,6 @@
 package dev.koru.api.endpoint;
 
+import dev.koru.api.cluster.BackupFileQuery;
 import static dev.koru.api.access.Role.ADMIN;
 import static dev.koru.api.access.Role.VIEWER;
 import static dev.koru.api.endpoint.Endpoint.Kind.ACTION;
@@ -53,7 +54,8 @@ public final class ClusterEndpoints {
     public static final Endpoint<Settings, Settings> CHANGE_SETTINGS =
             Endpoint.of(ACTION, "/settings", ADMIN, Settings.class, Settings.class, "Change cluster settings");
     public static final Endpoint<NoParameters, byte[]> CREATE_BACKUP =
-            Endpoint.of(SLOW_READ, "/backup", Role.BACKUP, NoParameters.class, byte[].class, "Download a backup");
+            Endpoint.of(SLOW_READ, "/backup", Role.BACKUP, NoParameters.class, byte[].class, "Download the controller state");
+public static final Endpoint<BackupFileQuery, byte[]> READ_BACKUP_FILE = Endpoint.of(READ, "/backup/file", Role.BACKUP, BackupFileQuery.class, byte[].class, "Download a page of a model file");
 
     private ClusterEndpoints() {}
 }

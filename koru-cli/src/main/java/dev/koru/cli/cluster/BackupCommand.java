@@ -1,5 +1,6 @@
 package dev.koru.cli.cluster;
 
+import dev.koru.server.backup.ClusterBackup;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.cli.common.ApiCommand;
@@ -10,7 +11,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "backup", description = "Save the controller state: inventory, decisions, tokens and audit log.")
+@Command(name = "backup", description = "Save the inventory, decisions, tokens, audit log and model files.")
 final class BackupCommand extends ApiCommand {
     @Parameters(paramLabel = "FILE", description = "File to create.")
     Path file;
@@ -19,7 +20,7 @@ final class BackupCommand extends ApiCommand {
 
     @Override
     protected void execute(KoruClient client) throws IOException {
-        OutputFiles.createFile(file, stream -> stream.write(client.call(ClusterEndpoints.CREATE_BACKUP)));
+        OutputFiles.createFile(file, stream -> ClusterBackup.write(client, stream));
         output.printResult(
                 new BackupResult(file.toString(), Files.size(file)),
                 result -> "Saved " + result.sizeBytes() + " bytes to " + result.file());

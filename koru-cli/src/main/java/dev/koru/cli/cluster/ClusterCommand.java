@@ -14,7 +14,6 @@ import picocli.CommandLine.Command;
             SettingsCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
-            RecoverCommand.class,
-            ReissueCertificatesCommand.class,
+            RebuildCommand.class, DrillCommand.class, RecoverCommand.class, ResetAdminTokenCommand.class, ReissueCertificatesCommand.class,
         })
 public final class ClusterCommand {}

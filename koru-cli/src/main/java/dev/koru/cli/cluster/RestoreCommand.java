@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restore",
         description =
-                "Replace the controller state of this stopped node with a backup. Run it on one controller; the others follow.")
+                "Replace the controller state of this stopped node with a backup. Run it on one controller.")
 final class RestoreCommand implements Callable<Integer> {
     record Result(String backupFile) {}
 
@@ -32,13 +32,13 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (InputStream backup = Files.newInputStream(file);
+        try (
                 NodeRecovery recovery = new NodeRecovery(nodeDirectory.getLayout())) {
-            recovery.restoreController(backup);
+            recovery.restoreController(file);
         }
         output.printResult(
                 new Result(file.toString()),
-                result -> "Restored " + file + ". Start the nodes.\n" + RecoverCommand.CONTROLLER_NOTICE);
+                result -> "Restored " + file + ". Start the nodes, and for each other controller run: koru node rejoin NAME --yes\n" + RecoverCommand.CONTROLLER_NOTICE);
         return ExitCodes.SUCCESS;
     }
 }

@@ -37,6 +37,16 @@ class RaftNodeTest {
     private long pollRound;
 
     @Test
+    void onlyAResponseFromALaterGenerationSupersedesTheLog() {
+        runTicks(Ticks.MAX_ELECTION);
+        RaftMessage.Builder fromRestoredCopy = RaftMessage.newBuilder().setSender(A).setRecipient(B).setGeneration(2);
+
+        assertThat(node.isSupersededBy(fromRestoredCopy.build())).isFalse();
+        assertThat(node.onMessage(fromRestoredCopy.setTerm(9).build())).isFalse();
+        assertThat(node.isSupersededBy(fromRestoredCopy.setRecipientBootId(nodeBootId).build())).isTrue();
+    }
+
+    @Test
     void acknowledgesEntriesOnlyAfterSync() {
         deliverAppend(A, 2, TERM_2_ENTRY);
         assertThat(drainMessages()).isEmpty();

@@ -1,5 +1,13 @@
 package dev.koru.controller.api;
 
+import dev.koru.api.cluster.BackupFileQuery;
+import dev.koru.transfer.ModelStore;
+import java.io.IOException;
+import com.google.protobuf.ByteString;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.cluster.ClusterStatus;
@@ -36,12 +44,15 @@ public final class ClusterService implements ClusterApi {
 
     private static final Duration PARTITION_STATUS_TIMEOUT = Duration.ofSeconds(2);
 
-    private final NodeContext nodeContext;
+    private static final int FILE_PAGE_BYTES = 4 << 20;
+
+private final NodeContext nodeContext;
     private final RequestExecutor requests;
     private final Supplier<LocalObservation> observer;
     private final NodeCaller nodes;
     private final PartitionCaller partitions;
     private final ModelCopies modelCopies;
+private final ModelStore modelStore;
 
     /** {@code observer} runs on the replica's event loop. */
     public ClusterService(
@@ -50,7 +61,8 @@ public final class ClusterService implements ClusterApi {
             Supplier<LocalObservation> observer,
             NodeCaller nodes,
             PartitionCaller partitions,
-            ModelCopies modelCopies) {
+            ModelCopies modelCopies, ModelStore modelStore) {
+this.modelStore = modelStore;
         this.nodeContext = nodeContext;
         this.requests = requests;
         this.observer = observer;
@@ -128,6 +140,23 @@ public final class ClusterService implements ClusterApi {
     @Override
     public CompletableFuture<byte[]> createBackup() {
         return requests.readState().thenApplyAsync(StateCodec::encodeState, requests.getBulkWorker());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readBackupFile(BackupFileQuery query) {
+        return CompletableFuture.supplyAsync(() -> {
+            try {
+                ByteString page = ByteString.EMPTY;
+                ByteString chunk;
+                do {
+                    chunk = modelStore.readChunk(query.digest(), query.offset() + page.size());
+                    page = page.concat(chunk);
+                } while (!chunk.isEmpty() && page.size() < FILE_PAGE_BYTES);
+                return page.toByteArray();
+            } catch (IOException e) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "node " + nodeContext.nodeName() + " cannot read the file: " + e.getMessage());
+            }
+        }, requests.getBulkWorker());
     }
 
     /** The heartbeats are read before the logs, so a current log is never behind them. */

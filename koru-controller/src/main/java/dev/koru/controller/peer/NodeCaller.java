@@ -1,5 +1,7 @@
 package dev.koru.controller.peer;
 
+import dev.koru.runtime.AddressResolver;
+import dev.koru.runtime.Network;
 import com.google.protobuf.MessageLite;
 import dev.koru.cluster.NodeContext;
 import dev.koru.runtime.Connection;
@@ -18,11 +20,13 @@ import java.util.concurrent.CompletableFuture;
 public final class NodeCaller {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
 
-    private final NodeContext context;
+    private final Network network;
+private final AddressResolver addresses;
     private final EventLoop eventLoop;
 
-    public NodeCaller(NodeContext context, EventLoop eventLoop) {
-        this.context = context;
+    public NodeCaller(Network network, AddressResolver addresses, EventLoop eventLoop) {
+        this.network = network;
+this.addresses = addresses;
         this.eventLoop = eventLoop;
     }
 
@@ -32,7 +36,7 @@ public final class NodeCaller {
      */
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<List<R>> sendRequests(
             String nodeName, Service<Q, R> service, List<Q> requests) {
-        Optional<NodeAddress> address = context.directory().findAddress(nodeName);
+        Optional<NodeAddress> address = addresses.findAddress(nodeName);
         if (address.isEmpty() || requests.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
@@ -48,7 +52,7 @@ public final class NodeCaller {
 
         Exchange(NodeAddress address, Service<Q, R> service, List<Q> requests) {
             this.requests = requests;
-            connection = context.environment().getNetwork().connect(service, address, eventLoop, this);
+            connection = network.connect(service, address, eventLoop, this);
             timer = new DeadlineTimer(eventLoop, connection::close);
             timer.setDelay(RESPONSE_TIMEOUT.toMillis());
         }

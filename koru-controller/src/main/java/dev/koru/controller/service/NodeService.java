@@ -40,6 +40,7 @@ return heartbeat.hasConnectedRobotCount();
     private final Replica replica;
     private final GateRunner gateRunner;
     private final NodeCaller nodes;
+private final RecoveryHandler recovery;
     private final ViewBuilder viewBuilder = new ViewBuilder();
     private final Map<NodeSession, Contact> subscribers = new LinkedHashMap<>();
     private final String nodeName;
@@ -50,6 +51,7 @@ private CompletableFuture<?> forwarding = CompletableFuture.allOf();
         this.replica = replica;
         this.gateRunner = gateRunner;
         this.nodes = nodes;
+recovery = new RecoveryHandler(replica);
         nodeName = context.nodeName();
     }
 
@@ -107,10 +109,12 @@ case STORED_ORDER_ID -> replica.getReverter().findOrder(request.getStoredOrderId
                 sendReplicaStatus(session);
             }
             case REJOIN_ORDER -> {
-                replica.rejoinGroup(request.getRejoinOrder().getGeneration());
-                sendReplicaStatus(session);
-            }
-            case BODY_NOT_SET -> {}
+replica.rejoinGroup(request.getRejoinOrder().getGeneration());
+sendReplicaStatus(session);
+}
+case SUPERSEDED_VIEW -> recovery.recoverRevocations(request.getSupersededView());
+case ADMIN_TOKEN_SHA256 -> recovery.createAdminToken(session, request.getAdminTokenSha256());
+case BODY_NOT_SET -> {}
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.koru.controller.service;
 
+import dev.koru.controller.state.RecoveryControl;
 import dev.koru.cluster.ClusterView;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
@@ -27,7 +28,7 @@ final class ViewBuilder {
                 state.getInventory().getTable(),
                 unchanged ? view.assignments() : DesiredStates.buildAssignments(state),
                 unchanged ? view.rollouts() : buildMonitoredRollouts(state),
-                state.getRevocations());
+                RecoveryControl.describeRevocations(state));
         return view;
     }
 

@@ -88,7 +88,8 @@ switch (command.getBodyCase()) {
             case CHANGE_NODES -> ClusterControl.changeNodes(transaction, command.getChangeNodes());
             case CHANGE_SETTINGS -> ClusterControl.changeSettings(transaction, command.getChangeSettings());
             case LOWER_GRANT_BOUND -> ClusterControl.lowerGrantBound(transaction, command.getLowerGrantBound());
-            case BODY_NOT_SET -> {}
+            case RECOVER_REVOCATIONS -> RecoveryControl.recoverRevocations(transaction, command.getRecoverRevocations());
+case BODY_NOT_SET -> {}
         }
     }
 }

@@ -1,5 +1,9 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.proto.RolloutRecord;
+import java.nio.charset.StandardCharsets;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.api.access.Role;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
@@ -38,14 +42,16 @@ public final class Generations {
     }
 
     /**
-     * Returns the state with which the cluster continues after the decisions that followed {@code lastKnownState} were lost.
+     * Returns the state with which the cluster continues after the decisions that followed {@code survivor} were lost.
      *
      * <p>Any of those may have been a rollback or a recall, so the result assigns no model to any cohort: active rollouts
-     * are rolled back and known-good models are cleared. Each robot keeps the known-good model that it has.
+     * are rolled back and known-good models are cleared. Any may also have been a promotion, so the result revokes no
+     * further model. Each robot keeps the known-good model that it has.
      *
      * <p>The generation is the time in seconds, so that two restores of one backup get different generations.
      */
-    public static ControllerState createRecoveredState(ControllerState lastKnownState, Instant time) {
+    public static ControllerState createRecoveredState(ControllerState survivor, Instant time) {
+ControllerState lastKnownState = Upgrades.raiseLevel(survivor, FeatureLevels.MIN_WRITTEN);
         Stamp last = lastKnownState.getStamp();
         long generation = Math.max(last.getGeneration() + 1, time.getEpochSecond());
         String reason = "the controllers were recovered from index %d of generation %d, and later decisions are lost"
@@ -59,14 +65,33 @@ public final class Generations {
         Transaction transaction = new Transaction(lastKnownState, command);
         ControllerState.Builder state = transaction.getState();
         state.setStamp(createFirstStamp(generation))
-                .clearDefaultModelDigest()
+                .setRevocations(state.getRevocations().toBuilder().setRecoveredStamp(last)).clearDefaultModelDigest()
                 .clearStagedFragments()
                 .clearAnnouncedModels();
         RollbackControl.rollBackMatches(transaction, Rollouts::isActive, DecisionRecord.Kind.ROLLBACK);
-        Lineages.changeAllCohorts(
+        lastKnownState.getRolloutsList().stream().filter(rollout -> Rollouts.isActive(rollout) || rollout.getState() == RolloutRecord.State.PROMOTED).forEach(rollout -> state.addInterruptedRolloutIds(rollout.getId()));
+state.setLineages(lastKnownState.getLineages());
+Lineages.changeAllCohorts(
                 state, lineage -> lineage.toBuilder().clearPromotions().build());
-        AuditLog.appendRecord(state, command);
+        RolloutReconciler.reconcileRollouts(transaction);
+AuditLog.appendRecord(state, command);
         return state.build();
+    }
+
+    /** Returns a copy of {@code state} for a separate cluster, which calls none of the original's webhooks. */
+    public static ControllerState createIsolatedCopy(ControllerState state, String clusterId, String adminSecretSha256) {
+        return Commands.applyCommand(
+                state.toBuilder().setSettings(state.getSettings().toBuilder().setClusterId(clusterId)).clearWebhooks().build(),
+                createAdminTokenCommand(adminSecretSha256));
+    }
+
+    /** Returns the command that adds an admin token in place of a lost one. It is idempotent. */
+    public static Command createAdminTokenCommand(String secretSha256) {
+        String name = ADMIN_TOKEN_NAME + "-" + ModelDigests.computeDigest(secretSha256.getBytes(StandardCharsets.UTF_8)).substring(0, 8);
+        return Commands.createCommand(Origin.newBuilder().setActor(Commands.SYSTEM_ACTOR).setIdempotencyKey(name))
+                .setOperation(Commands.createOperation("token.recover", name, "authorized by the node authority's key"))
+                .setCreateToken(TokenRecord.newBuilder().setName(name).setRole(Role.ADMIN.name()).setSecretSha256(secretSha256))
+                .build();
     }
 
     private static List<String> listKnownGoodNames(ControllerState state) {

@@ -76,11 +76,15 @@ public final class OrderControl {
         return command.hasRevertOrder() && isSettled(state, command.getRevertOrder().getOrderId());
     }
 
-    /** Saves an order by its digest and returns true, if a restore has erased its rollout or model. */
+    /** Saves an order by its digest and returns true, if a restore has erased or interrupted its target. */
     static boolean trySaveByDigest(Transaction transaction, Command command) {
         ControllerState.Builder state = transaction.getState();
         RevertOrder order = command.getRevertOrder();
-        if (!command.hasRevertOrder()
+        if (state.getInterruptedRolloutIdsList().contains(order.getRolloutId()) && findRollout(state, order).orElseThrow().getState() == RolloutRecord.State.ROLLED_BACK) {
+RecoveryControl.rollBackInterrupted(transaction, order);
+return true;
+}
+if (!command.hasRevertOrder()
                 || (order.getRolloutId() == 0 ? Models.findIndex(state, order.getDigest()).isPresent() : findRollout(state, order).isPresent())) {
             return false;
         }

@@ -1,5 +1,6 @@
 package dev.koru.server.config;
 
+import dev.koru.protocol.wire.Topology;
 import dev.koru.api.Validation;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.runtime.NodeAddress;
@@ -37,5 +38,15 @@ public record NodeConfig(
     public NodeConfig withAddressOverrides(List<NodeAddress> overrides) {
         return new NodeConfig(
                 formatVersion, clusterId, node, bindHost, dataDirectory, archiveDirectory, knownCluster, overrides);
+    }
+
+/** Refuses a copy of a node at another address, which would impersonate the original to the nodes of {@code topology}. */
+    public void checkAddress(Topology topology) {
+        for (Topology.Node member : topology.getNodesList()) {
+            Validation.require(!member.getName().equals(node.name()) || (member.getHost().equals(node.host()) && member.getBasePort() == node.basePort()),
+                    ("the cluster has node %s at %s:%d, but node.yaml says %s:%d. To move a node, run 'koru node replace'; to"
+                        + " restore onto other machines, 'koru cluster rebuild'; to test a backup, 'koru cluster drill'")
+                        .formatted(node.name(), member.getHost(), member.getBasePort(), node.host(), node.basePort()));
+        }
     }
 }

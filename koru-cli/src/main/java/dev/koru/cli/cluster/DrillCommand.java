@@ -1,0 +1,33 @@
+package dev.koru.cli.cluster;
+
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Mixin;
+import dev.koru.cli.common.ExitCodes;
+import dev.koru.server.ClusterDirectory;
+import java.util.concurrent.Callable;
+import dev.koru.cli.common.ClusterDirectoryOption;
+import java.nio.file.Path;
+import dev.koru.server.backup.ClusterRebuilder;
+import java.io.IOException;
+import dev.koru.cli.common.OutputOptions;
+import picocli.CommandLine.Command;
+
+@Command(name = "drill", description = "Restore a backup into a separate local cluster, which cannot reach the live one.")
+final class DrillCommand implements Callable<Integer> {
+    @Mixin ClusterDirectoryOption clusterDirectory;
+
+    @Mixin OutputOptions output;
+
+    @Parameters(index = "0", paramLabel = "BACKUP", description = "File written by 'cluster backup'.")
+    Path backupFile;
+
+    @Parameters(index = "1", paramLabel = "DIRECTORY", description = "The cluster directory to create.")
+    Path drillDirectory;
+
+    @Override
+    public Integer call() throws IOException {
+        output.printResult(ClusterRebuilder.open(new ClusterDirectory(clusterDirectory.getDirectory()), backupFile).createDrill(drillDirectory),
+                description -> "The backup is intact. To inspect it, run: koru cluster start --cluster-directory " + drillDirectory);
+        return ExitCodes.SUCCESS;
+    }
+}

@@ -1,0 +1,35 @@
+package dev.koru.controller.service;
+
+import java.util.concurrent.CompletableFuture;
+import dev.koru.controller.state.Generations;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.protocol.wire.ControllerResponse;
+import dev.koru.controller.state.RecoveryControl;
+import dev.koru.controller.replica.Replica;
+import dev.koru.controller.proto.Command;
+/** Saves what gateways and operators supply after a loss. Runs on the replica's event loop. */
+public final class RecoveryHandler {
+    /** The certificate name that may create an admin token. It is no valid node name, so no server's key suffices. */
+    public static final String AUTHORITY_PEER_NAME = "cluster authority";
+
+    private final Replica replica;
+    private CompletableFuture<?> pendingRecovery = CompletableFuture.allOf();
+
+    RecoveryHandler(Replica replica) {
+        this.replica = replica;
+    }
+
+    void recoverRevocations(ViewUpdate superseded) {
+        if (replica.isLeader() && pendingRecovery.isDone()) {
+            RecoveryControl.createCommand(replica.getState(), superseded).ifPresent(command -> pendingRecovery = replica.propose(command));
+        }
+    }
+
+    void createAdminToken(NodeSession session, String secretSha256) {
+        Command command = Generations.createAdminTokenCommand(secretSha256);
+        CompletableFuture<String> savedName = session.getPeerName().equals(AUTHORITY_PEER_NAME)
+                ? replica.confirmAndPropose(command).handle((state, failure) -> failure == null ? command.getCreateToken().getName() : "")
+                : CompletableFuture.completedFuture("");
+        savedName.thenAccept(name -> session.sendResponse(ControllerResponse.newBuilder().setAdminTokenName(name).build()));
+    }
+}

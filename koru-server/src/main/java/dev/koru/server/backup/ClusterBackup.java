@@ -1,0 +1,138 @@
+package dev.koru.server.backup;
+
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.controller.state.Models;
+import java.util.HashSet;
+import dev.koru.controller.proto.ControllerState;
+import java.util.HexFormat;
+import java.nio.file.Files;
+import dev.koru.protocol.Releases;
+import java.util.zip.ZipEntry;
+import dev.koru.api.client.KoruClient;
+import java.nio.file.Path;
+import dev.koru.transfer.ModelStore;
+import dev.koru.controller.Controller;
+import java.io.IOException;
+import java.security.MessageDigest;
+import dev.koru.api.cluster.BackupFileQuery;
+import dev.koru.controller.state.StateCodec;
+import dev.koru.api.Validation;
+import java.io.InputStream;
+import java.util.zip.ZipOutputStream;
+import dev.koru.transfer.DigestMismatchException;
+import java.util.zip.ZipException;
+import dev.koru.protocol.ModelDigests;
+import java.util.zip.ZipFile;
+import java.io.OutputStream;
+import java.io.ByteArrayInputStream;
+import java.util.Arrays;
+import dev.koru.api.ApiException;
+import dev.koru.controller.proto.ModelRecord;
+import java.util.Set;
+import dev.koru.runtime.Disk;
+import dev.koru.consensus.UnreadableDataException;
+import dev.koru.api.endpoint.ClusterEndpoints;
+import java.util.Collections;
+import java.io.BufferedOutputStream;
+import java.util.zip.Deflater;
+
+/**
+ * A backup file: a ZIP archive of the controller state and the model files. The first release, and the API, yield the
+ * state alone, which is a backup without models. Methods block.
+ */
+public record ClusterBackup(Path file, ControllerState state, boolean hasModels) {
+    private static final String STATE_ENTRY_NAME = "controller-state";
+    private static final String MODEL_ENTRY_PREFIX = "models/";
+    private static final byte[] ZIP_MAGIC = {'P', 'K'};
+
+    /** Writes a backup of the running cluster.  */
+    public static void write(KoruClient client, OutputStream target) throws IOException {
+        byte[] state = client.call(ClusterEndpoints.CREATE_BACKUP);
+        ZipOutputStream archive = new ZipOutputStream(new BufferedOutputStream(target, ModelStore.CHUNK_BYTES));
+        archive.putNextEntry(new ZipEntry(STATE_ENTRY_NAME));
+        archive.write(state);
+        archive.closeEntry();
+        archive.setLevel(Deflater.NO_COMPRESSION);
+        Set<String> writtenDigests = new HashSet<>();
+        for (ModelManifest model : Models.listStoredModels(StateCodec.readState(new ByteArrayInputStream(state)))) {
+            for (String digest : Releases.getFileSizes(model).keySet()) {
+                if ( writtenDigests.add(digest)) {
+                    archive.putNextEntry(new ZipEntry(MODEL_ENTRY_PREFIX + digest));
+                    downloadFile(client, model.getName(), digest, archive);
+                }
+            }
+        }
+        archive.finish();
+        archive.flush();
+    }
+
+    /** Reads the state, and refuses the backup of a cluster other than {@code expectedClusterId}. */
+    public static ClusterBackup open(Path file, String expectedClusterId) throws IOException {
+        boolean isArchive;
+        try (InputStream input = Files.newInputStream(file)) {
+            isArchive = Arrays.equals(input.readNBytes(ZIP_MAGIC.length), ZIP_MAGIC);
+        }
+        ControllerState state;
+        try {
+            state = isArchive ? readArchivedState(file) : readState(Files.newInputStream(file));
+        } catch (IOException | UnreadableDataException e) {
+            throw ApiException.invalid(file + " is not a usable backup: " + e.getMessage());
+        }
+        String clusterId = state.getSettings().getClusterId();
+        Validation.require(clusterId.equals(expectedClusterId), file + " is a backup of cluster " + clusterId + ", expected cluster " + expectedClusterId);
+        return new ClusterBackup(file, state, isArchive);
+    }
+
+    /** Verifies the model files and stores them on the disk of a controller. */
+    public void copyModels(Disk nodeDisk) throws IOException {
+        if (!hasModels) {
+            return;
+        }
+        ModelStore store = Controller.openModelStore(nodeDisk);
+        try (ZipFile archive = new ZipFile(file.toFile())) {
+            for (ZipEntry entry : Collections.list(archive.entries())) {
+                if (entry.getName().startsWith(MODEL_ENTRY_PREFIX)) {
+                    store.importModel(entry.getName().substring(MODEL_ENTRY_PREFIX.length()), archive.getInputStream(entry));
+                }
+            }
+        } catch (DigestMismatchException | ZipException e) {
+            throw ApiException.invalid(file + " is damaged: " + e.getMessage());
+        }
+    }
+
+    private static ControllerState readArchivedState(Path file) throws IOException {
+        try (ZipFile archive = new ZipFile(file.toFile())) {
+            ZipEntry entry = archive.getEntry(STATE_ENTRY_NAME);
+            if (entry == null) {
+                throw new IOException("the archive has no entry " + STATE_ENTRY_NAME);
+            }
+            return readState(archive.getInputStream(entry));
+        }
+    }
+
+    private static ControllerState readState(InputStream input) throws IOException {
+        try (input) {
+            return StateCodec.readState(input);
+        }
+    }
+
+    private static void downloadFile(KoruClient client, String modelName, String digest, OutputStream target) throws IOException {
+        MessageDigest hasher = ModelDigests.createHasher();
+        String remedy = ". If no controller has the file intact, run: koru model register FILE --name " + modelName;
+        try {
+            long offset = 0;
+            byte[] page;
+            do {
+                page = client.call(ClusterEndpoints.READ_BACKUP_FILE, new BackupFileQuery(digest, offset));
+                hasher.update(page);
+                target.write(page);
+                offset += page.length;
+            } while (page.length > 0);
+        } catch (ApiException e) {
+            throw new ApiException(e.code(), "cannot download model " + modelName + ": " + e.getMessage() + remedy);
+        }
+        if (!HexFormat.of().formatHex(hasher.digest()).equals(digest)) {
+            throw new IOException("a file of model " + modelName + " does not have digest " + digest + remedy);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.koru.server.backup;
+
+import dev.koru.protocol.wire.Topology;
+import dev.koru.api.cluster.NodeSpec;
+import java.util.UUID;
+import dev.koru.controller.proto.ControllerState;
+import java.nio.file.Path;
+import dev.koru.api.access.TokenSecrets;
+import dev.koru.controller.Controller;
+import java.io.IOException;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.api.cluster.NodeRole;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.controller.state.Generations;
+import java.util.List;
+import dev.koru.server.config.ClusterSpec;
+import dev.koru.server.config.NodeDirectoryLayout;
+import dev.koru.server.ClusterDirectory;
+import java.time.Instant;
+import dev.koru.ingest.IngestNode;
+/** Creates the node directories of a whole cluster from a backup and the operator's cluster directory. Methods block. */
+public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup) {
+    public static ClusterRebuilder open(ClusterDirectory directory, Path backupFile) throws IOException {
+        return new ClusterRebuilder(directory, ClusterBackup.open(backupFile, directory.readDescription().clusterId()));
+    }
+
+    /**
+     * Replaces the cluster's nodes with {@code nodes}. The cluster keeps its id and its keys, so enrolled robots accept it.
+     * Existing node directories are moved to {@code nodes-before-*}, and nothing changes if the backup is damaged.
+     */
+    public ClusterDirectory.Description rebuildCluster(List<NodeSpec> nodes) throws IOException {
+        ClusterDirectory.Description description = describeCluster(backup.state(), nodes);
+        Path nodesDirectory = directory.getNodesDirectory();
+        LocalDisk.open(nodesDirectory);
+        for (NodeDirectoryLayout layout : directory.listNodeLayouts()) {
+            LocalDisk.open(layout.getDataDirectory()).lock().close();
+        }
+        LocalDisk root = LocalDisk.open(directory.root());
+        String nodesName = nodesDirectory.getFileName().toString();
+        String previousName = nodesName + "-before-" + Instant.now().toEpochMilli();
+        root.rename(nodesName, previousName);
+        try {
+            formatNodes(directory, description, backup.state());
+        } catch (IOException | RuntimeException e) {
+            root.delete(nodesName);
+            root.rename(previousName, nodesName);
+            throw e;
+        }
+        return description;
+    }
+
+    /**
+     * Restores the backup into a new one-node cluster on this machine. It has its own id, authorities and admin token, so it
+     * cannot connect to the live nodes or robots.
+     */
+    public ClusterDirectory.Description createDrill(Path root) throws IOException {
+        ClusterAuthority fresh = ClusterAuthority.create();
+        String adminToken = TokenSecrets.generateSecret();
+        // The operator key stays, because it has signed the models.
+        ClusterDirectory drill = ClusterDirectory.createKeys(root,
+                new ClusterAuthority(fresh.nodes(), fresh.robots(), ClusterAuthority.load(directory.root()).operator()), adminToken);
+        ControllerState state = Generations.createIsolatedCopy(backup.state(), UUID.randomUUID().toString(), TokenSecrets.computeDigest(adminToken));
+        ClusterDirectory.Description description = describeCluster(state, ClusterSpec.createLocal(1, 0).nodes());
+        formatNodes(drill, description, state);
+        return description;
+    }
+
+    private ClusterDirectory.Description describeCluster(ControllerState state, List<NodeSpec> nodes) throws IOException {
+        return new ClusterDirectory.Description(state.getSettings().getClusterId(), new ClusterSpec(nodes, state.getTopology().getPartitionsCount()), directory.readDescription().certificateNames());
+    }
+
+    private void formatNodes(ClusterDirectory target, ClusterDirectory.Description description, ControllerState survivor) throws IOException {
+        Topology topology = description.cluster().toTopology();
+        ControllerState state = Generations.createRecoveredState(survivor.toBuilder().setTopology(topology).build(), Instant.now());
+        for (NodeSpec node : description.cluster().nodes()) {
+            LocalDisk disk = LocalDisk.open(target.writeNode(description, node).getDataDirectory());
+            if (node.roles().contains(NodeRole.CONTROLLER)) {
+                backup.copyModels(disk);
+                Controller.format(disk, node.name(), state);
+            }
+            if (node.roles().contains(NodeRole.INGEST)) {
+                // In a new generation, the partitions cannot mix with a lost replica that returns.
+                IngestNode.format(disk, node.name(), topology, state.getStamp().getGeneration());
+            }
+        }
+        target.writeDescription(description);
+    }
+}
