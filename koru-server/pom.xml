@@ -36,5 +36,11 @@
       <artifactId>koru-http</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.koru</groupId>
+      <artifactId>koru-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

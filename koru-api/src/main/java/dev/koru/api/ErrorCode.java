@@ -3,8 +3,8 @@ package dev.koru.api;
 /** The cause of a failed request. {@link #isRefusal} tells whether it had no effect. */
 public enum ErrorCode {
     /** Robots are leaving the model of a rollback or recall that no majority has saved yet. */
-REVERTING(202),
-INVALID(400),
+    REVERTING(202),
+    INVALID(400),
     UNAUTHENTICATED(401),
     FORBIDDEN(403),
     NOT_FOUND(404),

@@ -1,14 +1,13 @@
 package dev.koru.cluster;
 
 import dev.koru.protocol.FeatureLevels;
-import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Topology;
-import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
@@ -41,9 +40,9 @@ public final class ControllerClient {
         default void onNewLeader() {}
 
         /** Runs, on a gateway only, each time that a replica sends an order that it has not settled. */
-default void onOrder(RevertOrder order) {}
+        default void onOrder(RevertOrder order) {}
 
-default NodeHeartbeat createHeartbeat() {
+        default NodeHeartbeat createHeartbeat() {
             return NodeHeartbeat.getDefaultInstance();
         }
     }
@@ -56,13 +55,13 @@ default NodeHeartbeat createHeartbeat() {
     private long leaderContactDeadlineMillis = Long.MIN_VALUE;
 
     public ControllerClient(NodeContext context, EventLoop eventLoop, Listener listener) {
-this(context, eventLoop, listener, ClusterView.EMPTY);
-}
+        this(context, eventLoop, listener, ClusterView.EMPTY);
+    }
 
-/** Creates a client that delivers only the views that are newer than {@code initialView}. */
-public ControllerClient(NodeContext context, EventLoop eventLoop, Listener listener, ClusterView initialView) {
-this.view = initialView;
-this.context = context;
+    /** Creates a client that delivers only the views that are newer than {@code initialView}. */
+    public ControllerClient(NodeContext context, EventLoop eventLoop, Listener listener, ClusterView initialView) {
+        this.view = initialView;
+        this.context = context;
         this.eventLoop = eventLoop;
         this.listener = listener;
     }
@@ -106,7 +105,9 @@ this.context = context;
         private final String name;
         private final Connection<ControllerRequest> connection;
         private ClusterView replicaView = ClusterView.EMPTY;
-        private final NodeHeartbeat.Builder heartbeat = NodeHeartbeat.newBuilder().setMinFeatureLevel(FeatureLevels.MIN_WRITTEN).setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
+        private final NodeHeartbeat.Builder heartbeat = NodeHeartbeat.newBuilder()
+                .setMinFeatureLevel(FeatureLevels.MIN_WRITTEN)
+                .setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
         private long lastMessageMillis = eventLoop.getTimeMillis();
         private boolean leader;
 
@@ -118,8 +119,10 @@ this.context = context;
         void sendHeartbeat() {
             if (connection.isWritable()) {
                 connection.send(ControllerRequest.newBuilder()
-                        .setHeartbeat(
-                                heartbeat.mergeFrom(listener.createHeartbeat()).setViewStamp(view.stamp()))
+                        .setHeartbeat(heartbeat
+                                .mergeFrom(listener.createHeartbeat())
+                                .setViewStamp(view.stamp())
+                                .setDiskProblem(context.diskProblem().get()))
                         .build());
             }
         }
@@ -137,16 +140,17 @@ this.context = context;
             }
             if (response.hasViewUpdate()) {
                 replicaView = replicaView.applyUpdate(response.getViewUpdate()).shareSections(view);
- if (!Stamps.isOlder(replicaView.stamp(), view.stamp())) {
- context.directory().update(replicaView.stamp(), replicaView.topology());
- }
- adoptView(replicaView);
- } else if (response.hasStoredView()) {
- // The replica's disk may be old, so the directory keeps its topology.
- adoptView(ClusterView.EMPTY.applyUpdate(response.getStoredView()).shareSections(view));
- } else if (response.hasRevertOrder()) {
- listener.onOrder(response.getRevertOrder());
- }
+                if (!Stamps.isOlder(replicaView.stamp(), view.stamp())) {
+                    context.directory().update(replicaView.stamp(), replicaView.topology());
+                }
+                adoptView(replicaView);
+            } else if (response.hasStoredView()) {
+                // The replica's disk may be old, so the directory keeps its topology.
+                adoptView(
+                        ClusterView.EMPTY.applyUpdate(response.getStoredView()).shareSections(view));
+            } else if (response.hasRevertOrder()) {
+                listener.onOrder(response.getRevertOrder());
+            }
             // The survivors of a generation that a forced recovery replaced may still form a majority of their own.
             if (replicaView.stamp().getGeneration() < Math.max(1, view.stamp().getGeneration())) {
                 return;
@@ -169,9 +173,9 @@ this.context = context;
         }
 
         private void adoptView(ClusterView candidate) {
-if (Stamps.isOlder(view.stamp(), candidate.stamp())) {
-view = candidate;
-listener.onView(view);
+            if (Stamps.isOlder(view.stamp(), candidate.stamp())) {
+                view = candidate;
+                listener.onView(view);
             }
         }
 

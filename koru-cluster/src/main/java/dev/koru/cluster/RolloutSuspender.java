@@ -1,10 +1,8 @@
 package dev.koru.cluster;
 
-import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.RevertOrders;
-import dev.koru.security.OrderSignatures;
 import dev.koru.protocol.Services;
-import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.protocol.wire.Topology;
@@ -12,7 +10,7 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.security.Identity;
-import dev.koru.security.Signatures;
+import dev.koru.security.OrderSignatures;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -52,7 +50,10 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
                                         "no reachable gateway knows an active rollout named " + rollout)));
         return match.thenCompose(status -> {
             SuspendResponse.Rollout target = findRollout(status, rollout).orElseThrow();
-RevertOrder order = OrderSignatures.signAsOperator(RevertOrders.createSuspension(status.getClusterId(), target.getDigest(), target.getRolloutId(), reason), operator);
+            RevertOrder order = OrderSignatures.signAsOperator(
+                    RevertOrders.createSuspension(
+                            status.getClusterId(), target.getDigest(), target.getRolloutId(), reason),
+                    operator);
             List<NodeAddress> targets = status.getTopology().getNodesList().stream()
                     .filter(Topology.Node::getGateway)
                     .map(node -> new NodeAddress(node.getName(), node.getHost(), node.getBasePort()))
@@ -83,7 +84,6 @@ RevertOrder order = OrderSignatures.signAsOperator(RevertOrders.createSuspension
         return response.getRolloutsList().stream()
                 .filter(active -> active.getName().equals(rollout)
                         || HexFormat.of().toHexDigits(active.getRolloutId()).equals(rollout))
-                
                 .findFirst();
     }
 

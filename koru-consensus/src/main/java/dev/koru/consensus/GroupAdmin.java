@@ -23,12 +23,15 @@ public final class GroupAdmin {
     /** Creates a replica of a new group with an empty state, in generation 1. Call it once on each initial node. */
     public static void formatGroup(Disk disk, String groupName, String nodeName, List<String> initialNodeNames)
             throws IOException {
-formatGroup(disk, groupName, nodeName, initialNodeNames, 1);
-}
+        formatGroup(disk, groupName, nodeName, initialNodeNames, 1);
+    }
 
-/** Creates a replica of a group with an empty state, in {@code generation}. */
-public static void formatGroup(Disk disk, String groupName, String nodeName, List<String> initialNodeNames, long generation) throws IOException {
-GroupMetadata.Builder metadata = createMetadata(nodeName, initialNodeNames, generation); prepareDirectory(disk, groupName, generation).writeMetadata(metadata);
+    /** Creates a replica of a group with an empty state, in {@code generation}. */
+    public static void formatGroup(
+            Disk disk, String groupName, String nodeName, List<String> initialNodeNames, long generation)
+            throws IOException {
+        GroupMetadata.Builder metadata = createMetadata(nodeName, initialNodeNames, generation);
+        prepareDirectory(disk, groupName, generation).writeMetadata(metadata);
     }
 
     /**

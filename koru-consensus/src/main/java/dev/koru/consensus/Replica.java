@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(2);
-    private static final long RECOVERY_WARNING_TICKS = Duration.ofSeconds(30).dividedBy(Ticks.PERIOD);
+    private static final long WAIT_WARNING_TICKS = Duration.ofSeconds(10).dividedBy(Ticks.PERIOD);
     private static final LogStatus UNLOADED_STATUS = new LogStatus(
             false, Optional.empty(), 0, 0, 0, 0, 0, 0, 0, LogStatus.Participation.JOINING, List.of(), List.of(), "");
 
@@ -34,7 +34,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private volatile LogStatus status = UNLOADED_STATUS;
     private @Nullable ReplicaDriver<R> driver;
     private List<String> desiredNodes = List.of();
-    private int recoveringTickCount;
+    private int waitingTickCount;
     private boolean isRestartRuleOverridden;
     private boolean isClosed;
 
@@ -246,14 +246,21 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
         if (driver != null) {
             driver.onTick();
         }
-        recoveringTickCount =
-                status.participation() == LogStatus.Participation.RECOVERING ? recoveringTickCount + 1 : 0;
-        if (recoveringTickCount == RECOVERY_WARNING_TICKS) {
-            recoveringTickCount = 0;
-            LOG.warn(
-                    "Group {} restarted here and needs nodes {} before it counts toward a majority",
-                    context.groupName(),
-                    status.awaitedNodes());
+        boolean isEmpty = driver != null && status.generation() == 0;
+        waitingTickCount =
+                isEmpty || status.participation() == LogStatus.Participation.RECOVERING ? waitingTickCount + 1 : 0;
+        if (waitingTickCount == WAIT_WARNING_TICKS) {
+            waitingTickCount = 0;
+            if (isEmpty) {
+                LOG.warn(
+                        "Group {} has no data here and waits for a leader. If the cluster is new, stop each node and run 'koru node format' on it",
+                        context.groupName());
+            } else {
+                LOG.warn(
+                        "Group {} restarted here and needs nodes {} before it counts toward a majority",
+                        context.groupName(),
+                        status.awaitedNodes());
+            }
         }
     }
 

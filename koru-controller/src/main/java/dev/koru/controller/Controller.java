@@ -1,6 +1,5 @@
 package dev.koru.controller;
 
-import dev.koru.controller.service.FeatureLevelRaiser;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.cluster.NodeContext;
@@ -30,6 +29,7 @@ import dev.koru.controller.replica.DecisionStateMachine;
 import dev.koru.controller.replica.GrantBoundReducer;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.replica.TokenCache;
+import dev.koru.controller.service.FeatureLevelRaiser;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.service.NodeService;
 import dev.koru.controller.state.Generations;
@@ -70,7 +70,7 @@ public final class Controller {
                 bootstrap.topology(),
                 TokenSecrets.computeDigest(bootstrap.adminToken()),
                 bootstrap.time());
-format(nodeDisk, nodeName, state);
+        format(nodeDisk, nodeName, state);
     }
 
     /**
@@ -118,8 +118,8 @@ format(nodeDisk, nodeName, state);
         PartitionTracker tracker = new PartitionTracker(replicaLoop);
         GateRunner gateRunner = new GateRunner(environment, replica, tracker);
         NodeCaller nodes = new NodeCaller(environment.getNetwork(), context.directory(), peerLoop);
-NodeService service = new NodeService(context, replica, gateRunner, nodes);
-replica.getReverter().setListener(service::sendOrder);
+        NodeService service = new NodeService(context, replica, gateRunner, nodes);
+        replica.getReverter().setListener(service::sendOrder);
         // The view is published first, so that nothing else delays a committed rollback.
         replica.addListener(service::onState);
         replica.addListener(gateRunner::onState);
@@ -137,7 +137,7 @@ replica.getReverter().setListener(service::sendOrder);
                 Replica.openLogDirectory(environment.getDisk())));
         gateRunner.start();
         new FreezeDriver(environment, replica).start();
-FeatureLevelRaiser.start(replica, service, nodes);
+        FeatureLevelRaiser.start(replica, service, nodes);
         service.listen(
                 environment.getNetwork(),
                 IntStream.range(0, CONNECTION_LOOP_COUNT)
@@ -147,7 +147,7 @@ FeatureLevelRaiser.start(replica, service, nodes);
         ControllerMetrics.start(context, registry, replicaLoop, observer);
 
         RequestExecutor requests = new RequestExecutor(environment, replica);
-        
+
         PartitionCaller partitions = new PartitionCaller(context, peerLoop);
         ModelCopies modelCopies = new ModelCopies(nodes, replica);
         return new Controller(
@@ -176,6 +176,16 @@ FeatureLevelRaiser.start(replica, service, nodes);
     /** Returns whether the replica has caught up with a leader since it started. Thread-safe. */
     public boolean isReady() {
         return replica.hasCaughtUp();
+    }
+
+    /** Returns whether the replica has a state from which it can issue revert orders. Thread-safe. */
+    public boolean canRevert() {
+        return replica.getState().hasStamp();
+    }
+
+    /** Thread-safe. */
+    public boolean hasLeader() {
+        return replica.getLogStatus().leaderName().isPresent();
     }
 
     private static void formatGroup(Disk nodeDisk, String nodeName, List<String> voterNames, ControllerState state)

@@ -119,17 +119,23 @@ class ControllerTest {
     void restoreFromMidRolloutRevokesTheModelOnlyOnARollback() throws IOException {
         cluster.startRelease();
         restoreOnFirstNode(cluster.call(api -> api.cluster().createBackup()));
-        assertThat(cluster.awaitView().assignments().getStatesList()).noneMatch(desired -> desired.hasCandidate() || desired.getRevokedDigestsCount() > 0);
+        assertThat(cluster.awaitView().assignments().getStatesList())
+                .noneMatch(desired -> desired.hasCandidate() || desired.getRevokedDigestsCount() > 0);
 
         cluster.await(cluster.requestRollback("c1"));
 
-        assertThat(cluster.awaitView().assignments().getStatesList()).allMatch(desired -> desired.getRevokedDigestsList().contains(ControllerCluster.getDigest("v2")));
-        assertFails(ErrorCode.CONFLICT, "has revoked this one", () -> cluster.mutate((api, context) -> api.models().setBaseline(context, "v2", Selector.ALL)));
+        assertThat(cluster.awaitView().assignments().getStatesList())
+                .allMatch(desired -> desired.getRevokedDigestsList().contains(ControllerCluster.getDigest("v2")));
+        assertFails(
+                ErrorCode.CONFLICT,
+                "has revoked this one",
+                () -> cluster.mutate((api, context) -> api.models().setBaseline(context, "v2", Selector.ALL)));
     }
 
     private void restoreOnFirstNode(byte[] backup) throws IOException {
         ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
-        Controller.restore(cluster.getMachine("c1").getDisk().getRoot(), "c1", new ByteArrayInputStream(backup), RECOVERY_TIME);
+        Controller.restore(
+                cluster.getMachine("c1").getDisk().getRoot(), "c1", new ByteArrayInputStream(backup), RECOVERY_TIME);
         cluster.startController("c1");
     }
 
@@ -167,7 +173,7 @@ class ControllerTest {
         assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.ROLLED_BACK);
         assertThat(cluster.call(api -> api.cluster().getStatus()).warnings())
                 .anyMatch(warning -> warning.contains("koru model baseline"));
-        
+
         cluster.mutate((api, context) -> api.models().setBaseline(context, "v1", Selector.ALL));
         assertThat(cluster.awaitView().assignments().getStatesList())
                 .extracting(desired -> desired.getKnownGood().getName())

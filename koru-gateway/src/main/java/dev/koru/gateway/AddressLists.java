@@ -1,16 +1,28 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.protocol.wire.SiteCache;
 import dev.koru.protocol.wire.Topology;
-/** The addresses that robots learn from the gateway. Immutable. */
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The addresses that robots learn from the gateway. Thread-safe. */
 final class AddressLists {
     private final ClusterAddresses commonList;
 
-    AddressLists(Topology topology) {
+    private final Map<Integer, List<SiteCache>> cachesBySiteId;
+    private final Map<Integer, ClusterAddresses> siteLists = new ConcurrentHashMap<>();
+
+    AddressLists(Topology topology, Map<Integer, List<SiteCache>> cachesBySiteId) {
+        this.cachesBySiteId = cachesBySiteId;
         ClusterAddresses.Builder list = ClusterAddresses.newBuilder();
         for (Topology.Node node : topology.getNodesList()) {
-            ClusterAddresses.Address.Builder address = ClusterAddresses.Address.newBuilder().setName(node.getName()).setHost(node.getHost()).setBasePort(node.getBasePort());
+            ClusterAddresses.Address.Builder address = ClusterAddresses.Address.newBuilder()
+                    .setName(node.getName())
+                    .setHost(node.getHost())
+                    .setBasePort(node.getBasePort());
             if (node.getGateway()) {
                 list.addGateways(address);
             }
@@ -21,11 +33,24 @@ final class AddressLists {
         commonList = assignId(list);
     }
 
-    ClusterAddresses getList() {
-        return commonList;
+    ClusterAddresses getList(int siteId) {
+        List<SiteCache> caches = cachesBySiteId.get(siteId);
+        return caches == null ? commonList : siteLists.computeIfAbsent(siteId, absent -> addCaches(caches));
+    }
+
+    private ClusterAddresses addCaches(List<SiteCache> caches) {
+        ClusterAddresses.Builder list = commonList.toBuilder();
+        caches.forEach(cache -> list.addSiteCachesBuilder()
+                .setName(cache.getRobotName())
+                .setHost(cache.getHost())
+                .setBasePort(cache.getBasePort()));
+        return assignId(list);
     }
 
     private static ClusterAddresses assignId(ClusterAddresses.Builder list) {
-        return list.setListId(ModelDigests.toModelId(ModelDigests.computeDigest(list.clearListId().build().toByteArray())) | 1).build();
+        return list.setListId(ModelDigests.toModelId(ModelDigests.computeDigest(
+                                list.clearListId().build().toByteArray()))
+                        | 1)
+                .build();
     }
 }

@@ -1,10 +1,11 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.RevertOrders;
-import java.util.List;
-import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.RevertOrder;
+import java.util.List;
+
 /**
  * What the robots of one cohort are told. Immutable.
  *
@@ -18,8 +19,11 @@ record CohortDirective(Directive saved, List<RevertOrder> orders, Directive mask
         DesiredState desired = saved.getDesired();
         Directive masked = saved;
         for (RevertOrder order : orders) {
-            if (order.getRolloutId() == 0 || RevertOrders.matchesModel(order, getTargetDigest(desired), desired.getRolloutId())) {
-                masked = masked.toBuilder().setDesired(revokeModel(masked.getDesired(), order.getDigest())).build();
+            if (order.getRolloutId() == 0
+                    || RevertOrders.matchesModel(order, getTargetDigest(desired), desired.getRolloutId())) {
+                masked = masked.toBuilder()
+                        .setDesired(revokeModel(masked.getDesired(), order.getDigest()))
+                        .build();
             }
         }
         return new CohortDirective(saved, orders, masked);
@@ -51,15 +55,18 @@ record CohortDirective(Directive saved, List<RevertOrder> orders, Directive mask
         String digest = getTargetDigest(before);
         if (digest.isEmpty()) {
             // The robots run a model that the view does not name.
-            return !earlier.orders.containsAll(orders) || !before.getRevokedDigestsList().equals(now.getRevokedDigestsList());
+            return !earlier.orders.containsAll(orders)
+                    || !before.getRevokedDigestsList().equals(now.getRevokedDigestsList());
         }
-        if (digest.equals(now.getCandidate().getDigest()) || digest.equals(now.getKnownGood().getDigest())) {
+        if (digest.equals(now.getCandidate().getDigest())
+                || digest.equals(now.getKnownGood().getDigest())) {
             return false;
         }
         // A promotion makes the earlier known-good model a fallback. Leaving it is an advance.
         return before.hasCandidate()
                 || now.getRevokedDigestsList().contains(digest)
-                || now.getFallbacksList().stream().noneMatch(fallback -> fallback.getDigest().equals(digest));
+                || now.getFallbacksList().stream()
+                        .noneMatch(fallback -> fallback.getDigest().equals(digest));
     }
 
     private static DesiredState revokeModel(DesiredState desired, String digest) {

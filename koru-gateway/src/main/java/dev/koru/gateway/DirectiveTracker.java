@@ -1,24 +1,25 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.ArrayList;
-import dev.koru.protocol.wire.ClusterAddresses;
 import java.util.List;
-import dev.koru.protocol.wire.Directive;
-import dev.koru.protocol.wire.DirectiveUpdate;
+
 /** What one robot connection has been told, and what it has yet to be told. Runs on its shard's event loop. */
 final class DirectiveTracker {
     private static final int MAX_TRACKED_ORDERS = 256;
 
-private final boolean obeysOrders;
+    private final boolean obeysOrders;
 
     /** The orders that either side has sent. Every update repeats their settlement, since a robot can reject a stamp. */
     private final List<Long> orderIds = new ArrayList<>();
 
     private CohortDirective sent;
     private long addressListId;
-private int settledCount;
+    private int settledCount;
 
     DirectiveTracker(Hello hello, CohortDirective first) {
         obeysOrders = hello.getObeysRevertOrders();
@@ -33,10 +34,10 @@ private int settledCount;
     void trackOrder(RevertOrder order) {
         if (!orderIds.contains(order.getOrderId())) {
             orderIds.add(order.getOrderId());
-if (orderIds.size() > MAX_TRACKED_ORDERS) {
-orderIds.remove(0);
-settledCount = 0;
-}
+            if (orderIds.size() > MAX_TRACKED_ORDERS) {
+                orderIds.remove(0);
+                settledCount = 0;
+            }
         }
     }
 
@@ -46,8 +47,16 @@ settledCount = 0;
 
     boolean isOutdated(FleetView view, FleetView.Placement robot) {
         return !sent.hasSameContent(view.getDirective(robot.cohortId()))
-                || (obeysOrders && (addressListId != view.getAddresses().getList().getListId()
-                        || (!orderIds.isEmpty() && orderIds.stream().filter(view::isSettled).count() > settledCount)));
+                || (obeysOrders
+                        && (addressListId
+                                        != view.getAddresses()
+                                                .getList(robot.siteId())
+                                                .getListId()
+                                || (!orderIds.isEmpty()
+                                        && orderIds.stream()
+                                                        .filter(view::isSettled)
+                                                        .count()
+                                                > settledCount)));
     }
 
     Directive selectDirective(CohortDirective directive) {
@@ -62,11 +71,11 @@ settledCount = 0;
             return update;
         }
         sent.orders().forEach(this::trackOrder);
-        if ( !orderIds.isEmpty()) {
+        if (!orderIds.isEmpty()) {
             orderIds.stream().filter(view::isSettled).forEach(update::addSettledOrderIds);
             settledCount = update.getSettledOrderIdsCount();
         }
-        ClusterAddresses addresses = view.getAddresses().getList();
+        ClusterAddresses addresses = view.getAddresses().getList(robot.siteId());
         if (addressListId != addresses.getListId()) {
             addressListId = addresses.getListId();
             update.setAddresses(addresses);

@@ -1,24 +1,22 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.RevertOrder;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import dev.koru.protocol.RevertOrders;
-import java.util.function.Predicate;
 import dev.koru.cluster.ClusterView;
+import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.ClusterSettings;
-import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
-import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Stamp;
-import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The committed view and the unsettled revert orders, indexed by robot. Immutable, apart from a thread-safe cache. */
 final class FleetView {
@@ -43,14 +41,22 @@ final class FleetView {
         this.robotIds = robotIds;
         revokedNames = Set.copyOf(clusterView.revocations().getRobotNamesList());
         settledOrderIds = Set.copyOf(clusterView.revocations().getSettledOrderIdsList());
-        orders = knownOrders.stream().filter(order -> !settledOrderIds.contains(order.getOrderId())).toList();
-        addresses = new AddressLists(clusterView.topology());
+        orders = knownOrders.stream()
+                .filter(order -> !settledOrderIds.contains(order.getOrderId()))
+                .toList();
+        addresses = new AddressLists(
+                clusterView.topology(),
+                clusterView.settings().getSiteCachesList().stream()
+                        .collect(Collectors.groupingBy(cache -> findRobot(cache.getRobotName())
+                                .map(Placement::siteId)
+                                .orElse(-1))));
         directives = new AtomicReferenceArray<>(clusterView.fleet().getCohortsCount());
     }
 
     /** Returns a view with those of {@code knownOrders} that {@code next} has not settled. */
     FleetView update(ClusterView next, List<RevertOrder> knownOrders) {
-        return new FleetView(next, next.fleet().equals(clusterView.fleet()) ? robotIds : indexRobots(next.fleet()), knownOrders);
+        return new FleetView(
+                next, next.fleet().equals(clusterView.fleet()) ? robotIds : indexRobots(next.fleet()), knownOrders);
     }
 
     ClusterView getClusterView() {
@@ -94,7 +100,11 @@ final class FleetView {
 
     /** Returns the orders for one message to a robot or a gateway. */
     List<RevertOrder> selectOrders(Predicate<RevertOrder> filter) {
-        return orders.stream().filter(filter).limit(MAX_ORDERS_PER_MESSAGE).map(order -> order.toBuilder().clearCommand().build()).toList();
+        return orders.stream()
+                .filter(filter)
+                .limit(MAX_ORDERS_PER_MESSAGE)
+                .map(order -> order.toBuilder().clearCommand().build())
+                .toList();
     }
 
     AddressLists getAddresses() {
@@ -122,7 +132,8 @@ final class FleetView {
     CohortDirective getDirective(int cohortId) {
         CohortDirective directive = directives.get(cohortId);
         if (directive == null) {
-            directive = CohortDirective.create(createDirective(cohortId), selectOrders(order -> RevertOrders.coversCohort(order, cohortId)));
+            directive = CohortDirective.create(
+                    createDirective(cohortId), selectOrders(order -> RevertOrders.coversCohort(order, cohortId)));
             directives.set(cohortId, directive);
         }
         return directive;

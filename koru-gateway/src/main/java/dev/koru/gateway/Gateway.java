@@ -1,11 +1,11 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,9 +27,9 @@ public final class Gateway {
     private final ControllerClient controllers;
     private final QuorumConfirmer confirmer;
     private final EventLoop controlLoop;
-private final ViewKeeper keeper;
-private final OrderRelay relay;
-private final OrderMigration migration;
+    private final ViewKeeper keeper;
+    private final OrderRelay relay;
+    private final OrderMigration migration;
     private final ModelCache modelCache;
     private final GatewayServices services;
     private volatile boolean hasView;
@@ -40,11 +40,12 @@ private final OrderMigration migration;
         controlLoop = environment.createEventLoop("gateway-control");
         SessionRegistry sessions = new SessionRegistry();
         keeper = new ViewKeeper(environment, controlLoop, this::publishView);
-controllers = new ControllerClient(context, controlLoop, new ControllerListener(), keeper.getView().getClusterView());
+        controllers = new ControllerClient(
+                context, controlLoop, new ControllerListener(), keeper.getView().getClusterView());
         confirmer = new QuorumConfirmer(controlLoop, controllers::broadcast);
         relay = new OrderRelay(context, controlLoop, keeper, controllers::broadcast);
         migration = new OrderMigration(context);
-modelCache = new ModelCache(context);
+        modelCache = new ModelCache(context);
         EventLoop forwardLoop = environment.createEventLoop("gateway-forward");
         long bootId = environment.createRandom().nextLong();
         List<PartitionLink> partitions = IntStream.range(
@@ -53,7 +54,9 @@ modelCache = new ModelCache(context);
                 .toList();
         services = new GatewayServices(
                 environment.getNetwork(),
-                confirmer, relay, partitions,
+                confirmer,
+                relay,
+                partitions,
                 new SiteRateLimiter(),
                 sessions,
                 new GatewayMetrics(registry, sessions));
@@ -75,16 +78,16 @@ modelCache = new ModelCache(context);
     }
 
     /** Returns true if the gateway has a view, and can therefore admit robots and deliver reverts. Thread-safe. */
-public boolean canRevert() {
-return hasView;
-}
+    public boolean canRevert() {
+        return hasView;
+    }
 
-private void startServices() {
-publishView(keeper.getView());
+    private void startServices() {
+        publishView(keeper.getView());
         controllers.start();
         confirmer.start();
         relay.start();
-new SuspendService(context, keeper, relay, services.sessions()).listen(controlLoop);
+        new SuspendService(context, keeper, relay, services.sessions()).listen(controlLoop);
         modelCache.start();
         services.partitions().forEach(PartitionLink::start);
         List<EventLoop> eventLoops = shards.stream().map(Shard::getEventLoop).toList();
@@ -98,7 +101,7 @@ new SuspendService(context, keeper, relay, services.sessions()).listen(controlLo
     }
 
     private void publishView(FleetView published) {
-hasView = published.getGeneration() != 0;
+        hasView = published.getGeneration() != 0;
         services.partitions().forEach(partition -> partition.setGeneration(published.getGeneration()));
         shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.applyView(published)));
         modelCache.applyView(published);
@@ -109,13 +112,13 @@ hasView = published.getGeneration() != 0;
         @Override
         public void onView(ClusterView clusterView) {
             migration.convertOrders(clusterView, relay::acceptOrder);
-keeper.applyView(clusterView);
-}
+            keeper.applyView(clusterView);
+        }
 
-@Override
-public void onOrder(RevertOrder order) {
-relay.acceptOrder(order);
-}
+        @Override
+        public void onOrder(RevertOrder order) {
+            relay.acceptOrder(order);
+        }
 
         @Override
         public void onConfirmation(long requestId) {

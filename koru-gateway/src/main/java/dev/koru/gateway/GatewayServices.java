@@ -10,7 +10,8 @@ import java.util.List;
  */
 record GatewayServices(
         Network network,
-        QuorumConfirmer confirmer, OrderRelay relay,
+        QuorumConfirmer confirmer,
+        OrderRelay relay,
         List<PartitionLink> partitions,
         SiteRateLimiter activationLimiter,
         SessionRegistry sessions,

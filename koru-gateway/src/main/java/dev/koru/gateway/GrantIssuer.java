@@ -38,8 +38,8 @@ final class GrantIssuer {
             var entry = iterator.next();
             if (entry.getValue().ticket <= confirmedRound && entry.getKey().isOpen()) {
                 // A grant must not overtake an order.
-entry.getKey().sendOutdatedDirective();
-entry.getKey().send(createAnswer(entry.getKey(), entry.getValue().request, view));
+                entry.getKey().sendOutdatedDirective();
+                entry.getKey().send(createAnswer(entry.getKey(), entry.getValue().request, view));
                 iterator.remove();
             }
         }
@@ -53,16 +53,17 @@ entry.getKey().send(createAnswer(entry.getKey(), entry.getValue().request, view)
 
     private GatewayMessage createAnswer(RobotSession session, GrantRequest request, FleetView view) {
         CohortDirective current = view.getDirective(session.getPlacement().cohortId());
-Directive directive = current.masked();
-String digest = request.getDigest();
-boolean isCandidate = digest.equals(directive.getDesired().getCandidate().getDigest());
+        Directive directive = current.masked();
+        String digest = request.getDigest();
+        boolean isCandidate =
+                digest.equals(directive.getDesired().getCandidate().getDigest());
         if (!isCandidate && !digest.equals(directive.getDesired().getKnownGood().getDigest())) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
         }
         if (directive.getDesired().getFrozen() && !request.getRunning() && !session.isOutOfService()) {
-return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
-}
-if (isCandidate && !session.isMonitored()) {
+            return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
+        }
+        if (isCandidate && !session.isMonitored()) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_MONITORED);
         }
         double rate = view.getGatewayShare(view.getClusterView().settings().getSiteActivationsPerSecond());

@@ -1,18 +1,19 @@
 package dev.koru.gateway;
 
-import java.util.function.Consumer;
 import dev.koru.cluster.ClusterView;
-import dev.koru.protocol.RevertOrders;
-import dev.koru.security.OrderSignatures;
-import org.slf4j.LoggerFactory;
-import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.protocol.wire.FirstLevelOrders;
-import java.io.IOException;
-import org.slf4j.Logger;
 import dev.koru.cluster.NodeContext;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.FirstLevelOrders;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.security.OrderSignatures;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import dev.koru.protocol.wire.DesiredState;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Turns the suspend orders that the first release stored into revert orders. Runs on the gateway's control event loop. */
 final class OrderMigration {
     private static final Logger LOG = LoggerFactory.getLogger(OrderMigration.class);
@@ -25,7 +26,8 @@ final class OrderMigration {
     OrderMigration(NodeContext context) {
         this.context = context;
         try {
-            FirstLevelOrders.parseFrom(context.environment().getDisk().readFile(FILE_NAME).orElse(new byte[0]))
+            FirstLevelOrders.parseFrom(
+                            context.environment().getDisk().readFile(FILE_NAME).orElse(new byte[0]))
                     .getOrdersList()
                     .forEach(order -> reasonsByRolloutId.put(order.getRolloutId(), order.getReason()));
         } catch (IOException e) {
@@ -39,7 +41,11 @@ final class OrderMigration {
             String reason = desired.hasCandidate() ? reasonsByRolloutId.remove(desired.getRolloutId()) : null;
             if (reason != null) {
                 listener.accept(OrderSignatures.signAsNode(
-                        RevertOrders.createSuspension(context.clusterId(), desired.getCandidate().getDigest(), desired.getRolloutId(), reason),
+                        RevertOrders.createSuspension(
+                                context.clusterId(),
+                                desired.getCandidate().getDigest(),
+                                desired.getRolloutId(),
+                                reason),
                         context.credentials().identity()));
             }
         }

@@ -1,20 +1,20 @@
 package dev.koru.gateway;
 
-import java.util.Random;
+import dev.koru.cluster.NodeContext;
+import dev.koru.cluster.SuspendClient;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.Services;
+import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.SuspendRequest;
+import dev.koru.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.ArrayList;
-import dev.koru.protocol.Services;
-import dev.koru.runtime.EventLoop;
+import java.util.Random;
 import java.util.function.Consumer;
-import dev.koru.protocol.wire.ControllerRequest;
-import dev.koru.cluster.NodeContext;
-import dev.koru.protocol.RevertOrders;
-import dev.koru.protocol.wire.SuspendRequest;
-import java.time.Duration;
-import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.security.OrderSignatures;
-import dev.koru.cluster.SuspendClient;
+
 /**
  * Accepts revert orders, and repeats them to the controllers and to other gateways until they are settled. Runs on the
  * gateway's control event loop, unless a method is marked thread-safe.
@@ -43,7 +43,10 @@ final class OrderRelay {
     void start() {
         eventLoop.scheduleRepeating(RELAY_PERIOD, () -> {
             keeper.getView().getOrders().forEach(this::sendToControllers);
-keeper.findSupersededView().ifPresent(view -> controllers.accept(ControllerRequest.newBuilder().setSupersededView(view).build()));
+            keeper.findSupersededView()
+                    .ifPresent(view -> controllers.accept(ControllerRequest.newBuilder()
+                            .setSupersededView(view)
+                            .build()));
             sendToGateways();
         });
     }
@@ -74,7 +77,9 @@ keeper.findSupersededView().ifPresent(view -> controllers.accept(ControllerReque
         }
         keeper.awaitWrite().thenAccept(stored -> {
             if (stored) {
-                controllers.accept(ControllerRequest.newBuilder().setStoredOrderId(order.getOrderId()).build());
+                controllers.accept(ControllerRequest.newBuilder()
+                        .setStoredOrderId(order.getOrderId())
+                        .build());
             }
         });
     }
@@ -83,13 +88,17 @@ keeper.findSupersededView().ifPresent(view -> controllers.accept(ControllerReque
         if (keeper.getView().getOrders().isEmpty()) {
             return;
         }
-        SuspendRequest request = SuspendRequest.newBuilder().addAllOrders(keeper.getView().selectOrders(order -> true)).build();
-        List<String> peerNames = new ArrayList<>(context.directory().getNodeNames(node -> node.getGateway() && !node.getName().equals(context.nodeName())));
+        SuspendRequest request = SuspendRequest.newBuilder()
+                .addAllOrders(keeper.getView().selectOrders(order -> true))
+                .build();
+        List<String> peerNames = new ArrayList<>(context.directory()
+                .getNodeNames(node -> node.getGateway() && !node.getName().equals(context.nodeName())));
         Collections.shuffle(peerNames, random);
         peerNames.stream()
                 .limit(PEERS_PER_PERIOD)
                 .flatMap(name -> context.directory().findAddress(name).stream())
-                .forEach(address -> SuspendClient.send(context.environment().getNetwork(), eventLoop, Services.SUSPEND_RELAY, address, request));
+                .forEach(address -> SuspendClient.send(
+                        context.environment().getNetwork(), eventLoop, Services.SUSPEND_RELAY, address, request));
     }
 
     private void sendToControllers(RevertOrder order) {

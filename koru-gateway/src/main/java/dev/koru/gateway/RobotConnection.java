@@ -62,7 +62,8 @@ final class RobotConnection implements ConnectionListener<RobotMessage> {
         }
         if (session == null) {
             openSession(message, nowMillis);
-        } else if (message.hasHello() && (session.isStandby() || message.getHello().getStandby())) {
+        } else if (message.hasHello()
+                && (session.isStandby() || message.getHello().getStandby())) {
             session.acceptHello(message.getHello(), nowMillis);
         } else if (message.hasFrame()) {
             session.acceptFrame(message.getFrame(), nowMillis);

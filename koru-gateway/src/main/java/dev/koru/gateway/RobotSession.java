@@ -1,17 +1,15 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.report.HealthReport;
-import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.FrameDecoder;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
-import dev.koru.protocol.wire.DesiredState;
-import dev.koru.protocol.wire.DirectiveUpdate;
+import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.SequenceRange;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.runtime.Connection;
@@ -40,14 +38,14 @@ final class RobotSession {
     private final Connection<GatewayMessage> connection;
     private final Shard shard;
     private final DirectiveTracker directives;
-private final boolean acknowledgesOnRequest;
-private ReportForwarder forwarder;
+    private final boolean acknowledgesOnRequest;
+    private ReportForwarder forwarder;
     private FleetView.Placement placement;
     private FrameDecoder decoder;
-    
+
     private boolean directiveOutdated;
-private boolean sentDegraded;
-private boolean outOfService;
+    private boolean sentDegraded;
+    private boolean outOfService;
     /** The robot's highest stamp, while this gateway is behind it. */
     private @Nullable Stamp awaitedStamp;
 
@@ -64,8 +62,8 @@ private boolean outOfService;
         this.shard = shard;
         this.placement = placement;
         this.standby = hello.getStandby();
-this.directives = new DirectiveTracker(hello, shard.getView().getDirective(placement.cohortId()));
-this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
+        this.directives = new DirectiveTracker(hello, shard.getView().getDirective(placement.cohortId()));
+        this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
         this.decoder = new FrameDecoder(pauseCutoffMillis);
         this.forwarder = new ReportForwarder(this, shard, placement, hello.getBootId());
@@ -96,11 +94,11 @@ this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
     }
 
     /** Returns whether the robot has reported that it has no known-good model. */
-boolean isOutOfService() {
-return outOfService;
-}
+    boolean isOutOfService() {
+        return outOfService;
+    }
 
-boolean isMonitored() {
+    boolean isMonitored() {
         return forwarder.getLease().isMonitored(getEventLoop().getTimeMillis());
     }
 
@@ -153,14 +151,17 @@ boolean isMonitored() {
             forwarder.forwardFrame(frame, blockTotals, awaitedStamp == null, nowMillis);
         }
         if (frame.hasStatus()) {
-outOfService = frame.getStatus().getKnownGoodModelId() == 0;
-}
-if (frame.getHeldOrdersCount() > 0) {
+            outOfService = frame.getStatus().getKnownGoodModelId() == 0;
+        }
+        if (frame.getHeldOrdersCount() > 0) {
             acceptOrders(frame.getHeldOrdersList());
             directiveOutdated = true;
         }
         sendOutdatedDirective();
-        if (standby || (acknowledgesOnRequest ? frame.getAcknowledgementRequested() : forwarder.isAcknowledgementPending())) {
+        if (standby
+                || (acknowledgesOnRequest
+                        ? frame.getAcknowledgementRequested()
+                        : forwarder.isAcknowledgementPending())) {
             sendAcknowledgement(nowMillis);
         }
     }
@@ -202,7 +203,10 @@ if (frame.getHeldOrdersCount() > 0) {
         directiveOutdated = false;
         if (isOpen()) {
             sentDegraded = isDegraded(getEventLoop().getTimeMillis());
-            send(GatewayMessage.newBuilder().setDirectiveUpdate(directives.takeUpdate(shard.getView(), placement).setDegraded(sentDegraded)).build());
+            send(GatewayMessage.newBuilder()
+                    .setDirectiveUpdate(
+                            directives.takeUpdate(shard.getView(), placement).setDegraded(sentDegraded))
+                    .build());
         }
     }
 
@@ -212,7 +216,6 @@ if (frame.getHeldOrdersCount() > 0) {
         Acknowledgement.Builder acknowledgement = forwarder
                 .drainAcknowledgement(nowMillis)
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
-                
                 .setSessionMillis(decoder.getSessionMillis(nowMillis))
                 .setLeaseRolloutId(directives.getCanaryRolloutId())
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))

@@ -85,7 +85,7 @@ final class Shard {
         }
         boolean robotsChanged = !next.hasSameRobots(view);
         boolean directivesChanged = !next.hasSameDirectives(view);
-view = next;
+        view = next;
         if (robotsChanged) {
             sessions.forEach(RobotSession::refreshPlacement);
         }
@@ -97,7 +97,7 @@ view = next;
     private void sendChangedDirectives() {
         long startNanos = eventLoop.getNanoTime();
         sendWithdrawals(false);
-sendWithdrawals(true);
+        sendWithdrawals(true);
         // This task runs after the connections have flushed the withdrawals.
         eventLoop.execute(() -> {
             services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);

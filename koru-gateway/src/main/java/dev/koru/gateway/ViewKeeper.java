@@ -1,21 +1,22 @@
 package dev.koru.gateway;
 
-import java.util.Optional;
+import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.RevertOrder;
-import org.slf4j.Logger;
-import dev.koru.runtime.Environment;
-import java.time.Duration;
-import dev.koru.runtime.BlockingCall;
 import dev.koru.protocol.wire.ViewUpdate;
-import java.util.concurrent.Executor;
-import java.util.stream.Stream;
-import dev.koru.cluster.ClusterView;
-import org.slf4j.LoggerFactory;
+import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Owns the gateway's view and its unsettled revert orders. A change is published at once and written afterwards, so a slow
  * or failed disk never delays a revert. Runs on the gateway's control event loop.
@@ -29,7 +30,7 @@ final class ViewKeeper {
     private final ViewStore store;
     private final Consumer<FleetView> listener;
     private final DeadlineTimer retryTimer;
-private FleetView view;
+    private FleetView view;
     private ViewUpdate supersededView;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
     private boolean writeQueued;
@@ -41,7 +42,7 @@ private FleetView view;
         this.listener = listener;
         diskWorker = environment.createWorker("gateway-disk");
         retryTimer = new DeadlineTimer(eventLoop, this::queueWrite);
-store = new ViewStore(environment.getDisk());
+        store = new ViewStore(environment.getDisk());
         ViewStore.Content stored = store.readContent();
         view = FleetView.EMPTY.update(stored.view(), stored.orders());
         supersededView = stored.supersededView();
@@ -59,7 +60,11 @@ store = new ViewStore(environment.getDisk());
     void applyView(ClusterView next) {
         ClusterView previous = view.getClusterView();
         if (next.stamp().getGeneration() != previous.stamp().getGeneration() && !supersededView.hasStamp()) {
-            supersededView = ViewUpdate.newBuilder().setStamp(previous.stamp()).setAssignments(previous.assignments()).setRevocations(previous.revocations()).build();
+            supersededView = ViewUpdate.newBuilder()
+                    .setStamp(previous.stamp())
+                    .setAssignments(previous.assignments())
+                    .setRevocations(previous.revocations())
+                    .build();
         }
         if (!Stamps.isOlder(next.revocations().getRecoveredStamp(), supersededView.getStamp())) {
             supersededView = ViewUpdate.getDefaultInstance();
@@ -72,7 +77,9 @@ store = new ViewStore(environment.getDisk());
         if (view.knowsOrder(order.getOrderId())) {
             return false;
         }
-        replaceView(view.update(view.getClusterView(), Stream.concat(view.getOrders().stream(), Stream.of(order)).toList()));
+        replaceView(view.update(
+                view.getClusterView(),
+                Stream.concat(view.getOrders().stream(), Stream.of(order)).toList()));
         return true;
     }
 
@@ -98,7 +105,9 @@ store = new ViewStore(environment.getDisk());
         writeQueued = false;
         ViewStore.Content content = new ViewStore.Content(view.getClusterView(), view.getOrders(), supersededView);
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        BlockingCall.submit(diskWorker, eventLoop,
+        BlockingCall.submit(
+                diskWorker,
+                eventLoop,
                 () -> {
                     store.writeContent(content);
                     return true;

@@ -1,21 +1,23 @@
 package dev.koru.gateway;
 
-import org.slf4j.Logger;
-import java.util.List;
-import dev.koru.runtime.Disk;
-import dev.koru.protocol.ModelDigests;
-import dev.koru.runtime.Checksums;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.MessageLite;
-import java.nio.ByteBuffer;
-import dev.koru.cluster.ClusterView;
-import dev.koru.protocol.wire.RevertOrder;
-import java.io.IOException;
-import dev.koru.protocol.wire.GatewayState;
-import dev.koru.protocol.wire.FleetTable;
-import dev.koru.protocol.wire.ViewUpdate;
 import com.google.protobuf.Parser;
+import dev.koru.cluster.ClusterView;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.GatewayState;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.runtime.Checksums;
+import dev.koru.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The gateway's view and orders on disk. Methods block, and one thread at a time may call them. */
 final class ViewStore {
     private static final Logger LOG = LoggerFactory.getLogger(ViewStore.class);
@@ -46,9 +48,15 @@ final class ViewStore {
             ViewUpdate fleet = readRecord(directory, state.getFleetFileName(), ViewUpdate.parser());
             storedFleet = fleet.getFleet();
             fleetFileName = state.getFleetFileName();
-            return new Content(ClusterView.EMPTY.applyUpdate(fleet).applyUpdate(state.getView()), state.getOrdersList(), state.getSupersededView());
+            return new Content(
+                    ClusterView.EMPTY.applyUpdate(fleet).applyUpdate(state.getView()),
+                    state.getOrdersList(),
+                    state.getSupersededView());
         } catch (IOException e) {
-            LOG.warn("Admitting no robot until a controller answers, because {} is unreadable: {}", DIRECTORY_NAME, e.toString());
+            LOG.warn(
+                    "Admitting no robot until a controller answers, because {} is unreadable: {}",
+                    DIRECTORY_NAME,
+                    e.toString());
             return Content.EMPTY;
         }
     }
@@ -57,19 +65,22 @@ final class ViewStore {
     void writeContent(Content content) throws IOException {
         Disk directory = nodeDisk.openDirectory(DIRECTORY_NAME);
         FleetTable fleet = content.view().fleet();
-        if (!fleet.equals(storedFleet)) {
+        if (!Objects.equals(fleet, storedFleet)) {
             byte[] record = encodeRecord(ViewUpdate.newBuilder().setFleet(fleet).build());
             String name = "fleet-" + ModelDigests.computeDigest(record);
             directory.replaceFile(name, record);
             storedFleet = fleet;
             fleetFileName = name;
         }
-        directory.replaceFile(STATE_FILE_NAME, encodeRecord(GatewayState.newBuilder()
-                .setView(ClusterView.EMPTY.computeUpdate(content.view()).toBuilder().clearFleet())
-                .setFleetFileName(fleetFileName)
-                .addAllOrders(content.orders())
-                .setSupersededView(content.supersededView())
-                .build()));
+        directory.replaceFile(
+                STATE_FILE_NAME,
+                encodeRecord(GatewayState.newBuilder()
+                        .setView(ClusterView.EMPTY.computeUpdate(content.view()).toBuilder()
+                                .clearFleet())
+                        .setFleetFileName(fleetFileName)
+                        .addAllOrders(content.orders())
+                        .setSupersededView(content.supersededView())
+                        .build()));
         for (String name : directory.listNames()) {
             if (!name.equals(STATE_FILE_NAME) && !name.equals(fleetFileName)) {
                 directory.delete(name);
@@ -78,7 +89,9 @@ final class ViewStore {
     }
 
     private static byte[] encodeRecord(MessageLite message) {
-        return Checksums.sealRecord(ByteBuffer.allocate(message.getSerializedSize() + Checksums.BYTES).put(message.toByteArray())).array();
+        return Checksums.sealRecord(ByteBuffer.allocate(message.getSerializedSize() + Checksums.BYTES)
+                        .put(message.toByteArray()))
+                .array();
     }
 
     private static <M> M readRecord(Disk directory, String name, Parser<M> parser) throws IOException {

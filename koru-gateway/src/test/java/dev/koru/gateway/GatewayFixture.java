@@ -1,7 +1,5 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.security.Credentials;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
 import dev.koru.cluster.SuspendClient;
@@ -28,10 +26,10 @@ import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Summary;
-import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.protocol.wire.Topology;
@@ -42,6 +40,7 @@ import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Credentials;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -59,7 +58,7 @@ import java.util.function.Predicate;
 final class GatewayFixture {
     static final ClusterAuthority AUTHORITY = ClusterAuthority.create();
     static final Credentials NODE_CREDENTIALS = AUTHORITY.issueNodeCredentials("node", "node");
-static final String CANDIDATE = "c".repeat(64);
+    static final String CANDIDATE = "c".repeat(64);
     static final long ROLLOUT_ID = 77;
     private static final NodeAddress GATEWAY = new NodeAddress("gateway", "gateway", 0);
     private static final Topology TOPOLOGY = Topology.newBuilder()
@@ -132,22 +131,27 @@ static final String CANDIDATE = "c".repeat(64);
                 .setCandidate(ModelManifest.newBuilder().setDigest(CANDIDATE))
                 .setRolloutId(ROLLOUT_ID)
                 .build();
-        return Assignments.newBuilder().addStates(rolloutActive ? canary : control).addStates(control).addAllCohortStateIndexes(List.of(0, 1)).build();
-}
+        return Assignments.newBuilder()
+                .addStates(rolloutActive ? canary : control)
+                .addStates(control)
+                .addAllCohortStateIndexes(List.of(0, 1))
+                .build();
+    }
 
-void publishAssignments(boolean rolloutActive) {
-publishUpdate(ViewUpdate.newBuilder().setAssignments(createAssignments(rolloutActive)));
-runForMillis(50);
-}
+    void publishAssignments(boolean rolloutActive) {
+        publishUpdate(ViewUpdate.newBuilder().setAssignments(createAssignments(rolloutActive)));
+        runForMillis(50);
+    }
 
-void publishView(boolean rolloutActive) {
-publishUpdate(ViewUpdate.newBuilder()
+    void publishView(boolean rolloutActive) {
+        publishUpdate(ViewUpdate.newBuilder()
                 .setFleet(FleetTable.newBuilder()
                         .addSites(FleetTable.Site.getDefaultInstance())
                         .addAllCohorts(Collections.nCopies(2, FleetTable.Cohort.getDefaultInstance()))
                         .addAllRobotNames(List.of("canary", "control"))
                         .addAllRobotCohortIds(List.of(0, 1)))
-                .setTopology(TOPOLOGY).setAssignments(createAssignments(rolloutActive))
+                .setTopology(TOPOLOGY)
+                .setAssignments(createAssignments(rolloutActive))
                 .setRollouts(MonitoredRollouts.newBuilder()
                         .addRollouts(MonitoredRollout.newBuilder().setRolloutId(ROLLOUT_ID))));
     }
@@ -186,16 +190,16 @@ publishUpdate(ViewUpdate.newBuilder()
     }
 
     void sendFromController(RevertOrder order) {
-subscriber.send(ControllerResponse.newBuilder().setRevertOrder(order).build());
-runForMillis(50);
-}
+        subscriber.send(ControllerResponse.newBuilder().setRevertOrder(order).build());
+        runForMillis(50);
+    }
 
-/** Connects a robot with the current agent. */
-Robot connectAgent(String name, Hello.Builder hello) {
-return new Robot(name, hello.setObeysRevertOrders(true).setAcknowledgeOnRequest(true));
-}
+    /** Connects a robot with the current agent. */
+    Robot connectAgent(String name, Hello.Builder hello) {
+        return new Robot(name, hello.setObeysRevertOrders(true).setAcknowledgeOnRequest(true));
+    }
 
-Robot connectRobot(String name) {
+    Robot connectRobot(String name) {
         return new Robot(name, createStamp(0));
     }
 
@@ -305,10 +309,10 @@ Robot connectRobot(String name) {
         }
 
         DirectiveUpdate getLastUpdate() {
-return getDirectiveUpdates().get(getDirectiveUpdates().size() - 1);
-}
+            return getDirectiveUpdates().get(getDirectiveUpdates().size() - 1);
+        }
 
-List<Acknowledgement> getAcknowledgements() {
+        List<Acknowledgement> getAcknowledgements() {
             return getMessages(GatewayMessage::hasAcknowledgement, GatewayMessage::getAcknowledgement);
         }
 

@@ -1,21 +1,23 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.RevertOrders;
-import dev.koru.security.OrderSignatures;
-import java.util.List;
-import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.protocol.wire.Directive;
-import dev.koru.protocol.wire.ViewUpdate;
-import dev.koru.protocol.wire.Revocations;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import com.google.protobuf.ByteString;
-import dev.koru.protocol.wire.ControllerRequest;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.koru.security.Credentials;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.koru.protocol.wire.Hello;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Revocations;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.security.Credentials;
+import dev.koru.security.OrderSignatures;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class GatewayOrderTest {
     private static final RevertOrder ORDER = signOrder(GatewayFixture.ROLLOUT_ID, GatewayFixture.NODE_CREDENTIALS);
 
@@ -24,10 +26,13 @@ class GatewayOrderTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deliversAnOrderAtOnceAlthoughTheDiskHangs(boolean standby) {
-        GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder().setStandby(standby));
+        GatewayFixture.Robot robot =
+                fixture.connectAgent("canary", Hello.newBuilder().setStandby(standby));
         fixture.gatewayMachine.setWorkerDelay(Duration.ofHours(1));
 
-        fixture.sendFromController(ORDER.toBuilder().setCommand(ByteString.copyFromUtf8("evidence")).build());
+        fixture.sendFromController(ORDER.toBuilder()
+                .setCommand(ByteString.copyFromUtf8("evidence"))
+                .build());
 
         assertThat(robot.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
         assertThat(fixture.controllerRequests).noneMatch(ControllerRequest::hasStoredOrderId);
@@ -36,11 +41,16 @@ class GatewayOrderTest {
     @Test
     void deliversAnAcknowledgedOrderAfterAPowerLossWithoutAController() {
         fixture.sendFromController(ORDER);
-        fixture.simulation.runUntil(() -> fixture.controllerRequests.stream().anyMatch(ControllerRequest::hasStoredOrderId), Duration.ofSeconds(1));
+        fixture.simulation.runUntil(
+                () -> fixture.controllerRequests.stream().anyMatch(ControllerRequest::hasStoredOrderId),
+                Duration.ofSeconds(1));
 
         restartAlone();
 
-        assertThat(fixture.connectAgent("canary", Hello.newBuilder()).getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
+        assertThat(fixture.connectAgent("canary", Hello.newBuilder())
+                        .getLastUpdate()
+                        .getRevertOrdersList())
+                .containsExactly(ORDER);
     }
 
     @Test
@@ -61,7 +71,8 @@ class GatewayOrderTest {
 
         restartAlone();
 
-        assertThat(fixture.connectRobot("canary").getRejections()).containsExactly("the gateway has not reached a controller yet");
+        assertThat(fixture.connectRobot("canary").getRejections())
+                .containsExactly("the gateway has not reached a controller yet");
     }
 
     @Test
@@ -84,17 +95,23 @@ class GatewayOrderTest {
         fixture.sendFromController(signOrder(GatewayFixture.ROLLOUT_ID - 1, GatewayFixture.NODE_CREDENTIALS));
         robot.requestGrant();
 
-        assertThat(robot.messages).anyMatch(message -> message.getGrant().getDirective().getDesired().hasCandidate());
+        assertThat(robot.messages)
+                .anyMatch(message ->
+                        message.getGrant().getDirective().getDesired().hasCandidate());
     }
 
     @Test
     void passesAHeldOrderToTheControllersAndReportsItsSettlement() {
-        GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder().addHeldOrders(ORDER));
+        GatewayFixture.Robot robot =
+                fixture.connectAgent("canary", Hello.newBuilder().addHeldOrders(ORDER));
         fixture.runForMillis(50);
-        assertThat(fixture.controllerRequests).extracting(ControllerRequest::getRevertOrder).contains(ORDER);
+        assertThat(fixture.controllerRequests)
+                .extracting(ControllerRequest::getRevertOrder)
+                .contains(ORDER);
         assertThat(robot.getLastUpdate().getSettledOrderIdsList()).isEmpty();
 
-        fixture.publishUpdate(ViewUpdate.newBuilder().setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
         fixture.runForMillis(50);
 
         assertThat(robot.getLastUpdate().getRevertOrdersList()).isEmpty();
@@ -103,9 +120,11 @@ class GatewayOrderTest {
 
     @Test
     void rejectsARobotWhoseOrderHasARobotsSignature() {
-        RevertOrder order = signOrder(GatewayFixture.ROLLOUT_ID, GatewayFixture.AUTHORITY.issueRobotCredentials("control"));
+        RevertOrder order =
+                signOrder(GatewayFixture.ROLLOUT_ID, GatewayFixture.AUTHORITY.issueRobotCredentials("control"));
 
-        GatewayFixture.Robot robot = fixture.connectAgent("control", Hello.newBuilder().addHeldOrders(order));
+        GatewayFixture.Robot robot =
+                fixture.connectAgent("control", Hello.newBuilder().addHeldOrders(order));
         fixture.runForMillis(2000);
 
         assertThat(robot.getRejections()).singleElement().asString().contains("not signed by a node");
@@ -119,6 +138,7 @@ class GatewayOrderTest {
     }
 
     private static RevertOrder signOrder(long rolloutId, Credentials issuer) {
-        return OrderSignatures.signAsNode(RevertOrders.createSuspension("cluster", GatewayFixture.CANDIDATE, rolloutId, ""), issuer.identity());
+        return OrderSignatures.signAsNode(
+                RevertOrders.createSuspension("cluster", GatewayFixture.CANDIDATE, rolloutId, ""), issuer.identity());
     }
 }

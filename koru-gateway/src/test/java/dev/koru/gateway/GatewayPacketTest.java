@@ -1,18 +1,22 @@
 package dev.koru.gateway;
 
-import java.util.List;
-import dev.koru.protocol.wire.ReportFrame;
-import dev.koru.protocol.wire.FleetTable;
-import dev.koru.protocol.wire.ViewUpdate;
-import dev.koru.protocol.wire.Hello;
-import java.util.stream.IntStream;
-import dev.koru.protocol.wire.SequenceRange;
-import org.junit.jupiter.api.Test;
-import dev.koru.protocol.wire.ClusterAddresses;
-import dev.koru.protocol.wire.Acknowledgement;
-import java.util.Collections;
-import dev.koru.protocol.wire.FleetChange;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.protocol.wire.ClusterSettings;
+import dev.koru.protocol.wire.FleetChange;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.SequenceRange;
+import dev.koru.protocol.wire.SiteCache;
+import dev.koru.protocol.wire.ViewUpdate;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class GatewayPacketTest {
     private final GatewayFixture fixture = new GatewayFixture();
     private final GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder());
@@ -25,7 +29,9 @@ class GatewayPacketTest {
         robot.sendFrame(GatewayFixture.Robot.createFrame(3).setAcknowledgementRequested(true));
         fixture.runForMillis(50);
 
-        assertThat(robot.getAcknowledgements()).extracting(Acknowledgement::getSummarySequence).containsExactly(2L);
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getSummarySequence)
+                .containsExactly(2L);
     }
 
     @Test
@@ -36,26 +42,52 @@ class GatewayPacketTest {
         robot.sendEverySecond(2, 2);
         fixture.runForMillis(2000);
 
-        assertThat(robot.getAcknowledgements()).flatMap(Acknowledgement::getRangesList).extracting(SequenceRange::getFirstSequence).containsExactly(2L);
+        assertThat(robot.getAcknowledgements())
+                .flatMap(Acknowledgement::getRangesList)
+                .extracting(SequenceRange::getFirstSequence)
+                .containsExactly(2L);
     }
 
     @Test
     void sendsTheAddressesOnlyToARobotThatLacksThem() {
         ClusterAddresses addresses = robot.getLastUpdate().getAddresses();
-        assertThat(addresses.getGatewaysList()).extracting(ClusterAddresses.Address::getHost).containsExactly("gateway");
+        assertThat(addresses.getGatewaysList())
+                .extracting(ClusterAddresses.Address::getHost)
+                .containsExactly("gateway");
 
-        GatewayFixture.Robot other = fixture.connectAgent("control", Hello.newBuilder().setAddressListId(addresses.getListId()));
+        GatewayFixture.Robot other =
+                fixture.connectAgent("control", Hello.newBuilder().setAddressListId(addresses.getListId()));
 
         assertThat(other.getLastUpdate().hasAddresses()).isFalse();
     }
 
     @Test
+    void announcesTheCacheOfTheRobotsSite() {
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setSettings(ClusterSettings.newBuilder()
+                        .addSiteCaches(
+                                SiteCache.newBuilder().setRobotName("control").setHost("cache.local"))
+                        .addSiteCaches(
+                                SiteCache.newBuilder().setRobotName("retired").setHost("elsewhere"))));
+        fixture.runForMillis(50);
+
+        assertThat(robot.getLastUpdate().getAddresses().getSiteCachesList())
+                .extracting(ClusterAddresses.Address::getHost)
+                .containsExactly("cache.local");
+    }
+
+    @Test
     void pacesTheStartOfAStageButNotItsRollback() {
         fixture.publishView(false);
-        List<String> names = IntStream.range(0, 1100).mapToObj(index -> "robot-" + index).toList();
-        fixture.publishUpdate(ViewUpdate.newBuilder().setFleetChange(FleetChange.newBuilder()
-                .setAdditions(FleetTable.newBuilder().addAllRobotNames(names).addAllRobotCohortIds(Collections.nCopies(names.size(), 0)))));
-        List<GatewayFixture.Robot> robots = names.stream().map(fixture::connectStandby).toList();
+        List<String> names =
+                IntStream.range(0, 1100).mapToObj(index -> "robot-" + index).toList();
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setFleetChange(FleetChange.newBuilder()
+                        .setAdditions(FleetTable.newBuilder()
+                                .addAllRobotNames(names)
+                                .addAllRobotCohortIds(Collections.nCopies(names.size(), 0)))));
+        List<GatewayFixture.Robot> robots =
+                names.stream().map(fixture::connectStandby).toList();
 
         fixture.publishAssignments(true);
         assertThat(robots).anyMatch(GatewayPacketTest::hasCandidate).anyMatch(other -> !hasCandidate(other));

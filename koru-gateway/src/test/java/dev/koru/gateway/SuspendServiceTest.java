@@ -1,21 +1,20 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.RevertOrders;
-import dev.koru.security.OrderSignatures;
-import dev.koru.protocol.wire.ViewUpdate;
-import dev.koru.protocol.wire.Revocations;
-import java.io.IOException;
-import java.util.Base64;
-import dev.koru.protocol.wire.Hello;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GrantRefusal;
+import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.SuspendResponse;
+import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.security.ClusterAuthority;
-import dev.koru.security.Signatures;
+import dev.koru.security.OrderSignatures;
+import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,9 +24,10 @@ class SuspendServiceTest {
     private static final RevertOrder ORDER = createOrder("cluster", GatewayFixture.AUTHORITY);
 
     /** Serialized by the classes of 1197fe1. */
-private static final String FIRST_RELEASE_FILE = "CmgKB2NsdXN0ZXIRTQAAAAAAAAAaCmNvbGxpc2lvbnMiSDBGAiEAthSKdOoUts+t7n3LTQAUH4dX73O3FjlIBBV0mBVp95ECIQDg+0q5OKMJTgcygJ2h10MI5iFPr1Nae0/0R6K6xIKZzA==";
+    private static final String FIRST_RELEASE_FILE =
+            "CmgKB2NsdXN0ZXIRTQAAAAAAAAAaCmNvbGxpc2lvbnMiSDBGAiEAthSKdOoUts+t7n3LTQAUH4dX73O3FjlIBBV0mBVp95ECIQDg+0q5OKMJTgcygJ2h10MI5iFPr1Nae0/0R6K6xIKZzA==";
 
-private final GatewayFixture fixture = new GatewayFixture();
+    private final GatewayFixture fixture = new GatewayFixture();
     private final GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder());
 
     @Test
@@ -62,26 +62,37 @@ private final GatewayFixture fixture = new GatewayFixture();
                 .extracting(ControllerRequest::getRevertOrder)
                 .contains(ORDER);
 
-        fixture.publishUpdate(ViewUpdate.newBuilder().setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
-fixture.runForMillis(100);
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
+        fixture.runForMillis(100);
         fixture.controllerRequests.clear();
         fixture.runForMillis(2000);
         assertThat(fixture.controllerRequests).isNotEmpty().noneMatch(ControllerRequest::hasRevertOrder);
     }
 
     @Test
-void obeysAnOrderThatTheFirstReleaseStored() throws IOException {
-fixture.gatewayMachine.kill();
-fixture.gatewayMachine.getDisk().wipe();
-fixture.gatewayMachine.getDisk().getRoot().replaceFile("suspend-orders.v1", Base64.getDecoder().decode(FIRST_RELEASE_FILE));
+    void obeysAnOrderThatTheFirstReleaseStored() throws IOException {
+        fixture.gatewayMachine.kill();
+        fixture.gatewayMachine.getDisk().wipe();
+        fixture.gatewayMachine
+                .getDisk()
+                .getRoot()
+                .replaceFile("suspend-orders.v1", Base64.getDecoder().decode(FIRST_RELEASE_FILE));
 
-fixture.restartGateway();
+        fixture.restartGateway();
 
-assertThat(fixture.connectRobot("canary").getLastUpdate().getDirective().getDesired().hasCandidate()).isFalse();
-assertThat(fixture.controllerRequests).extracting(request -> request.getRevertOrder().getReason()).contains("collisions");
-}
+        assertThat(fixture.connectRobot("canary")
+                        .getLastUpdate()
+                        .getDirective()
+                        .getDesired()
+                        .hasCandidate())
+                .isFalse();
+        assertThat(fixture.controllerRequests)
+                .extracting(request -> request.getRevertOrder().getReason())
+                .contains("collisions");
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @MethodSource("listInvalidOrders")
     void refusesAnInvalidOrder(RevertOrder order) {
         SuspendResponse response = fixture.sendOrder(order);
@@ -99,6 +110,9 @@ assertThat(fixture.controllerRequests).extracting(request -> request.getRevertOr
     }
 
     private static RevertOrder createOrder(String clusterId, ClusterAuthority authority) {
-        return OrderSignatures.signAsOperator(RevertOrders.createSuspension(clusterId, GatewayFixture.CANDIDATE, GatewayFixture.ROLLOUT_ID, "collisions"), authority.operator());
+        return OrderSignatures.signAsOperator(
+                RevertOrders.createSuspension(
+                        clusterId, GatewayFixture.CANDIDATE, GatewayFixture.ROLLOUT_ID, "collisions"),
+                authority.operator());
     }
 }

@@ -46,6 +46,7 @@ public final class ApiServer implements AutoCloseable {
      * @param controller absent on a node without the controller role
      * @param port 0 selects a free port
      * @param readiness called on a request thread; must not block
+     * @param catchUp likewise, for {@code /startupz}
      */
     public static ApiServer start(
             @Nullable ControllerApi controller,
@@ -54,7 +55,8 @@ public final class ApiServer implements AutoCloseable {
             Supplier<ApiCertificates> certificates,
             X509Certificate nodeAuthority,
             PrometheusMeterRegistry registry,
-            BooleanSupplier readiness) {
+            BooleanSupplier readiness,
+            BooleanSupplier catchUp) {
         Gauge.builder(
                         "koru.api.certificate.expiry.timestamp.seconds",
                         () -> certificates.get().getFirstExpiry().getEpochSecond())
@@ -66,7 +68,7 @@ public final class ApiServer implements AutoCloseable {
             ConnectionEvictor evictor = new ConnectionEvictor();
             configureServer(config, new TlsConnectorFactory(host, port, certificates, evictor));
             ErrorResponses.register(config.routes);
-            HealthRoutes.register(config.routes, metrics, readiness);
+            HealthRoutes.register(config.routes, metrics, readiness, catchUp);
             List<Endpoint<?, ?>> endpoints = List.of();
             if (controller != null) {
                 config.staticFiles.add("/dashboard");

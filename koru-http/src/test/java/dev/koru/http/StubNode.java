@@ -88,6 +88,7 @@ public final class StubNode implements AutoCloseable {
                 () -> certificates,
                 AUTHORITY.getTrustRoots().node(),
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                readiness,
                 readiness);
     }
 

@@ -39,17 +39,18 @@ public final class IngestNode {
 
     /** Creates this node's replicas of a new cluster in {@code dataDisk}. The node must be stopped. */
     public static void format(Disk dataDisk, String nodeName, Topology topology) throws IOException {
-format(dataDisk, nodeName, topology, 1);
-}
+        format(dataDisk, nodeName, topology, 1);
+    }
 
-/** Creates empty replicas in {@code generation}. */
-public static void format(Disk dataDisk, String nodeName, Topology topology, long generation) throws IOException {
+    /** Creates empty replicas in {@code generation}. */
+    public static void format(Disk dataDisk, String nodeName, Topology topology, long generation) throws IOException {
         for (int partitionId : listAssignedPartitions(topology, nodeName)) {
             GroupAdmin.formatGroup(
                     openLogDirectory(dataDisk),
                     PartitionHost.toGroupName(partitionId),
                     nodeName,
-                    topology.getPartitions(partitionId).getNodeNamesList(), generation);
+                    topology.getPartitions(partitionId).getNodeNamesList(),
+                    generation);
         }
     }
 

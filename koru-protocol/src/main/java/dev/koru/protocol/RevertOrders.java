@@ -1,7 +1,7 @@
 package dev.koru.protocol;
 
-import dev.koru.protocol.wire.RevertOrderOrBuilder;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.RevertOrderOrBuilder;
 import java.util.Collections;
 
 /** The scope of a revert order. Agents, gateways and the history checker share it; {@code specs/revert-scope.pml} checks it. */
@@ -32,9 +32,13 @@ public final class RevertOrders {
         return ModelDigests.toModelId(ModelDigests.computeDigest(request.toByteArray())) | 1;
     }
 
-/** Returns the unsigned order that suspends a rollout. */
-public static RevertOrder.Builder createSuspension(String clusterId, String digest, long rolloutId, String reason) {
-RevertOrder.Builder order = RevertOrder.newBuilder().setClusterId(clusterId).setDigest(digest).setRolloutId(rolloutId).setReason(reason);
-return order.setOrderId(computeId(order));
-}
+    /** Returns the unsigned order that suspends a rollout. */
+    public static RevertOrder.Builder createSuspension(String clusterId, String digest, long rolloutId, String reason) {
+        RevertOrder.Builder order = RevertOrder.newBuilder()
+                .setClusterId(clusterId)
+                .setDigest(digest)
+                .setRolloutId(rolloutId)
+                .setReason(reason);
+        return order.setOrderId(computeId(order));
+    }
 }

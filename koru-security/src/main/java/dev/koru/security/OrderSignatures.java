@@ -1,14 +1,15 @@
 package dev.koru.security;
 
 import com.google.protobuf.ByteString;
-import java.security.cert.CertificateFactory;
 import dev.koru.protocol.wire.RevertOrder;
-import java.security.SignatureException;
-import java.security.PublicKey;
-import java.security.cert.CertificateEncodingException;
-import java.security.GeneralSecurityException;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.PublicKey;
 import java.security.Signature;
+import java.security.SignatureException;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.CertificateFactory;
+
 /** The signatures of revert orders. Only nodes and the operator can sign one, so a robot can carry an order but not create it. */
 public final class OrderSignatures {
     /** Has a fixed length, so that the size of an order does not vary between two runs of one simulation seed. */
@@ -20,7 +21,8 @@ public final class OrderSignatures {
 
     public static RevertOrder signAsNode(RevertOrder.Builder order, Identity node) {
         try {
-            return signOrder(order.setCertificate(ByteString.copyFrom(node.certificate().getEncoded())), node);
+            return signOrder(
+                    order.setCertificate(ByteString.copyFrom(node.certificate().getEncoded())), node);
         } catch (CertificateEncodingException e) {
             throw new IllegalStateException("cannot encode the certificate of node " + node, e);
         }
@@ -35,7 +37,8 @@ public final class OrderSignatures {
         try {
             PublicKey key = trustRoots.operator().getPublicKey();
             if (!order.getCertificate().isEmpty()) {
-                var certificate = CertificateFactory.getInstance("X.509").generateCertificate(order.getCertificate().newInput());
+                var certificate = CertificateFactory.getInstance("X.509")
+                        .generateCertificate(order.getCertificate().newInput());
                 certificate.verify(trustRoots.node().getPublicKey());
                 key = certificate.getPublicKey();
             }

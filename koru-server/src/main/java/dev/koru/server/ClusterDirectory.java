@@ -53,19 +53,25 @@ public record ClusterDirectory(Path root) {
             throws IOException {
         Description description = new Description(UUID.randomUUID().toString(), spec, certificateNames);
         String adminToken = TokenSecrets.generateSecret();
-        Instant time = Instant.now();
+        NodeConfig.Bootstrap bootstrap =
+                new NodeConfig.Bootstrap(TokenSecrets.computeDigest(adminToken), Instant.now());
         ClusterDirectory directory = createKeys(root, ClusterAuthority.create(), adminToken);
         for (NodeSpec node : spec.nodes()) {
             NodeDirectoryLayout layout = directory.writeNode(description, node);
-            Node.format(LocalDisk.open(layout.getDataDirectory()), layout.readConfig(), adminToken, time);
+            layout.writeConfig(layout.readConfig().withBootstrap(bootstrap));
+            try (NodeRecovery stoppedNode = new NodeRecovery(layout)) {
+                stoppedNode.formatDisk();
+            }
         }
         directory.writeDescription(description);
         return directory;
     }
 
     /** Creates a directory with keys and no nodes. Refuses a directory that has any content. */
-    public static ClusterDirectory createKeys(Path root, ClusterAuthority authority, String adminToken) throws IOException {
-        Validation.require(LocalDisk.open(root).listNames().isEmpty(), root + " is not empty; a cluster is formatted only once");
+    public static ClusterDirectory createKeys(Path root, ClusterAuthority authority, String adminToken)
+            throws IOException {
+        Validation.require(
+                LocalDisk.open(root).listNames().isEmpty(), root + " is not empty; a cluster is formatted only once");
         authority.save(root);
         ClusterDirectory directory = new ClusterDirectory(root);
         directory.writeAdminToken(adminToken);
@@ -83,7 +89,8 @@ public record ClusterDirectory(Path root) {
         return root.resolve("nodes");
     }
 
-    public boolean exists() throws IOException { return LocalDisk.pathExists(root.resolve(DESCRIPTION_FILE_NAME));
+    public boolean exists() throws IOException {
+        return LocalDisk.pathExists(root.resolve(DESCRIPTION_FILE_NAME));
     }
 
     public Description readDescription() throws IOException {
@@ -130,7 +137,8 @@ public record ClusterDirectory(Path root) {
                             !(other.name().equals(replacedName) && ClusterSpec.hasOverlappingPorts(other, node)));
             ClusterSpec extended =
                     spec.withNodes(Stream.concat(otherNodes, Stream.of(node)).toList());
-            Validation.require(!LocalDisk.pathExists(layout.root()), layout.root() + " already exists; use another node name");
+            Validation.require(
+                    !LocalDisk.pathExists(layout.root()), layout.root() + " already exists; use another node name");
             writeNode(description, node);
             writeDescription(description.withCluster(extended));
         }
@@ -184,7 +192,7 @@ public record ClusterDirectory(Path root) {
     }
 
     /** Writes the credentials and the configuration of a node. */
-public NodeDirectoryLayout writeNode(Description description, NodeSpec node) throws IOException {
+    public NodeDirectoryLayout writeNode(Description description, NodeSpec node) throws IOException {
         NodeDirectoryLayout layout = getNodeLayout(node.name());
         writeCredentials(description, node);
         layout.writeConfig(NodeConfig.create(description.clusterId(), node, description.cluster()));

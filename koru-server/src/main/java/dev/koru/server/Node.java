@@ -1,25 +1,28 @@
 package dev.koru.server;
 
-import dev.koru.security.Credentials;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.Validation;
+import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.ClusterBootstrap;
 import dev.koru.controller.Controller;
 import dev.koru.controller.ControllerOptions;
+import dev.koru.controller.state.Generations;
 import dev.koru.gateway.Gateway;
 import dev.koru.ingest.IngestNode;
 import dev.koru.ingest.IngestOptions;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
 import dev.koru.security.CertificateAuthority;
-import dev.koru.security.TrustRoots;
+import dev.koru.security.Credentials;
 import dev.koru.server.config.NodeConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,9 +30,19 @@ import java.util.function.BooleanSupplier;
 
 /** The roles of one node, on a real or a simulated environment. */
 public final class Node {
+    /** A node that has not caught up by then serves robots and reverts anyway, so that no load balancer drops all nodes. */
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Applies instead while the controllers have no leader. */
+    private static final Duration LEADER_SEARCH_TIMEOUT = Duration.ofSeconds(1);
+
     private final NodeContext context;
     private final MeterRegistry registry;
-    private final List<BooleanSupplier> readinessChecks = new CopyOnWriteArrayList<>();
+    private final DiskProbe diskProbe = new DiskProbe();
+    private final List<BooleanSupplier> catchUpChecks = new CopyOnWriteArrayList<>();
+    private final List<BooleanSupplier> revertChecks = new CopyOnWriteArrayList<>();
+    private final List<BooleanSupplier> leaderChecks = new CopyOnWriteArrayList<>();
+    private volatile boolean startupEnded;
 
     public Node(Environment environment, NodeConfig config, Credentials credentials, MeterRegistry registry)
             throws IOException {
@@ -38,13 +51,20 @@ public final class Node {
                 environment,
                 config.clusterId(),
                 config.node().name(),
-                TopologyCache.openDirectory(environment, config), credentials);
+                TopologyCache.openDirectory(environment, config),
+                credentials,
+                diskProbe::getProblem);
         this.registry = registry;
-config.checkAddress(context.directory().getTopology());
+        config.checkAddress(context.directory().getTopology());
     }
 
     /** Formats the disk of one of a cluster's initial nodes. {@code time} must be the same for all of them. */
     public static void format(Disk disk, NodeConfig config, String adminToken, Instant time) throws IOException {
+        format(disk, config, new NodeConfig.Bootstrap(TokenSecrets.computeDigest(adminToken), time));
+    }
+
+    /** Like the other overload, from the values that {@code cluster init} wrote to the node's configuration. */
+    static void format(Disk disk, NodeConfig config, NodeConfig.Bootstrap bootstrap) throws IOException {
         NodeSpec node = config.node();
         Topology topology = config.knownCluster().toTopology();
         claimDisk(disk, config);
@@ -52,8 +72,11 @@ config.checkAddress(context.directory().getTopology());
             Controller.format(
                     disk,
                     node.name(),
-                    new ClusterBootstrap(
-                            ClusterBootstrap.createDefaultSettings(config.clusterId()), topology, adminToken, time));
+                    Generations.createInitialState(
+                            ClusterBootstrap.createDefaultSettings(config.clusterId()),
+                            topology,
+                            bootstrap.adminTokenSha256(),
+                            bootstrap.createdAt()));
         }
         if (node.roles().contains(NodeRole.INGEST)) {
             IngestNode.format(disk, node.name(), topology);
@@ -65,21 +88,46 @@ config.checkAddress(context.directory().getTopology());
                 context,
                 registry,
                 new ControllerOptions(robotAuthority, Runtime.getRuntime().maxMemory()));
-        readinessChecks.add(controller::isReady);
+        catchUpChecks.add(controller::isReady);
+        revertChecks.add(controller::canRevert);
+        leaderChecks.add(controller::hasLeader);
         return controller.getApi();
     }
 
     public void startIngest(IngestOptions options) throws IOException {
-        readinessChecks.add(IngestNode.start(context, registry, options)::isReady);
+        catchUpChecks.add(IngestNode.start(context, registry, options)::isReady);
     }
 
     public void startGateway(int threadCount) throws IOException {
-        readinessChecks.add(Gateway.start(context, registry, threadCount)::isReady);
+        Gateway gateway = Gateway.start(context, registry, threadCount);
+        catchUpChecks.add(gateway::isReady);
+        revertChecks.add(gateway::canRevert);
+        leaderChecks.add(gateway::isReady);
     }
 
-    /** Returns true if every started role is serving. Thread-safe. */
+    /** Starts the checks behind {@link #isReady}. Call it after the roles have started. */
+    public void startHealthChecks() {
+        EventLoop eventLoop = context.environment().createEventLoop("health");
+        diskProbe.start(context.environment(), eventLoop);
+        eventLoop.schedule(CATCH_UP_TIMEOUT, () -> startupEnded = true);
+        eventLoop.scheduleRepeating(LEADER_SEARCH_TIMEOUT, () -> {
+            if (hasCaughtUp()
+                    || (!leaderChecks.isEmpty() && leaderChecks.stream().noneMatch(BooleanSupplier::getAsBoolean))) {
+                startupEnded = true;
+            }
+        });
+    }
+
+    /** Returns true if every started role is in contact with a majority and has its data. Thread-safe. */
+    public boolean hasCaughtUp() {
+        return catchUpChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
+    }
+
+    /** Returns true if a load balancer should send robots and operators here. It needs no majority. Thread-safe. */
     public boolean isReady() {
-        return readinessChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
+        return !diskProbe.isHung()
+                && (startupEnded || hasCaughtUp())
+                && revertChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
     }
 
     /** Marks the disk with its owner, and refuses the disk of another node or cluster. */

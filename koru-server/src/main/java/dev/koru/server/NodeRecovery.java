@@ -1,42 +1,57 @@
 package dev.koru.server;
 
-import dev.koru.controller.state.StateCodec;
-import dev.koru.server.backup.ClusterBackup;
-import java.io.ByteArrayInputStream;
-import java.nio.file.Path;
-import dev.koru.server.config.NodeConfig;
+import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.controller.Controller;
+import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
 import dev.koru.runtime.LocalDisk;
+import dev.koru.server.backup.ClusterBackup;
+import dev.koru.server.config.NodeConfig;
 import dev.koru.server.config.NodeDirectoryLayout;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 
-/** Recovery operations on the disk of a stopped node. Each starts a new generation, which supersedes the other nodes' logs. */
+/** Operations on the disk of a stopped node. A restore or recovery starts a new generation, which supersedes the other nodes' logs. */
 public final class NodeRecovery implements Closeable {
     private final NodeConfig config;
-private final String nodeName;
+    private final String nodeName;
     private final LocalDisk disk;
     private final Closeable lock;
 
     /** Locks the data directory, and so fails while the node runs. */
     public NodeRecovery(NodeDirectoryLayout layout) throws IOException {
         config = layout.readConfig();
-nodeName = config.node().name();
+        nodeName = config.node().name();
         disk = LocalDisk.open(layout.getDataDirectory());
         lock = disk.lock();
+    }
+
+    /** Prepares the disk of an initial node for the cluster's first start. Refuses a disk that has a log. */
+    public void formatDisk() throws IOException {
+        NodeConfig.Bootstrap bootstrap = config.bootstrap();
+        if (bootstrap == null) {
+            throw ApiException.invalid("node.yaml has no bootstrap section, so node " + nodeName
+                    + " joins a running cluster and needs no format");
+        }
+        try {
+            Node.format(disk, config, bootstrap);
+        } catch (IllegalStateException e) {
+            throw ApiException.conflict("the disk of node " + nodeName + " is not empty. " + e.getMessage());
+        }
     }
 
     public void restoreController(Path backupFile) throws IOException {
         ClusterBackup backup = ClusterBackup.open(backupFile, config.clusterId());
         config.checkAddress(backup.state().getTopology());
         backup.copyModels(disk);
-        Controller.restore(disk, nodeName, new ByteArrayInputStream(StateCodec.encodeState(backup.state())), Instant.now());
+        Controller.restore(
+                disk, nodeName, new ByteArrayInputStream(StateCodec.encodeState(backup.state())), Instant.now());
     }
 
     public void recoverController() throws IOException {

@@ -78,6 +78,7 @@ public final class Server {
         if (roles.contains(NodeRole.GATEWAY)) {
             node.startGateway(Math.min(MAX_GATEWAY_THREADS, Runtime.getRuntime().availableProcessors()));
         }
+        node.startHealthChecks();
         ApiServer.start(
                 api,
                 bindHost,
@@ -85,7 +86,8 @@ public final class Server {
                 new ApiCertificateLoader(layout.getCredentialsDirectory(), InstantSource.system()),
                 credentials.trustRoots().node(),
                 registry,
-                node::isReady);
+                node::isReady,
+                node::hasCaughtUp);
         if (roles.contains(NodeRole.CONTROLLER) || roles.contains(NodeRole.INGEST)) {
             environment.createWorker("gate-warm-up").execute(() -> new GateWarmUp().runRollout());
         }

@@ -1,12 +1,12 @@
 package dev.koru.tools;
 
-import dev.koru.api.json.Yaml;
-import dev.koru.runtime.LocalDisk;
-import dev.koru.server.ClusterDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.json.Yaml;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.server.ClusterDirectory;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.local.LocalCluster;
 import dev.koru.server.local.LocalNode;
@@ -55,7 +55,7 @@ class ClusterRecoveryIT {
     @Test
     void restoreKeepsRolloutRolledBackAlthoughTheBackupShowsItRunning() throws Exception {
         String backupFile = createBackup();
-runCommand("rollout", "rollback", "release");
+        runCommand("rollout", "rollback", "release");
         cluster.stop();
 
         runOnFirstNode("cluster", "restore", backupFile);
@@ -77,11 +77,17 @@ runCommand("rollout", "rollback", "release");
         runOnFirstNode("cluster", "restore", backupFile);
         nodes.get(0).start();
 
-        assertThat(Polling.pollUntil(() -> runCommand("audit").parseJson().findValuesAsText("action"),
-                actions -> actions.contains("cluster.recover_revocations"), Duration.ofMillis(250), CONVERGENCE_TIMEOUT))
-                .contains("cluster.recover_revocations").doesNotContain("model.recall");
-        assertThat(runCommand("model", "list").parseJson().findValuesAsText("recalled")).containsExactly("false", "true");
-        assertThat(runCommand("token", "list").parseJson().findValuesAsText("revoked")).containsExactly("false", "true");
+        assertThat(Polling.pollUntil(
+                        () -> runCommand("audit").parseJson().findValuesAsText("action"),
+                        actions -> actions.contains("cluster.recover_revocations"),
+                        Duration.ofMillis(250),
+                        CONVERGENCE_TIMEOUT))
+                .contains("cluster.recover_revocations")
+                .doesNotContain("model.recall");
+        assertThat(runCommand("model", "list").parseJson().findValuesAsText("recalled"))
+                .containsExactly("false", "true");
+        assertThat(runCommand("token", "list").parseJson().findValuesAsText("revoked"))
+                .containsExactly("false", "true");
     }
 
     @Test
@@ -94,12 +100,17 @@ runCommand("rollout", "rollback", "release");
         Files.delete(cluster.directory().root().resolve("admin.token"));
         String clusterOption = "--cluster-directory=" + cluster.directory().root();
 
-        CommandResult.run("cluster", "rebuild", backupFile, nodesFile.toString(), clusterOption).expectExitCode(0);
+        CommandResult.run("cluster", "rebuild", backupFile, nodesFile.toString(), clusterOption)
+                .expectExitCode(0);
         for (LocalNode node : cluster.listNodes()) {
             node.start();
         }
-        Polling.pollUntil(() -> CommandResult.run("cluster", "reset-admin-token", clusterOption),
-                result -> result.exitCode() != 6, Duration.ofMillis(250), CONVERGENCE_TIMEOUT).expectExitCode(0);
+        Polling.pollUntil(
+                        () -> CommandResult.run("cluster", "reset-admin-token", clusterOption),
+                        result -> result.exitCode() != 6,
+                        Duration.ofMillis(250),
+                        CONVERGENCE_TIMEOUT)
+                .expectExitCode(0);
 
         // A lost decision may have promoted v2. The status would warn if no controller had its file.
         runCommand("model", "baseline", "v2");
@@ -112,23 +123,41 @@ runCommand("rollout", "rollback", "release");
         runCommand("rollout", "pause", "release");
         LocalCluster drill = new LocalCluster(new ClusterDirectory(directory.resolve("drill")));
 
-        CommandResult.run("cluster", "drill", backupFile, drill.directory().root().toString(), "--cluster-directory=" + cluster.directory().root()).expectExitCode(0);
+        CommandResult.run(
+                        "cluster",
+                        "drill",
+                        backupFile,
+                        drill.directory().root().toString(),
+                        "--cluster-directory=" + cluster.directory().root())
+                .expectExitCode(0);
         try {
             drill.start();
-            assertThat(CommandResult.run("model", "list", "--json", "--cluster-directory=" + drill.directory().root()).parseJson().findValuesAsText("name")).containsExactly("v1", "v2");
+            assertThat(CommandResult.run(
+                                    "model",
+                                    "list",
+                                    "--json",
+                                    "--cluster-directory=" + drill.directory().root())
+                            .parseJson()
+                            .findValuesAsText("name"))
+                    .containsExactly("v1", "v2");
         } finally {
             drill.stop();
         }
         assertRestoreFails(backupFile, drill.listNodes().get(0).layout().root(), "is a backup of cluster");
         Path copy = Files.createDirectory(directory.resolve("copy"));
-        Files.writeString(copy.resolve("node.yaml"), Files.readString(nodes.get(0).layout().root().resolve("node.yaml")).replace("127.0.0.1", "127.0.0.2"));
+        Files.writeString(
+                copy.resolve("node.yaml"),
+                Files.readString(nodes.get(0).layout().root().resolve("node.yaml"))
+                        .replace("127.0.0.1", "127.0.0.2"));
         assertRestoreFails(backupFile, copy, "koru cluster drill");
 
         awaitHealthyCluster();
-        assertThat(runCommand("rollout", "history", "release").parseJson().findValuesAsText("kind")).containsExactly("start", "pause");
+        assertThat(runCommand("rollout", "history", "release").parseJson().findValuesAsText("kind"))
+                .containsExactly("start", "pause");
     }
 
-    @Test void lastSurvivorRecoversAndItsReplacedPeersOutliveIt() throws Exception {
+    @Test
+    void lastSurvivorRecoversAndItsReplacedPeersOutliveIt() throws Exception {
         List<Integer> basePorts = ClusterSpec.createLocal(2, 0).nodes().stream()
                 .map(NodeSpec::basePort)
                 .toList();
@@ -189,7 +218,10 @@ runCommand("rollout", "rollback", "release");
     }
 
     private static void assertRestoreFails(String backupFile, Path nodeDirectory, String expectedMessage) {
-        assertThat(CommandResult.run("cluster", "restore", backupFile, "--node-directory=" + nodeDirectory).expectExitCode(2).errors()).contains(expectedMessage);
+        assertThat(CommandResult.run("cluster", "restore", backupFile, "--node-directory=" + nodeDirectory)
+                        .expectExitCode(2)
+                        .errors())
+                .contains(expectedMessage);
     }
 
     private void awaitHealthyCluster() throws Exception {

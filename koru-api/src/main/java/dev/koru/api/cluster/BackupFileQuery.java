@@ -1,6 +1,7 @@
 package dev.koru.api.cluster;
 
 import dev.koru.api.Validation;
+
 /** Selects a page of the model file with the SHA-256 {@code digest}. */
 public record BackupFileQuery(String digest, long offset) {
     public BackupFileQuery {

@@ -36,6 +36,6 @@ public interface ClusterApi {
     /** Returns a versioned, checksummed snapshot of the controller state with every saved decision. */
     CompletableFuture<byte[]> createBackup();
 
-/** Returns the next page of a model file from this replica, or no bytes at its end. */
-CompletableFuture<byte[]> readBackupFile(BackupFileQuery query);
+    /** Returns the next page of a model file from this replica, or no bytes at its end. */
+    CompletableFuture<byte[]> readBackupFile(BackupFileQuery query);
 }

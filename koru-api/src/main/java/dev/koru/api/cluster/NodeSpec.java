@@ -10,7 +10,7 @@ import java.util.List;
  * @param basePort first of the consecutive ports that the node uses; it serves the HTTP API
  */
 public record NodeSpec(String name, String host, int basePort, List<NodeRole> roles) {
-    private static final int MAX_BASE_PORT = 65_500;
+    static final int MAX_BASE_PORT = 65_500;
 
     public NodeSpec {
         Validation.requireName("name", name);

@@ -1,6 +1,7 @@
 package dev.koru.api.cluster;
 
 import dev.koru.api.Validation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,16 +10,27 @@ import org.jspecify.annotations.Nullable;
  * @param grantTtlMillis validity of a grant; a new leader waits slightly longer than this before it saves a decision
  * @param siteActivationsPerSecond 0 for no limit; reverts are never limited
  * @param siteDownloadBytesPerSecond 0 for no limit
+ * @param siteCaches a change lists only the caches to add, move or remove
  */
 public record Settings(
         @Nullable Integer grantTtlMillis,
         @Nullable Integer siteActivationsPerSecond,
         @Nullable Long siteDownloadBytesPerSecond,
-        @Nullable Integer reportRetentionDays) {
+        @Nullable Integer reportRetentionDays,
+        List<SiteCacheAddress> siteCaches) {
     public Settings {
         Validation.requireRange("grant_ttl_millis", grantTtlMillis, 100, 10_000);
         Validation.requireRange("site_activations_per_second", siteActivationsPerSecond, 0, 1_000_000);
         Validation.requireRange("site_download_bytes_per_second", siteDownloadBytesPerSecond, 0, 1L << 40);
         Validation.requireRange("report_retention_days", reportRetentionDays, 1, 3650);
+    }
+
+    /** Creates a change that leaves the site caches as they are. */
+    public Settings(
+            @Nullable Integer grantTtlMillis,
+            @Nullable Integer siteActivationsPerSecond,
+            @Nullable Long siteDownloadBytesPerSecond,
+            @Nullable Integer reportRetentionDays) {
+        this(grantTtlMillis, siteActivationsPerSecond, siteDownloadBytesPerSecond, reportRetentionDays, List.of());
     }
 }

@@ -1,6 +1,5 @@
 package dev.koru.api.endpoint;
 
-import dev.koru.api.cluster.BackupFileQuery;
 import static dev.koru.api.access.Role.ADMIN;
 import static dev.koru.api.access.Role.VIEWER;
 import static dev.koru.api.endpoint.Endpoint.Kind.ACTION;
@@ -9,6 +8,7 @@ import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_ACTION;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
 
 import dev.koru.api.access.Role;
+import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.cluster.Settings;
@@ -53,9 +53,10 @@ public final class ClusterEndpoints {
             Endpoint.of(READ, "/settings", VIEWER, NoParameters.class, Settings.class, "Show the cluster settings");
     public static final Endpoint<Settings, Settings> CHANGE_SETTINGS =
             Endpoint.of(ACTION, "/settings", ADMIN, Settings.class, Settings.class, "Change cluster settings");
-    public static final Endpoint<NoParameters, byte[]> CREATE_BACKUP =
-            Endpoint.of(SLOW_READ, "/backup", Role.BACKUP, NoParameters.class, byte[].class, "Download the controller state");
-public static final Endpoint<BackupFileQuery, byte[]> READ_BACKUP_FILE = Endpoint.of(READ, "/backup/file", Role.BACKUP, BackupFileQuery.class, byte[].class, "Download a page of a model file");
+    public static final Endpoint<NoParameters, byte[]> CREATE_BACKUP = Endpoint.of(
+            SLOW_READ, "/backup", Role.BACKUP, NoParameters.class, byte[].class, "Download the controller state");
+    public static final Endpoint<BackupFileQuery, byte[]> READ_BACKUP_FILE = Endpoint.of(
+            READ, "/backup/file", Role.BACKUP, BackupFileQuery.class, byte[].class, "Download a page of a model file");
 
     private ClusterEndpoints() {}
 }

@@ -1,10 +1,9 @@
 package dev.koru.cli.cluster;
 
-import dev.koru.server.backup.ClusterBackup;
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.OutputFiles;
+import dev.koru.server.backup.ClusterBackup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

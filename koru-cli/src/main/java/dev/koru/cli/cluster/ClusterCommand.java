@@ -14,6 +14,10 @@ import picocli.CommandLine.Command;
             SettingsCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
-            RebuildCommand.class, DrillCommand.class, RecoverCommand.class, ResetAdminTokenCommand.class, ReissueCertificatesCommand.class,
+            RebuildCommand.class,
+            DrillCommand.class,
+            RecoverCommand.class,
+            ResetAdminTokenCommand.class,
+            ReissueCertificatesCommand.class,
         })
 public final class ClusterCommand {}

@@ -1,22 +1,26 @@
 package dev.koru.cli.cluster;
 
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Mixin;
-import dev.koru.cli.common.ExitCodes;
-import dev.koru.server.ClusterDirectory;
-import java.util.concurrent.Callable;
 import dev.koru.cli.common.ClusterDirectoryOption;
-import java.nio.file.Path;
+import dev.koru.cli.common.ExitCodes;
+import dev.koru.cli.common.OutputOptions;
+import dev.koru.server.ClusterDirectory;
 import dev.koru.server.backup.ClusterRebuilder;
 import java.io.IOException;
-import dev.koru.cli.common.OutputOptions;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "drill", description = "Restore a backup into a separate local cluster, which cannot reach the live one.")
+@Command(
+        name = "drill",
+        description = "Restore a backup into a separate local cluster, which cannot reach the live one.")
 final class DrillCommand implements Callable<Integer> {
-    @Mixin ClusterDirectoryOption clusterDirectory;
+    @Mixin
+    ClusterDirectoryOption clusterDirectory;
 
-    @Mixin OutputOptions output;
+    @Mixin
+    OutputOptions output;
 
     @Parameters(index = "0", paramLabel = "BACKUP", description = "File written by 'cluster backup'.")
     Path backupFile;
@@ -26,8 +30,11 @@ final class DrillCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        output.printResult(ClusterRebuilder.open(new ClusterDirectory(clusterDirectory.getDirectory()), backupFile).createDrill(drillDirectory),
-                description -> "The backup is intact. To inspect it, run: koru cluster start --cluster-directory " + drillDirectory);
+        output.printResult(
+                ClusterRebuilder.open(new ClusterDirectory(clusterDirectory.getDirectory()), backupFile)
+                        .createDrill(drillDirectory),
+                description -> "The backup is intact. To inspect it, run: koru cluster start --cluster-directory "
+                        + drillDirectory);
         return ExitCodes.SUCCESS;
     }
 }

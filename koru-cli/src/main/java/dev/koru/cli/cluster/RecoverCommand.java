@@ -49,8 +49,9 @@ final class RecoverCommand implements Callable<Integer> {
         }
         output.printResult(
                 new Result(controller, partitionIds),
-                result -> "Recovered. Start this node, then replace or remove the lost ones. One that returns needs 'koru node rejoin'.\n"
-                        + (controller ? CONTROLLER_NOTICE : ""));
+                result ->
+                        "Recovered. Start this node, then replace or remove the lost ones. One that returns needs 'koru node rejoin'.\n"
+                                + (controller ? CONTROLLER_NOTICE : ""));
         return ExitCodes.SUCCESS;
     }
 }

@@ -5,8 +5,6 @@ import dev.koru.cli.common.OutputOptions;
 import dev.koru.cli.server.NodeDirectoryOption;
 import dev.koru.server.NodeRecovery;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -16,8 +14,7 @@ import picocli.CommandLine.Parameters;
 /** Restores a backup on a stopped node. */
 @Command(
         name = "restore",
-        description =
-                "Replace the controller state of this stopped node with a backup. Run it on one controller.")
+        description = "Replace the controller state of this stopped node with a backup. Run it on one controller.")
 final class RestoreCommand implements Callable<Integer> {
     record Result(String backupFile) {}
 
@@ -32,13 +29,14 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (
-                NodeRecovery recovery = new NodeRecovery(nodeDirectory.getLayout())) {
+        try (NodeRecovery recovery = new NodeRecovery(nodeDirectory.getLayout())) {
             recovery.restoreController(file);
         }
         output.printResult(
                 new Result(file.toString()),
-                result -> "Restored " + file + ". Start the nodes, and for each other controller run: koru node rejoin NAME --yes\n" + RecoverCommand.CONTROLLER_NOTICE);
+                result -> "Restored " + file
+                        + ". Start the nodes, and for each other controller run: koru node rejoin NAME --yes\n"
+                        + RecoverCommand.CONTROLLER_NOTICE);
         return ExitCodes.SUCCESS;
     }
 }

@@ -2,9 +2,12 @@ package dev.koru.cli.cluster;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.Settings;
+import dev.koru.api.cluster.SiteCacheAddress;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.json.Json;
 import dev.koru.cli.common.ApiCommand;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,10 +34,22 @@ final class SettingsCommand extends ApiCommand {
     @Nullable
     Integer reportRetentionDays;
 
+    @Option(
+            names = "--site-cache",
+            paramLabel = "ROBOT_ID=HOST:PORT",
+            description = "Announce a cache to the robots of its site. ROBOT_ID= removes it.")
+    Map<String, String> siteCaches = new TreeMap<>();
+
     @Override
     protected void execute(KoruClient client) {
-        Settings changes =
-                new Settings(grantTtlMillis, siteActivationsPerSecond, siteDownloadBytesPerSecond, reportRetentionDays);
+        Settings changes = new Settings(
+                grantTtlMillis,
+                siteActivationsPerSecond,
+                siteDownloadBytesPerSecond,
+                reportRetentionDays,
+                siteCaches.entrySet().stream()
+                        .map(cache -> new SiteCacheAddress(cache.getKey(), cache.getValue()))
+                        .toList());
         boolean hasChanges = !changes.equals(new Settings(null, null, null, null));
         output.printResult(
                 hasChanges

@@ -1,10 +1,11 @@
 package dev.koru.cli.common;
 
-import java.util.function.Consumer;
 import dev.koru.api.ApiException;
-import java.util.function.Supplier;
-import java.util.Optional;
 import dev.koru.api.ErrorCode;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
 /** The result of a rollback or recall that robots obey, but that no majority has saved yet. */
 public record UnsavedRevert(String state, boolean saved, String message) {
     /** Returns the response to a saved {@code request}, or passes the unsaved result to {@code listener}. */

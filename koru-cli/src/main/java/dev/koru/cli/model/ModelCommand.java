@@ -1,6 +1,5 @@
 package dev.koru.cli.model;
 
-import dev.koru.cli.common.UnsavedRevert;
 import dev.koru.api.ActionRequest;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
@@ -18,6 +17,7 @@ import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.ReasonOption;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
+import dev.koru.cli.common.UnsavedRevert;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
@@ -228,8 +228,12 @@ public final class ModelCommand {
 
         @Override
         protected void execute(KoruClient client) {
-            UnsavedRevert.sendRequest(() -> client.call(ModelEndpoints.RECALL_MODEL.forName(model), new RecallRequest(reason.getText(), confirm)), unsaved -> output.printResult(unsaved, UnsavedRevert::message))
-.ifPresent(info -> output.printResult(info, recalled -> "Recalled model " + recalled.name()));
+            UnsavedRevert.sendRequest(
+                            () -> client.call(
+                                    ModelEndpoints.RECALL_MODEL.forName(model),
+                                    new RecallRequest(reason.getText(), confirm)),
+                            unsaved -> output.printResult(unsaved, UnsavedRevert::message))
+                    .ifPresent(info -> output.printResult(info, recalled -> "Recalled model " + recalled.name()));
         }
     }
 }

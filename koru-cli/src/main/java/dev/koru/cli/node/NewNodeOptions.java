@@ -37,7 +37,7 @@ final class NewNodeOptions {
     record AddedNode(NodeSpec node, String nodeDirectory) {
         String formatInstructions() {
             return "Added node " + node.name() + ". Move " + nodeDirectory + " to " + node.host()
-                    + " and run 'koru server' there.\n" + NodeCommand.ADDRESS_NOTICE;
+                    + " and run 'koru server' there.";
         }
     }
 

@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
         name = "node",
         description = "Add, replace and remove the nodes of a running cluster.",
         subcommands = {
+            FormatCommand.class,
             NodeCommand.Add.class,
             NodeCommand.Replace.class,
             NodeCommand.Remove.class,
@@ -28,8 +29,6 @@ import picocli.CommandLine.Parameters;
             NodeCommand.OverrideRestartRule.class
         })
 public final class NodeCommand {
-    static final String ADDRESS_NOTICE =
-            "If an address changed, update gateways and api_endpoints in each robot's agent.yaml.";
 
     @Command(name = "add", description = "Create a node's directory and add the node to the cluster.")
     static final class Add extends ApiCommand {
@@ -100,8 +99,8 @@ public final class NodeCommand {
             }
             output.printResult(
                     status,
-                    result -> "Removed node " + name
-                            + ". Keep it running until 'koru cluster status' shows no warning.\n" + ADDRESS_NOTICE);
+                    result ->
+                            "Removed node " + name + ". Keep it running until 'koru cluster status' shows no warning.");
         }
     }
 

@@ -1,14 +1,14 @@
 package dev.koru.cli.rollout;
 
-import java.util.function.Supplier;
-import dev.koru.cli.common.UnsavedRevert;
-import java.util.Optional;
-import dev.koru.cli.common.ExitCodes;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.cli.common.ExitCodes;
+import dev.koru.cli.common.UnsavedRevert;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,15 +23,20 @@ final class RollbackCommand extends DecisionCommand {
 
     @Override
     protected void execute(KoruClient client) throws InterruptedException {
-        Supplier<RolloutStatus> request = () -> client.rollouts().rollBack(rollout, new RollbackRequest(cohortIds, reason.getText()));
-if (!wait.isEnabled()) {
-UnsavedRevert.sendRequest(request, unsaved -> output.printResult(unsaved, UnsavedRevert::message)).ifPresent(status -> output.printResult(status, RolloutText::formatStatus));
-return;
-}
-Optional<RolloutStatus> saved;
-do {
-saved = UnsavedRevert.sendRequest(request, unsaved -> output.printProgress(unsaved.message()));
-} while (saved.isEmpty() && wait.watcher.awaitMajority(client, output));
-setExitCode(saved.isEmpty() ? ExitCodes.WAIT_TIMEOUT : wait.reportRollout(client, saved.get(), RolloutWatcher.Goal.REVERTED, output));
+        Supplier<RolloutStatus> request =
+                () -> client.rollouts().rollBack(rollout, new RollbackRequest(cohortIds, reason.getText()));
+        if (!wait.isEnabled()) {
+            UnsavedRevert.sendRequest(request, unsaved -> output.printResult(unsaved, UnsavedRevert::message))
+                    .ifPresent(status -> output.printResult(status, RolloutText::formatStatus));
+            return;
+        }
+        Optional<RolloutStatus> saved;
+        do {
+            saved = UnsavedRevert.sendRequest(request, unsaved -> output.printProgress(unsaved.message()));
+        } while (saved.isEmpty() && wait.watcher.awaitMajority(client, output));
+        setExitCode(
+                saved.isEmpty()
+                        ? ExitCodes.WAIT_TIMEOUT
+                        : wait.reportRollout(client, saved.get(), RolloutWatcher.Goal.REVERTED, output));
     }
 }

@@ -16,10 +16,10 @@ final class WaitOptions {
     RolloutWatcher watcher;
 
     boolean isEnabled() {
-return enabled || watcher.hasTimeout();
-}
+        return enabled || watcher.hasTimeout();
+    }
 
-/** Prints {@code status}, or with {@code --wait} the final status, and returns the exit code. */
+    /** Prints {@code status}, or with {@code --wait} the final status, and returns the exit code. */
     int reportRollout(KoruClient client, RolloutStatus status, RolloutWatcher.Goal goal, OutputOptions output)
             throws InterruptedException {
         if (isEnabled()) {

@@ -14,6 +14,6 @@ public final class NodeDirectoryOption {
     Path directory;
 
     public NodeDirectoryLayout getLayout() {
-        return new NodeDirectoryLayout(directory);
+        return new NodeDirectoryLayout(directory, System.getenv());
     }
 }

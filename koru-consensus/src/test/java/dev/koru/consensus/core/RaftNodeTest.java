@@ -39,11 +39,14 @@ class RaftNodeTest {
     @Test
     void onlyAResponseFromALaterGenerationSupersedesTheLog() {
         runTicks(Ticks.MAX_ELECTION);
-        RaftMessage.Builder fromRestoredCopy = RaftMessage.newBuilder().setSender(A).setRecipient(B).setGeneration(2);
+        RaftMessage.Builder fromRestoredCopy =
+                RaftMessage.newBuilder().setSender(A).setRecipient(B).setGeneration(2);
 
         assertThat(node.isSupersededBy(fromRestoredCopy.build())).isFalse();
         assertThat(node.onMessage(fromRestoredCopy.setTerm(9).build())).isFalse();
-        assertThat(node.isSupersededBy(fromRestoredCopy.setRecipientBootId(nodeBootId).build())).isTrue();
+        assertThat(node.isSupersededBy(
+                        fromRestoredCopy.setRecipientBootId(nodeBootId).build()))
+                .isTrue();
     }
 
     @Test

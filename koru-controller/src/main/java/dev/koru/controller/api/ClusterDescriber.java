@@ -122,6 +122,13 @@ record ClusterDescriber(
                                     replicas.node().getHost(),
                                     replicas.node().getBasePort()));
         }
+        if (local.log().leaderName().isEmpty()
+                && replicas.controller()
+                        .filter(replica -> replica.getGeneration() == 0)
+                        .isPresent()) {
+            warnings.add("Node " + name
+                    + " has an empty disk. If the cluster is new, stop each node and run on it: koru node format");
+        }
         if (replicas.isSuperseded(nodes)) {
             warnings.add(
                     ("Node %1$s keeps a log from before a restore or a forced recovery, and counts toward no majority."
@@ -148,7 +155,16 @@ record ClusterDescriber(
                                     + " and no disk is an older copy, run: koru node override-restart-rule --yes")
                             .formatted(name, awaitedNames));
         }
-        replicas.streamReplicas()
+        String diskProblem = replicas.controller()
+                .map(ReplicaStatus::getStorageProblem)
+                .orElse(local.heartbeats()
+                        .getOrDefault(name, NodeHeartbeat.getDefaultInstance())
+                        .getDiskProblem());
+        if (!diskProblem.isEmpty()) {
+            warnings.add("The disk of node %s does not work: %s. Repair it, or restart the node with an empty one."
+                    .formatted(name, diskProblem));
+        }
+        replicas.partitions().values().stream()
                 .map(ReplicaStatus::getStorageProblem)
                 .filter(problem -> !problem.isEmpty())
                 .findFirst()

@@ -1,18 +1,15 @@
 package dev.koru.controller.api;
 
-import dev.koru.api.cluster.BackupFileQuery;
-import dev.koru.transfer.ModelStore;
-import java.io.IOException;
 import com.google.protobuf.ByteString;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
+import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.cluster.Settings;
+import dev.koru.api.cluster.SiteCacheAddress;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.model.ModelCopies;
 import dev.koru.controller.peer.Futures;
@@ -32,6 +29,8 @@ import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.PartitionStatusQuery;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.transfer.ModelStore;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,13 +45,13 @@ public final class ClusterService implements ClusterApi {
 
     private static final int FILE_PAGE_BYTES = 4 << 20;
 
-private final NodeContext nodeContext;
+    private final NodeContext nodeContext;
     private final RequestExecutor requests;
     private final Supplier<LocalObservation> observer;
     private final NodeCaller nodes;
     private final PartitionCaller partitions;
     private final ModelCopies modelCopies;
-private final ModelStore modelStore;
+    private final ModelStore modelStore;
 
     /** {@code observer} runs on the replica's event loop. */
     public ClusterService(
@@ -61,8 +60,9 @@ private final ModelStore modelStore;
             Supplier<LocalObservation> observer,
             NodeCaller nodes,
             PartitionCaller partitions,
-            ModelCopies modelCopies, ModelStore modelStore) {
-this.modelStore = modelStore;
+            ModelCopies modelCopies,
+            ModelStore modelStore) {
+        this.modelStore = modelStore;
         this.nodeContext = nodeContext;
         this.requests = requests;
         this.observer = observer;
@@ -131,6 +131,11 @@ this.modelStore = modelStore;
         Optional.ofNullable(changes.siteActivationsPerSecond()).ifPresent(change::setSiteActivationsPerSecond);
         Optional.ofNullable(changes.siteDownloadBytesPerSecond()).ifPresent(change::setSiteDownloadBytesPerSecond);
         Optional.ofNullable(changes.reportRetentionDays()).ifPresent(change::setReportRetentionDays);
+        changes.siteCaches()
+                .forEach(cache -> change.addSiteCachesBuilder()
+                        .setRobotName(cache.robotId())
+                        .setHost(cache.parseHost())
+                        .setBasePort(cache.parseBasePort()));
         return requests.saveCommand(requests.createCommand(
                                 context, "settings.change", "cluster", StoredJson.formatDocument(changes))
                         .setChangeSettings(change))
@@ -144,19 +149,23 @@ this.modelStore = modelStore;
 
     @Override
     public CompletableFuture<byte[]> readBackupFile(BackupFileQuery query) {
-        return CompletableFuture.supplyAsync(() -> {
-            try {
-                ByteString page = ByteString.EMPTY;
-                ByteString chunk;
-                do {
-                    chunk = modelStore.readChunk(query.digest(), query.offset() + page.size());
-                    page = page.concat(chunk);
-                } while (!chunk.isEmpty() && page.size() < FILE_PAGE_BYTES);
-                return page.toByteArray();
-            } catch (IOException e) {
-                throw new ApiException(ErrorCode.UNAVAILABLE, "node " + nodeContext.nodeName() + " cannot read the file: " + e.getMessage());
-            }
-        }, requests.getBulkWorker());
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        ByteString page = ByteString.EMPTY;
+                        ByteString chunk;
+                        do {
+                            chunk = modelStore.readChunk(query.digest(), query.offset() + page.size());
+                            page = page.concat(chunk);
+                        } while (!chunk.isEmpty() && page.size() < FILE_PAGE_BYTES);
+                        return page.toByteArray();
+                    } catch (IOException e) {
+                        throw new ApiException(
+                                ErrorCode.UNAVAILABLE,
+                                "node " + nodeContext.nodeName() + " cannot read the file: " + e.getMessage());
+                    }
+                },
+                requests.getBulkWorker());
     }
 
     /** The heartbeats are read before the logs, so a current log is never behind them. */
@@ -192,6 +201,9 @@ this.modelStore = modelStore;
                 settings.getGrantTtlMillis(),
                 settings.getSiteActivationsPerSecond(),
                 settings.getSiteDownloadBytesPerSecond(),
-                settings.getReportRetentionDays());
+                settings.getReportRetentionDays(),
+                settings.getSiteCachesList().stream()
+                        .map(cache -> SiteCacheAddress.of(cache.getRobotName(), cache.getHost(), cache.getBasePort()))
+                        .toList());
     }
 }

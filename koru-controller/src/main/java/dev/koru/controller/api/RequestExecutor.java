@@ -84,7 +84,6 @@ public final class RequestExecutor {
                 .whenCompleteAsync((result, failure) -> {}, queryWorker);
     }
 
-    
     CompletableFuture<ControllerState> saveCommand(Command.Builder command) {
         Command built = command.build();
         return startOnReplica(() -> replica.confirmAndPropose(built));

@@ -1,14 +1,15 @@
 package dev.koru.controller.api;
 
-import dev.koru.controller.replica.Reverter;
-import dev.koru.api.ErrorCode;
-import dev.koru.controller.replica.Replica;
 import dev.koru.api.ApiException;
-import dev.koru.controller.proto.ControllerState;
+import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.replica.Replica;
+import dev.koru.controller.replica.Reverter;
 import dev.koru.controller.state.AuditLog;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+
 /** An operator's rollback or recall. Any replica serves it. Runs on the replica's event loop. */
 record RevertRequest(Replica replica, Command command) {
     /** With the default takeover wait, the response still precedes a client's read timeout. */
@@ -17,14 +18,21 @@ record RevertRequest(Replica replica, Command command) {
     /** Returns a state that has saved the command. Once an order is sent, no failure is a refusal. */
     CompletableFuture<ControllerState> execute() {
         try {
-            return replica.getReverter().issueOrder(command).map(this::awaitSettlement).orElseGet(this::saveWithoutOrder);
+            return replica.getReverter()
+                    .issueOrder(command)
+                    .map(this::awaitSettlement)
+                    .orElseGet(this::saveWithoutOrder);
         } catch (ApiException rejection) {
             if (replica.getLogStatus().leaderName().isPresent()) {
                 // This replica may lag, so the leader decides.
                 return replica.confirmAndPropose(command);
             }
-            throw rejection.code() != ErrorCode.NOT_FOUND ? rejection
-                    : new ApiException(ErrorCode.NO_MAJORITY, "the controller cannot reach a majority, and as far as it knows, " + rejection.getMessage());
+            throw rejection.code() != ErrorCode.NOT_FOUND
+                    ? rejection
+                    : new ApiException(
+                            ErrorCode.NO_MAJORITY,
+                            "the controller cannot reach a majority, and as far as it knows, "
+                                    + rejection.getMessage());
         }
     }
 
@@ -37,16 +45,21 @@ record RevertRequest(Replica replica, Command command) {
     private CompletableFuture<ControllerState> awaitSettlement(Reverter.PendingOrder pending) {
         CompletableFuture<ControllerState> result = pending.settlement().thenApply(this::requireSaved);
         Duration saveTimeout = ELECTION_TIMEOUT.plus(replica.getTakeoverWait());
-Duration leaderSilence = replica.getLeaderSilence();
-        Duration electionWait = leaderSilence.compareTo(saveTimeout) < 0 ? saveTimeout.minus(leaderSilence) : Duration.ZERO;
-        replica.getEventLoop().schedule(electionWait, () -> pending.storage().thenRun(() -> result.completeExceptionally(describeProgress(pending))));
+        Duration leaderSilence = replica.getLeaderSilence();
+        Duration electionWait =
+                leaderSilence.compareTo(saveTimeout) < 0 ? saveTimeout.minus(leaderSilence) : Duration.ZERO;
+        replica.getEventLoop()
+                .schedule(
+                        electionWait,
+                        () -> pending.storage().thenRun(() -> result.completeExceptionally(describeProgress(pending))));
         replica.getEventLoop().schedule(saveTimeout, () -> result.completeExceptionally(describeProgress(pending)));
         return result;
     }
 
     private ControllerState requireSaved(ControllerState settled) {
         if (!AuditLog.containsRequest(settled, command)) {
-            throw new ApiException(ErrorCode.OUTCOME_UNKNOWN,
+            throw new ApiException(
+                    ErrorCode.OUTCOME_UNKNOWN,
                     "robots may have reverted, but the majority rejected the order, so they return; repeat the request to learn why");
         }
         return settled;
@@ -54,9 +67,11 @@ Duration leaderSilence = replica.getLeaderSilence();
 
     private static ApiException describeProgress(Reverter.PendingOrder pending) {
         return pending.storage().isDone()
-                ? new ApiException(ErrorCode.REVERTING,
+                ? new ApiException(
+                        ErrorCode.REVERTING,
                         "reverting, not yet saved: the gateways deliver the order now, and the controllers save it once they have a majority")
-                : new ApiException(ErrorCode.OUTCOME_UNKNOWN,
+                : new ApiException(
+                        ErrorCode.OUTCOME_UNKNOWN,
                         "neither a majority nor a gateway has stored the order; this controller keeps sending it until it restarts");
     }
 }

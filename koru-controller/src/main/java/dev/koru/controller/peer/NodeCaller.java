@@ -1,13 +1,12 @@
 package dev.koru.controller.peer;
 
-import dev.koru.runtime.AddressResolver;
-import dev.koru.runtime.Network;
 import com.google.protobuf.MessageLite;
-import dev.koru.cluster.NodeContext;
+import dev.koru.runtime.AddressResolver;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Service;
 import java.time.Duration;
@@ -21,12 +20,12 @@ public final class NodeCaller {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
 
     private final Network network;
-private final AddressResolver addresses;
+    private final AddressResolver addresses;
     private final EventLoop eventLoop;
 
     public NodeCaller(Network network, AddressResolver addresses, EventLoop eventLoop) {
         this.network = network;
-this.addresses = addresses;
+        this.addresses = addresses;
         this.eventLoop = eventLoop;
     }
 

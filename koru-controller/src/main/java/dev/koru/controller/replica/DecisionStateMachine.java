@@ -1,21 +1,20 @@
 package dev.koru.controller.replica;
 
-import dev.koru.controller.state.OrderControl;
-import dev.koru.consensus.UnreadableDataException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.consensus.StateMachine;
+import dev.koru.consensus.UnreadableDataException;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.OrderControl;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.protocol.wire.Stamp;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 
 /** Holds the applied state. The result of a command is the cause of its rejection, if any. */
@@ -41,15 +40,15 @@ public final class DecisionStateMachine implements StateMachine<Optional<ApiExce
 
     @Override
     public Optional<ApiException> apply(LogPosition position, ByteString entry) {
-Command command = parseCommand(entry);
+        Command command = parseCommand(entry);
         ControllerState next = setStamp(state, position);
         Optional<ApiException> rejection = Optional.empty();
         try {
             next = Commands.applyCommand(next, command);
         } catch (ApiException e) {
             rejection = Optional.of(e);
-        } 
-replaceState(OrderControl.settleOrder(next, command));
+        }
+        replaceState(OrderControl.settleOrder(next, command));
         return rejection;
     }
 
@@ -81,11 +80,14 @@ replaceState(OrderControl.settleOrder(next, command));
     }
 
     static Command parseCommand(ByteString entry) {
-try { return Command.parseFrom(entry); } catch (InvalidProtocolBufferException e) {
-throw new UnreadableDataException("an entry of the decision log is not a command", e); }
-}
+        try {
+            return Command.parseFrom(entry);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UnreadableDataException("an entry of the decision log is not a command", e);
+        }
+    }
 
-private void replaceState(ControllerState next) {
+    private void replaceState(ControllerState next) {
         state = next;
         listener.onEntryApplied();
     }

@@ -1,11 +1,11 @@
 package dev.koru.controller.replica;
 
-import dev.koru.controller.state.OrderControl;
 import dev.koru.api.ApiException;
 import dev.koru.consensus.RefusedException;
 import dev.koru.consensus.ReplicatedLog;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.GrantBound;
+import dev.koru.controller.state.OrderControl;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;

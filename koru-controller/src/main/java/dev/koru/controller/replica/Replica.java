@@ -41,9 +41,9 @@ public final class Replica {
     private final DecisionStateMachine stateMachine = new DecisionStateMachine(new Events());
     private final Proposer proposer;
     private final List<Consumer<ControllerState>> listeners = new ArrayList<>();
-    
-private final Reverter reverter;
-private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
+
+    private final Reverter reverter;
+    private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
     private Stamp publishedStamp = Stamp.getDefaultInstance();
     private List<String> desiredNodeNames = List.of();
     private boolean leader;
@@ -54,7 +54,7 @@ private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
         this.context = context;
         this.eventLoop = eventLoop;
         proposer = new Proposer(this::appendCommand, eventLoop);
-reverter = new Reverter(context, this);
+        reverter = new Reverter(context, this);
     }
 
     /** Opens the group. Call it from any thread, after the listeners are added and before any other use. */
@@ -62,7 +62,7 @@ reverter = new Reverter(context, this);
         eventLoop.execute(() -> {
             openLog = host.openGroup(GROUP_NAME, eventLoop, stateMachine, LogOptions.DEFAULT);
             eventLoop.scheduleRepeating(CATCH_UP_CHECK_PERIOD, this::publishState);
-reverter.start();
+            reverter.start();
         });
     }
 
@@ -74,8 +74,6 @@ reverter.start();
     public void addListener(Consumer<ControllerState> listener) {
         listeners.add(listener);
     }
-
-    
 
     /** Returns whether this replica leads, or has lost contact with the leader. */
     public boolean mayActOnAlarm() {
@@ -92,7 +90,9 @@ reverter.start();
      */
     public CompletableFuture<ControllerState> revert(Command command) {
         try {
-            return reverter.issueOrder(command).map(Reverter.PendingOrder::settlement).orElseGet(() -> propose(command));
+            return reverter.issueOrder(command)
+                    .map(Reverter.PendingOrder::settlement)
+                    .orElseGet(() -> propose(command));
         } catch (ApiException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -128,14 +128,14 @@ reverter.start();
     }
 
     public Duration getTakeoverWait() {
-return Proposer.computeExpiryWait(getState().getGrantBound());
-}
+        return Proposer.computeExpiryWait(getState().getGrantBound());
+    }
 
-public Duration getLeaderSilence() {
-return getLog().getLeaderSilence();
-}
+    public Duration getLeaderSilence() {
+        return getLog().getLeaderSilence();
+    }
 
-public void overrideRestartRule() {
+    public void overrideRestartRule() {
         getLog().overrideRestartRule();
     }
 
@@ -176,8 +176,6 @@ public void overrideRestartRule() {
         return getLog().listUnappliedCommands();
     }
 
-    
-
     private CompletableFuture<Optional<ApiException>> appendCommand(Command command) {
         Origin.Builder origin = command.getOrigin().toBuilder()
                 .setEpochMillis(context.environment().getWallTime().toEpochMilli());
@@ -203,7 +201,7 @@ public void overrideRestartRule() {
             adoptTopology(state);
             listeners.forEach(listener -> listener.accept(state));
         }
-reverter.settleOrders(state);
+        reverter.settleOrders(state);
         return state;
     }
 
@@ -235,7 +233,7 @@ reverter.settleOrders(state);
             if (isLeader) {
                 proposer.beginTakeover(getState().getGrantBound());
                 publishState();
-eventLoop.execute(reverter::repeatOrders);
+                eventLoop.execute(reverter::repeatOrders);
             } else {
                 proposer.cancelTakeover();
             }

@@ -1,30 +1,31 @@
 package dev.koru.controller.replica;
 
-import dev.koru.controller.state.Commands;
+import com.google.protobuf.ByteString;
+import dev.koru.api.ApiException;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
-import java.util.function.BiConsumer;
-import dev.koru.protocol.RevertOrders;
-import java.util.HashSet;
-import com.google.protobuf.ByteString;
-import dev.koru.security.OrderSignatures;
-import dev.koru.controller.proto.Command;
-import java.util.List;
-import java.time.Duration;
-import java.util.function.Consumer;
-import java.util.Optional;
-import org.slf4j.LoggerFactory;
-import dev.koru.protocol.wire.RevertOrder;
-import java.util.HexFormat;
-import dev.koru.api.ApiException;
-import dev.koru.controller.proto.ControllerState;
-import org.slf4j.Logger;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Set;
-import dev.koru.controller.state.OrderControl;
 import dev.koru.consensus.UnreadableDataException;
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.OrderControl;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.security.OrderSignatures;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Reverts first and saves next. It holds every unsettled revert order that this replica has issued or received, passes
  * each to its listener until the order is settled, and proposes it while this replica leads. Call it on the replica's
@@ -43,7 +44,8 @@ public final class Reverter {
      * @param storage completes once a gateway has fsynced the order
      * @param settlement completes with the first applied state that has settled it
      */
-    public record PendingOrder(RevertOrder order, CompletableFuture<Void> storage, CompletableFuture<ControllerState> settlement) {}
+    public record PendingOrder(
+            RevertOrder order, CompletableFuture<Void> storage, CompletableFuture<ControllerState> settlement) {}
 
     private final NodeContext context;
     private final Replica replica;
@@ -79,7 +81,8 @@ public final class Reverter {
         if (!command.getOrigin().getIdempotencyKey().isEmpty()) {
             // An earlier order may have taken the fallback that this one relies on.
             for (RevertOrder earlier : listOrders()) {
-                state = tryApply(state, OrderControl.createCommand(state, earlier)).orElse(state);
+                state = tryApply(state, OrderControl.createCommand(state, earlier))
+                        .orElse(state);
             }
         }
         return issueOrder(state, command);
@@ -93,19 +96,26 @@ public final class Reverter {
         if (context.isAuthentic(order)) {
             adoptOrder(order);
         } else {
-            LOG.warn("Ignoring a revert order for model {} that no node or operator of this cluster signed", order.getDigest());
+            LOG.warn(
+                    "Ignoring a revert order for model {} that no node or operator of this cluster signed",
+                    order.getDigest());
         }
     }
 
     private boolean isKnown(RevertOrder order) {
-        return pendingOrders.containsKey(order.getOrderId()) || OrderControl.isSettled(replica.getState(), order.getOrderId());
+        return pendingOrders.containsKey(order.getOrderId())
+                || OrderControl.isSettled(replica.getState(), order.getOrderId());
     }
 
     private Optional<PendingOrder> adoptOrder(RevertOrder order) {
         if (!isKnown(order)) {
-            pendingOrders.put(order.getOrderId(), new PendingOrder(order, new CompletableFuture<>(), new CompletableFuture<>()));
+            pendingOrders.put(
+                    order.getOrderId(), new PendingOrder(order, new CompletableFuture<>(), new CompletableFuture<>()));
             sendOrder(order);
-            LOG.info("Reverting model {} by order {}", order.getDigest(), HexFormat.of().toHexDigits(order.getOrderId()));
+            LOG.info(
+                    "Reverting model {} by order {}",
+                    order.getDigest(),
+                    HexFormat.of().toHexDigits(order.getOrderId()));
         }
         return findOrder(order.getOrderId());
     }
@@ -117,8 +127,10 @@ public final class Reverter {
     void start() {
         replica.getEventLoop().scheduleRepeating(REPEAT_PERIOD, this::repeatOrders);
         // The first signature of a process takes far longer than the others.
-        context.environment().createWorker("controller-signature-warm-up")
-                .execute(() -> OrderSignatures.signAsNode(RevertOrder.newBuilder(), context.credentials().identity()));
+        context.environment()
+                .createWorker("controller-signature-warm-up")
+                .execute(() -> OrderSignatures.signAsNode(
+                        RevertOrder.newBuilder(), context.credentials().identity()));
     }
 
     void settleOrders(ControllerState state) {
@@ -142,7 +154,9 @@ public final class Reverter {
 
     private void resendRevert(ControllerState state, Command entry) {
         if (entry.hasRevertOrder()) {
-            adoptOrder(entry.getRevertOrder().toBuilder().setCommand(entry.toByteString()).build());
+            adoptOrder(entry.getRevertOrder().toBuilder()
+                    .setCommand(entry.toByteString())
+                    .build());
         } else if (OrderControl.isRevert(entry)) {
             issueOrder(state, entry);
         }
@@ -153,8 +167,11 @@ public final class Reverter {
         if (pendingOrders.containsKey(unsigned.getOrderId()) || pendingOrders.size() >= MAX_ISSUED_ORDERS) {
             return findOrder(unsigned.getOrderId());
         }
-        RevertOrder order = OrderSignatures.signAsNode(unsigned, context.credentials().identity());
-        return order.getSerializedSize() - order.getCommand().size() > RevertOrders.MAX_ORDER_BYTES ? Optional.empty() : adoptOrder(order);
+        RevertOrder order =
+                OrderSignatures.signAsNode(unsigned, context.credentials().identity());
+        return order.getSerializedSize() - order.getCommand().size() > RevertOrders.MAX_ORDER_BYTES
+                ? Optional.empty()
+                : adoptOrder(order);
     }
 
     private void sendOrder(RevertOrder order) {

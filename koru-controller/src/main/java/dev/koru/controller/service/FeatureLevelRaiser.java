@@ -1,17 +1,18 @@
 package dev.koru.controller.service;
 
-import dev.koru.protocol.FeatureLevels;
-import dev.koru.controller.state.Commands;
-import dev.koru.controller.replica.Replica;
-import dev.koru.controller.peer.NodeReplicas;
 import dev.koru.controller.peer.NodeCaller;
+import dev.koru.controller.peer.NodeReplicas;
 import dev.koru.controller.proto.ControllerState;
-import java.util.List;
+import dev.koru.controller.replica.Replica;
+import dev.koru.controller.state.Commands;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.ReplicaStatus;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
 /** Raises the committed feature level once every node supports a higher one. Runs on the replica's event loop. */
 public final class FeatureLevelRaiser {
     private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
@@ -29,7 +30,8 @@ public final class FeatureLevelRaiser {
 
     /** Thread-safe. */
     public static void start(Replica replica, NodeService service, NodeCaller nodes) {
-        replica.getEventLoop().scheduleRepeating(CHECK_PERIOD, new FeatureLevelRaiser(replica, service, nodes)::checkLevels);
+        replica.getEventLoop()
+                .scheduleRepeating(CHECK_PERIOD, new FeatureLevelRaiser(replica, service, nodes)::checkLevels);
     }
 
     private void checkLevels() {
@@ -50,14 +52,20 @@ public final class FeatureLevelRaiser {
         Map<String, NodeHeartbeat> heartbeats = service.getRecentHeartbeats();
         return cluster.stream()
                 .mapToInt(node -> node.node().getController()
-                        ? node.controller().map(ReplicaStatus::getMaxFeatureLevel).orElse(0)
-                        : heartbeats.getOrDefault(node.node().getName(), NodeHeartbeat.getDefaultInstance()).getMaxFeatureLevel())
+                        ? node.controller()
+                                .map(ReplicaStatus::getMaxFeatureLevel)
+                                .orElse(0)
+                        : heartbeats
+                                .getOrDefault(node.node().getName(), NodeHeartbeat.getDefaultInstance())
+                                .getMaxFeatureLevel())
                 .min()
                 .orElse(0);
     }
 
     private CompletableFuture<ControllerState> raiseLevel(int level) {
-        return level > getCommittedLevel() ? replica.propose(Commands.createUpgrade(level)) : CompletableFuture.completedFuture(replica.getState());
+        return level > getCommittedLevel()
+                ? replica.propose(Commands.createUpgrade(level))
+                : CompletableFuture.completedFuture(replica.getState());
     }
 
     private int getCommittedLevel() {

@@ -1,30 +1,31 @@
 package dev.koru.controller.service;
 
-import dev.koru.protocol.FeatureLevels;
-import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.controller.peer.NodeCaller;
-import java.util.Objects;
-import dev.koru.protocol.Stamps;
-import java.util.concurrent.CompletableFuture;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.gate.GateRunner;
+import dev.koru.controller.peer.NodeCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Services;
+import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.ConfirmationResponse;
 import dev.koru.protocol.wire.ControllerHeartbeat;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.ReplicaStatus;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Serves {@link Services#CONTROLLER}. Call it on the replica's event loop. */
 public final class NodeService {
@@ -32,27 +33,29 @@ public final class NodeService {
 
     /** The latest heartbeat of a connection. */
     private record Contact(long timeMillis, NodeHeartbeat heartbeat) {
-boolean isGateway() {
-return heartbeat.hasConnectedRobotCount();
-}
-}
+        boolean isGateway() {
+            return heartbeat.hasConnectedRobotCount();
+        }
+    }
 
     private final Replica replica;
     private final GateRunner gateRunner;
     private final NodeCaller nodes;
-private final RecoveryHandler recovery;
+    private final RecoveryHandler recovery;
     private final ViewBuilder viewBuilder = new ViewBuilder();
     private final Map<NodeSession, Contact> subscribers = new LinkedHashMap<>();
     private final String nodeName;
+    private final Supplier<String> diskProblem;
     private ClusterView view = ClusterView.EMPTY;
-private CompletableFuture<?> forwarding = CompletableFuture.allOf();
+    private CompletableFuture<?> forwarding = CompletableFuture.allOf();
 
     public NodeService(NodeContext context, Replica replica, GateRunner gateRunner, NodeCaller nodes) {
         this.replica = replica;
         this.gateRunner = gateRunner;
         this.nodes = nodes;
-recovery = new RecoveryHandler(replica);
+        recovery = new RecoveryHandler(replica);
         nodeName = context.nodeName();
+        diskProblem = context.diskProblem();
     }
 
     /** Accepts connections on {@code connectionLoops}. It blocks, so do not call it on an event loop. */
@@ -75,10 +78,13 @@ recovery = new RecoveryHandler(replica);
                 session.sendOrder(order);
             }
         });
-        ControllerRequest request = ControllerRequest.newBuilder().setRevertOrder(order).build();
-        replica.getLogStatus().leaderName()
+        ControllerRequest request =
+                ControllerRequest.newBuilder().setRevertOrder(order).build();
+        replica.getLogStatus()
+                .leaderName()
                 .filter(leaderName -> !leaderName.equals(nodeName) && forwarding.isDone())
-                .ifPresent(leaderName -> forwarding = nodes.sendRequests(leaderName, Services.CONTROLLER, List.of(request)));
+                .ifPresent(leaderName ->
+                        forwarding = nodes.sendRequests(leaderName, Services.CONTROLLER, List.of(request)));
     }
 
     /** Returns the merged heartbeats of each node that sent one during the last 3 s, by node name. */
@@ -102,19 +108,22 @@ recovery = new RecoveryHandler(replica);
                 confirmQuorum(session, request.getConfirmationRequest().getRequestId());
             case PARTITION_UPDATE -> gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
             case REVERT_ORDER -> replica.getReverter().acceptOrder(request.getRevertOrder());
-case STORED_ORDER_ID -> replica.getReverter().findOrder(request.getStoredOrderId()).ifPresent(pending -> pending.storage().complete(null));
+            case STORED_ORDER_ID ->
+                replica.getReverter()
+                        .findOrder(request.getStoredOrderId())
+                        .ifPresent(pending -> pending.storage().complete(null));
             case REPLICA_STATUS_QUERY -> sendReplicaStatus(session);
             case RESTART_RULE_OVERRIDE -> {
                 replica.overrideRestartRule();
                 sendReplicaStatus(session);
             }
             case REJOIN_ORDER -> {
-replica.rejoinGroup(request.getRejoinOrder().getGeneration());
-sendReplicaStatus(session);
-}
-case SUPERSEDED_VIEW -> recovery.recoverRevocations(request.getSupersededView());
-case ADMIN_TOKEN_SHA256 -> recovery.createAdminToken(session, request.getAdminTokenSha256());
-case BODY_NOT_SET -> {}
+                replica.rejoinGroup(request.getRejoinOrder().getGeneration());
+                sendReplicaStatus(session);
+            }
+            case SUPERSEDED_VIEW -> recovery.recoverRevocations(request.getSupersededView());
+            case ADMIN_TOKEN_SHA256 -> recovery.createAdminToken(session, request.getAdminTokenSha256());
+            case BODY_NOT_SET -> {}
         }
     }
 
@@ -160,7 +169,7 @@ case BODY_NOT_SET -> {}
             recordContact(session, NodeHeartbeat.getDefaultInstance());
         }
         if (replica.isLeader() && supportsCommittedLevel(session)) {
-// The replica passes the confirmed state to onState first, so the view precedes the response.
+            // The replica passes the confirmed state to onState first, so the view precedes the response.
             replica.confirmStateForGrants()
                     .whenComplete((state, failure) -> sendConfirmation(session, requestId, failure == null));
         } else {
@@ -170,7 +179,8 @@ case BODY_NOT_SET -> {}
 
     /** A gateway of an earlier release could misread the view, so it must not grant models or renew leases. */
     private boolean supportsCommittedLevel(NodeSession session) {
-        int maxLevel = Objects.requireNonNull(subscribers.get(session)).heartbeat.getMaxFeatureLevel();
+        int maxLevel =
+                Objects.requireNonNull(subscribers.get(session)).heartbeat.getMaxFeatureLevel();
         return Math.max(FeatureLevels.MIN_WRITTEN, maxLevel) >= FeatureLevels.getCommittedLevel(view.settings());
     }
 
@@ -188,7 +198,13 @@ case BODY_NOT_SET -> {}
                 .setNodeName(nodeName)
                 .setState(ReplicaStatus.State.valueOf("STATE_" + log.participation()))
                 .addAllAwaitedNodeNames(log.awaitedNodes())
-                .setGeneration(log.generation()).setLastTerm(log.lastTerm()).setLastIndex(log.lastIndex()).setHaltReason(log.haltReason()).setMinFeatureLevel(FeatureLevels.MIN_WRITTEN).setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
+                .setGeneration(log.generation())
+                .setLastTerm(log.lastTerm())
+                .setLastIndex(log.lastIndex())
+                .setHaltReason(log.haltReason())
+                .setStorageProblem(diskProblem.get())
+                .setMinFeatureLevel(FeatureLevels.MIN_WRITTEN)
+                .setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
         session.sendResponse(
                 ControllerResponse.newBuilder().setReplicaStatus(status).build());
     }

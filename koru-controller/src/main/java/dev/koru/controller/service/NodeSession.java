@@ -1,9 +1,9 @@
 package dev.koru.controller.service;
 
-import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
@@ -27,7 +27,7 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
     private int unreadResponseCount;
     private long echoedTimeMillis;
     private boolean omitGatePlans;
-private boolean storedViewSent;
+    private boolean storedViewSent;
 
     NodeSession(Connection<ControllerResponse> connection, EventLoop replicaLoop, NodeService service) {
         this.connection = connection;
@@ -55,7 +55,9 @@ private boolean storedViewSent;
         connection.getEventLoop().execute(() -> {
             if (!storedViewSent) {
                 storedViewSent = true;
-                connection.send(ControllerResponse.newBuilder().setStoredView(createUpdate(ClusterView.EMPTY, view)).build());
+                connection.send(ControllerResponse.newBuilder()
+                        .setStoredView(createUpdate(ClusterView.EMPTY, view))
+                        .build());
             }
         });
     }
@@ -103,17 +105,17 @@ private boolean storedViewSent;
     private void sendLatestView() {
         if (!latestView.stamp().equals(sentView.stamp())) {
             ViewUpdate.Builder update = createUpdate(sentView, latestView);
-sentView = latestView;
+            sentView = latestView;
             connection.send(
                     ControllerResponse.newBuilder().setViewUpdate(update).build());
         }
     }
 
-private ViewUpdate.Builder createUpdate(ClusterView previous, ClusterView next) {
-ViewUpdate.Builder update = previous.computeUpdate(next).toBuilder();
-if (omitGatePlans && update.hasRollouts()) {
-update.getRolloutsBuilder().getRolloutsBuilderList().forEach(rollout -> rollout.clearGatePlan());
-}
-return update;
-}
+    private ViewUpdate.Builder createUpdate(ClusterView previous, ClusterView next) {
+        ViewUpdate.Builder update = previous.computeUpdate(next).toBuilder();
+        if (omitGatePlans && update.hasRollouts()) {
+            update.getRolloutsBuilder().getRolloutsBuilderList().forEach(rollout -> rollout.clearGatePlan());
+        }
+        return update;
+    }
 }

@@ -1,12 +1,13 @@
 package dev.koru.controller.service;
 
-import java.util.concurrent.CompletableFuture;
-import dev.koru.controller.state.Generations;
-import dev.koru.protocol.wire.ViewUpdate;
-import dev.koru.protocol.wire.ControllerResponse;
-import dev.koru.controller.state.RecoveryControl;
-import dev.koru.controller.replica.Replica;
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.replica.Replica;
+import dev.koru.controller.state.Generations;
+import dev.koru.controller.state.RecoveryControl;
+import dev.koru.protocol.wire.ControllerResponse;
+import dev.koru.protocol.wire.ViewUpdate;
+import java.util.concurrent.CompletableFuture;
+
 /** Saves what gateways and operators supply after a loss. Runs on the replica's event loop. */
 public final class RecoveryHandler {
     /** The certificate name that may create an admin token. It is no valid node name, so no server's key suffices. */
@@ -21,15 +22,19 @@ public final class RecoveryHandler {
 
     void recoverRevocations(ViewUpdate superseded) {
         if (replica.isLeader() && pendingRecovery.isDone()) {
-            RecoveryControl.createCommand(replica.getState(), superseded).ifPresent(command -> pendingRecovery = replica.propose(command));
+            RecoveryControl.createCommand(replica.getState(), superseded)
+                    .ifPresent(command -> pendingRecovery = replica.propose(command));
         }
     }
 
     void createAdminToken(NodeSession session, String secretSha256) {
         Command command = Generations.createAdminTokenCommand(secretSha256);
         CompletableFuture<String> savedName = session.getPeerName().equals(AUTHORITY_PEER_NAME)
-                ? replica.confirmAndPropose(command).handle((state, failure) -> failure == null ? command.getCreateToken().getName() : "")
+                ? replica.confirmAndPropose(command)
+                        .handle((state, failure) ->
+                                failure == null ? command.getCreateToken().getName() : "")
                 : CompletableFuture.completedFuture("");
-        savedName.thenAccept(name -> session.sendResponse(ControllerResponse.newBuilder().setAdminTokenName(name).build()));
+        savedName.thenAccept(name -> session.sendResponse(
+                ControllerResponse.newBuilder().setAdminTokenName(name).build()));
     }
 }

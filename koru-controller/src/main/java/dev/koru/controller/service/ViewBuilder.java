@@ -1,10 +1,10 @@
 package dev.koru.controller.service;
 
-import dev.koru.controller.state.RecoveryControl;
 import dev.koru.cluster.ClusterView;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.MonitoredRollout;

@@ -7,10 +7,19 @@ import dev.koru.controller.proto.ChangeSettings;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.GrantBound;
 import dev.koru.protocol.wire.ClusterSettings;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.SiteCache;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Port;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Applies changes of the topology and the cluster settings. */
 final class ClusterControl {
@@ -56,7 +65,23 @@ final class ClusterControl {
         if (change.hasReportRetentionDays()) {
             settings.setReportRetentionDays(change.getReportRetentionDays());
         }
+        changeSiteCaches(state.getInventory().getTable(), settings, change.getSiteCachesList());
         state.setSettings(settings);
+    }
+
+    private static void changeSiteCaches(FleetTable fleet, ClusterSettings.Builder settings, List<SiteCache> changes) {
+        Set<String> unknownNames =
+                changes.stream().map(SiteCache::getRobotName).collect(Collectors.toCollection(LinkedHashSet::new));
+        fleet.getRobotNamesList().forEach(unknownNames::remove);
+        if (!unknownNames.isEmpty()) {
+            throw ApiException.notFound(
+                    "robot " + Validation.quote(unknownNames.iterator().next()) + " is not in the inventory");
+        }
+        Map<String, SiteCache> caches = new TreeMap<>();
+        Stream.concat(settings.getSiteCachesList().stream(), changes.stream())
+                .forEach(cache -> caches.put(cache.getRobotName(), cache));
+        caches.values().removeIf(cache -> cache.getHost().isEmpty());
+        settings.clearSiteCaches().addAllSiteCaches(caches.values());
     }
 
     static void lowerGrantBound(Transaction transaction, long revision) {

@@ -1,7 +1,7 @@
 package dev.koru.controller.state;
 
-import dev.koru.consensus.UnreadableDataException;
 import dev.koru.api.ApiException;
+import dev.koru.consensus.UnreadableDataException;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Operation;
@@ -62,9 +62,9 @@ public final class Commands {
 
     private static void applyBody(Transaction transaction, Command command) {
         if (OrderControl.trySaveByDigest(transaction, command)) {
-return;
-}
-switch (command.getBodyCase()) {
+            return;
+        }
+        switch (command.getBodyCase()) {
             case STAGE_FRAGMENT -> InventoryControl.stageFragment(transaction, command.getStageFragment());
             case COMMIT_IMPORT -> InventoryControl.commitImport(transaction, command.getCommitImport());
             case ANNOUNCE_MODEL -> ModelControl.announceModel(transaction, command.getAnnounceModel());
@@ -88,8 +88,9 @@ switch (command.getBodyCase()) {
             case CHANGE_NODES -> ClusterControl.changeNodes(transaction, command.getChangeNodes());
             case CHANGE_SETTINGS -> ClusterControl.changeSettings(transaction, command.getChangeSettings());
             case LOWER_GRANT_BOUND -> ClusterControl.lowerGrantBound(transaction, command.getLowerGrantBound());
-            case RECOVER_REVOCATIONS -> RecoveryControl.recoverRevocations(transaction, command.getRecoverRevocations());
-case BODY_NOT_SET -> {}
+            case RECOVER_REVOCATIONS ->
+                RecoveryControl.recoverRevocations(transaction, command.getRecoverRevocations());
+            case BODY_NOT_SET -> {}
         }
     }
 }

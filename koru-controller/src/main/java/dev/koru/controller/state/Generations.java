@@ -1,19 +1,19 @@
 package dev.koru.controller.state;
 
-import dev.koru.controller.proto.RolloutRecord;
-import java.nio.charset.StandardCharsets;
-import dev.koru.protocol.FeatureLevels;
-import dev.koru.protocol.ModelDigests;
 import dev.koru.api.access.Role;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.GrantBound;
 import dev.koru.controller.proto.Origin;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 
@@ -51,7 +51,7 @@ public final class Generations {
      * <p>The generation is the time in seconds, so that two restores of one backup get different generations.
      */
     public static ControllerState createRecoveredState(ControllerState survivor, Instant time) {
-ControllerState lastKnownState = Upgrades.raiseLevel(survivor, FeatureLevels.MIN_WRITTEN);
+        ControllerState lastKnownState = Upgrades.raiseLevel(survivor, FeatureLevels.MIN_WRITTEN);
         Stamp last = lastKnownState.getStamp();
         long generation = Math.max(last.getGeneration() + 1, time.getEpochSecond());
         String reason = "the controllers were recovered from index %d of generation %d, and later decisions are lost"
@@ -65,32 +65,45 @@ ControllerState lastKnownState = Upgrades.raiseLevel(survivor, FeatureLevels.MIN
         Transaction transaction = new Transaction(lastKnownState, command);
         ControllerState.Builder state = transaction.getState();
         state.setStamp(createFirstStamp(generation))
-                .setRevocations(state.getRevocations().toBuilder().setRecoveredStamp(last)).clearDefaultModelDigest()
+                .setRevocations(state.getRevocations().toBuilder().setRecoveredStamp(last))
+                .clearDefaultModelDigest()
                 .clearStagedFragments()
                 .clearAnnouncedModels();
         RollbackControl.rollBackMatches(transaction, Rollouts::isActive, DecisionRecord.Kind.ROLLBACK);
-        lastKnownState.getRolloutsList().stream().filter(rollout -> Rollouts.isActive(rollout) || rollout.getState() == RolloutRecord.State.PROMOTED).forEach(rollout -> state.addInterruptedRolloutIds(rollout.getId()));
-state.setLineages(lastKnownState.getLineages());
-Lineages.changeAllCohorts(
+        lastKnownState.getRolloutsList().stream()
+                .filter(rollout -> Rollouts.isActive(rollout) || rollout.getState() == RolloutRecord.State.PROMOTED)
+                .forEach(rollout -> state.addInterruptedRolloutIds(rollout.getId()));
+        state.setLineages(lastKnownState.getLineages());
+        Lineages.changeAllCohorts(
                 state, lineage -> lineage.toBuilder().clearPromotions().build());
         RolloutReconciler.reconcileRollouts(transaction);
-AuditLog.appendRecord(state, command);
+        AuditLog.appendRecord(state, command);
         return state.build();
     }
 
     /** Returns a copy of {@code state} for a separate cluster, which calls none of the original's webhooks. */
-    public static ControllerState createIsolatedCopy(ControllerState state, String clusterId, String adminSecretSha256) {
+    public static ControllerState createIsolatedCopy(
+            ControllerState state, String clusterId, String adminSecretSha256) {
         return Commands.applyCommand(
-                state.toBuilder().setSettings(state.getSettings().toBuilder().setClusterId(clusterId)).clearWebhooks().build(),
+                state.toBuilder()
+                        .setSettings(state.getSettings().toBuilder().setClusterId(clusterId))
+                        .clearWebhooks()
+                        .build(),
                 createAdminTokenCommand(adminSecretSha256));
     }
 
     /** Returns the command that adds an admin token in place of a lost one. It is idempotent. */
     public static Command createAdminTokenCommand(String secretSha256) {
-        String name = ADMIN_TOKEN_NAME + "-" + ModelDigests.computeDigest(secretSha256.getBytes(StandardCharsets.UTF_8)).substring(0, 8);
-        return Commands.createCommand(Origin.newBuilder().setActor(Commands.SYSTEM_ACTOR).setIdempotencyKey(name))
+        String name = ADMIN_TOKEN_NAME + "-"
+                + ModelDigests.computeDigest(secretSha256.getBytes(StandardCharsets.UTF_8))
+                        .substring(0, 8);
+        return Commands.createCommand(
+                        Origin.newBuilder().setActor(Commands.SYSTEM_ACTOR).setIdempotencyKey(name))
                 .setOperation(Commands.createOperation("token.recover", name, "authorized by the node authority's key"))
-                .setCreateToken(TokenRecord.newBuilder().setName(name).setRole(Role.ADMIN.name()).setSecretSha256(secretSha256))
+                .setCreateToken(TokenRecord.newBuilder()
+                        .setName(name)
+                        .setRole(Role.ADMIN.name())
+                        .setSecretSha256(secretSha256))
                 .build();
     }
 

@@ -113,7 +113,9 @@ final class ModelControl {
     private static void assignBaseline(ControllerState.Builder state, String digest, IntPredicate cohortFilter) {
         ModelManifest manifest = Models.getUsableModel(state, digest);
         Optional<RolloutRecord> latest = Rollouts.findLatest(state, digest);
-        if (latest.isPresent() && latest.get().getState() != RolloutRecord.State.PROMOTED && !state.getInterruptedRolloutIdsList().contains(latest.get().getId())) {
+        if (latest.isPresent()
+                && latest.get().getState() != RolloutRecord.State.PROMOTED
+                && !state.getInterruptedRolloutIdsList().contains(latest.get().getId())) {
             throw ApiException.conflict(
                     "model '" + manifest.getName() + "' cannot be a baseline: " + Rollouts.describeState(latest.get()));
         }

@@ -1,19 +1,20 @@
 package dev.koru.controller.state;
 
-import dev.koru.protocol.FeatureLevels;
-import java.util.function.IntPredicate;
-import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.wire.RevertOrder;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommandOrBuilder;
-import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
-import dev.koru.controller.proto.Command;
-import dev.koru.protocol.RevertOrders;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RollBack;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.RevertOrder;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+
 /** Converts between commands and revert orders, and saves orders. {@code specs/revert-scope.pml} checks the rules. */
 public final class OrderControl {
     /** Robots receive this much of a reason, so that an order and its directive fit in one packet. */
@@ -42,18 +43,23 @@ public final class OrderControl {
                 .setActor(command.getOrigin().getActor())
                 .setIdempotencyKey(command.getOrigin().getIdempotencyKey())
                 .setReason(abbreviateReason(command.getReason()));
-        Command.Builder resolved = command.toBuilder().setFeatureLevel(Math.max(FeatureLevels.MIN_WRITTEN, command.getFeatureLevel()));
+        Command.Builder resolved =
+                command.toBuilder().setFeatureLevel(Math.max(FeatureLevels.MIN_WRITTEN, command.getFeatureLevel()));
         if (command.hasRollBack()) {
-            RolloutRecord rollout = Rollouts.getRollout(state, command.getRollBack().getRollout());
+            RolloutRecord rollout =
+                    Rollouts.getRollout(state, command.getRollBack().getRollout());
             resolved.getRollBackBuilder().setRollout(Rollouts.formatId(rollout));
             order.setDigest(rollout.getModel().getDigest())
                     .setRolloutId(rollout.getId())
                     .addAllCohortIds(new TreeSet<>(command.getRollBack().getCohortIdsList()));
         } else {
-            order.setDigest(Models.getModel(state, command.getRecallModel()).getManifest().getDigest());
+            order.setDigest(Models.getModel(state, command.getRecallModel())
+                    .getManifest()
+                    .getDigest());
             resolved.setRecallModel(order.getDigest());
         }
-        return order.setOrderId(RevertOrders.computeId(order)).setCommand(resolved.build().toByteString());
+        return order.setOrderId(RevertOrders.computeId(order))
+                .setCommand(resolved.build().toByteString());
     }
 
     /** Returns the command that saves {@code order}. */
@@ -69,23 +75,29 @@ public final class OrderControl {
         long orderId = command.getRevertOrder().getOrderId();
         return !command.hasRevertOrder() || isSettled(state, orderId)
                 ? state
-                : state.toBuilder().setRevocations(state.getRevocations().toBuilder().addSettledOrderIds(orderId)).build();
+                : state.toBuilder()
+                        .setRevocations(state.getRevocations().toBuilder().addSettledOrderIds(orderId))
+                        .build();
     }
 
     static boolean isRepeatedOrder(ControllerState state, Command command) {
-        return command.hasRevertOrder() && isSettled(state, command.getRevertOrder().getOrderId());
+        return command.hasRevertOrder()
+                && isSettled(state, command.getRevertOrder().getOrderId());
     }
 
     /** Saves an order by its digest and returns true, if a restore has erased or interrupted its target. */
     static boolean trySaveByDigest(Transaction transaction, Command command) {
         ControllerState.Builder state = transaction.getState();
         RevertOrder order = command.getRevertOrder();
-        if (state.getInterruptedRolloutIdsList().contains(order.getRolloutId()) && findRollout(state, order).orElseThrow().getState() == RolloutRecord.State.ROLLED_BACK) {
-RecoveryControl.rollBackInterrupted(transaction, order);
-return true;
-}
-if (!command.hasRevertOrder()
-                || (order.getRolloutId() == 0 ? Models.findIndex(state, order.getDigest()).isPresent() : findRollout(state, order).isPresent())) {
+        if (state.getInterruptedRolloutIdsList().contains(order.getRolloutId())
+                && findRollout(state, order).orElseThrow().getState() == RolloutRecord.State.ROLLED_BACK) {
+            RecoveryControl.rollBackInterrupted(transaction, order);
+            return true;
+        }
+        if (!command.hasRevertOrder()
+                || (order.getRolloutId() == 0
+                        ? Models.findIndex(state, order.getDigest()).isPresent()
+                        : findRollout(state, order).isPresent())) {
             return false;
         }
         revokeUnassignedModel(state, order.getDigest(), cohortId -> RevertOrders.coversCohort(order, cohortId));
@@ -94,13 +106,16 @@ if (!command.hasRevertOrder()
 
     /** Revokes a model, except in the cohorts to which a later decision has assigned it. */
     static void revokeUnassignedModel(ControllerState.Builder state, String digest, IntPredicate cohortFilter) {
-        Lineages.changeCohorts(state, cohortFilter,
+        Lineages.changeCohorts(
+                state,
+                cohortFilter,
                 lineage -> Lineages.hasModel(lineage, digest) ? lineage : Lineages.addRevocation(lineage, digest));
     }
 
     private static Optional<Command.Builder> parseIssuedCommand(RevertOrder order) {
         try {
-            return Optional.of(Command.newBuilder().mergeFrom(order.getCommand())).filter(OrderControl::isRevert);
+            return Optional.of(Command.newBuilder().mergeFrom(order.getCommand()))
+                    .filter(OrderControl::isRevert);
         } catch (InvalidProtocolBufferException e) {
             return Optional.empty();
         }
@@ -124,11 +139,16 @@ if (!command.hasRevertOrder()
                         suspension ? "rollout.suspend" : "rollout.rollback",
                         findRollout(state, order).map(RolloutRecord::getName).orElse(rolloutId),
                         order.getReason()))
-                .setRollBack(RollBack.newBuilder().setRollout(rolloutId).addAllCohortIds(order.getCohortIdsList()).setSuspend(suspension));
+                .setRollBack(RollBack.newBuilder()
+                        .setRollout(rolloutId)
+                        .addAllCohortIds(order.getCohortIdsList())
+                        .setSuspend(suspension));
     }
 
     private static Optional<RolloutRecord> findRollout(ControllerStateOrBuilder state, RevertOrder order) {
-        return state.getRolloutsList().stream().filter(rollout -> rollout.getId() == order.getRolloutId()).findFirst();
+        return state.getRolloutsList().stream()
+                .filter(rollout -> rollout.getId() == order.getRolloutId())
+                .findFirst();
     }
 
     private static String abbreviateReason(String reason) {

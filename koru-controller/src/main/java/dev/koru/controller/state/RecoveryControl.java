@@ -1,20 +1,20 @@
 package dev.koru.controller.state;
 
-import dev.koru.controller.proto.RolloutRecordOrBuilder;
-import dev.koru.protocol.wire.Revocations;
-import java.util.BitSet;
-import dev.koru.protocol.wire.Assignments;
-import dev.koru.controller.proto.DecisionRecord;
-import dev.koru.controller.proto.ControllerState;
-import dev.koru.protocol.wire.ViewUpdate;
-import dev.koru.protocol.wire.RevertOrder;
-import java.util.Optional;
-import dev.koru.protocol.RevertOrders;
-import dev.koru.controller.proto.TokenRecord;
-import dev.koru.protocol.Stamps;
-import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import dev.koru.controller.proto.TokenRecord;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.Stamp;
+import dev.koru.protocol.wire.ViewUpdate;
+import java.util.BitSet;
+import java.util.Optional;
 
 /** Recovers the revocations that a restore lost and a gateway still has. It never assigns a model. */
 public final class RecoveryControl {
@@ -24,17 +24,25 @@ public final class RecoveryControl {
     public static Revocations describeRevocations(ControllerState state) {
         return state.getRevocations().toBuilder()
                 .addAllRecalledDigests(Models.listRecalledDigests(state))
-                .addAllTokenNames(state.getTokensList().stream().filter(TokenRecord::getRevoked).map(TokenRecord::getName).toList())
+                .addAllTokenNames(state.getTokensList().stream()
+                        .filter(TokenRecord::getRevoked)
+                        .map(TokenRecord::getName)
+                        .toList())
                 .build();
     }
 
     /** Returns the command that recovers {@code superseded}, unless {@code state} has its revocations or later ones. */
     public static Optional<Command> createCommand(ControllerStateOrBuilder state, ViewUpdate superseded) {
         Stamp stamp = superseded.getStamp();
-        String reason = "a gateway had the revocations at index %d of generation %d".formatted(stamp.getIndex(), stamp.getGeneration());
-        return Optional.of(superseded).filter(view -> isRecoverable(state, stamp))
+        String reason = "a gateway had the revocations at index %d of generation %d"
+                .formatted(stamp.getIndex(), stamp.getGeneration());
+        return Optional.of(superseded)
+                .filter(view -> isRecoverable(state, stamp))
                 .map(view -> Commands.createCommand(Commands.SYSTEM_ACTOR)
-                        .setOperation(Commands.createOperation("cluster.recover_revocations", state.getSettings().getClusterId(), reason))
+                        .setOperation(Commands.createOperation(
+                                "cluster.recover_revocations",
+                                state.getSettings().getClusterId(),
+                                reason))
                         .setReason(reason)
                         .setConfirmed(true)
                         .setRecoverRevocations(view)
@@ -63,31 +71,42 @@ public final class RecoveryControl {
         assignments.getStatesList().stream()
                 .flatMap(desired -> desired.getRevokedDigestsList().stream())
                 .distinct()
-                .forEach(digest -> OrderControl.revokeUnassignedModel(state, digest,
+                .forEach(digest -> OrderControl.revokeUnassignedModel(
+                        state,
+                        digest,
                         cohortId -> cohortId < assignments.getCohortStateIndexesCount()
-                                && DesiredStates.getState(assignments, cohortId).getRevokedDigestsList().contains(digest)));
+                                && DesiredStates.getState(assignments, cohortId)
+                                        .getRevokedDigestsList()
+                                        .contains(digest)));
     }
 
     /** Returns the cohorts that have no known-good model since a restore, and may run the model of {@code rollout}. */
-static BitSet findUnassignedCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
-return state.getInterruptedRolloutIdsList().contains(rollout.getId())
- ? Lineages.findCohorts(state.getLineages(), lineage -> lineage.getPromotionsCount() == 0 && !lineage.getRevokedDigestsList().contains(rollout.getModel().getDigest()))
- : new BitSet();
-}
+    static BitSet findUnassignedCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
+        return state.getInterruptedRolloutIdsList().contains(rollout.getId())
+                ? Lineages.findCohorts(
+                        state.getLineages(),
+                        lineage -> lineage.getPromotionsCount() == 0
+                                && !lineage.getRevokedDigestsList()
+                                        .contains(rollout.getModel().getDigest()))
+                : new BitSet();
+    }
 
-/** Revokes the model of a rollout that a restore interrupted, as its rollback would have. */
+    /** Revokes the model of a rollout that a restore interrupted, as its rollback would have. */
     static void rollBackInterrupted(Transaction transaction, RevertOrder order) {
         ControllerState.Builder state = transaction.getState();
-        int index = Lists.findIndex(state.getRolloutsList(), rollout -> rollout.getId() == order.getRolloutId()).orElseThrow();
+        int index = Lists.findIndex(state.getRolloutsList(), rollout -> rollout.getId() == order.getRolloutId())
+                .orElseThrow();
         BitSet cohortIds = Cohorts.toSet(findUnassignedCohorts(state, state.getRollouts(index)).stream()
                 .filter(cohortId -> RevertOrders.coversCohort(order, cohortId)));
         OrderControl.revokeUnassignedModel(state, order.getDigest(), cohortIds::get);
         if (!state.getLineages().equals(transaction.getPreviousState().getLineages())) {
-            transaction.saveDecision(index, state.getRollouts(index).toBuilder(), DecisionRecord.Kind.COHORT_ROLLBACK, cohortIds);
+            transaction.saveDecision(
+                    index, state.getRollouts(index).toBuilder(), DecisionRecord.Kind.COHORT_ROLLBACK, cohortIds);
         }
     }
 
     private static boolean isRecoverable(ControllerStateOrBuilder state, Stamp stamp) {
-        return stamp.getGeneration() < state.getStamp().getGeneration() && Stamps.isOlder(state.getRevocations().getRecoveredStamp(), stamp);
+        return stamp.getGeneration() < state.getStamp().getGeneration()
+                && Stamps.isOlder(state.getRevocations().getRecoveredStamp(), stamp);
     }
 }

@@ -62,7 +62,10 @@ final class RollbackControl {
     private static BitSet findReceivingCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
         return Cohorts.unite(
                 Cohorts.subtract(
-                        Rollouts.getExposedCohorts(rollout), Cohorts.toSet(rollout.getRolledBackCohortIdsList())), Cohorts.unite(Lineages.findPromotedCohorts(state.getLineages(), rollout.getId()), RecoveryControl.findUnassignedCohorts(state, rollout)));
+                        Rollouts.getExposedCohorts(rollout), Cohorts.toSet(rollout.getRolledBackCohortIdsList())),
+                Cohorts.unite(
+                        Lineages.findPromotedCohorts(state.getLineages(), rollout.getId()),
+                        RecoveryControl.findUnassignedCohorts(state, rollout)));
     }
 
     /** Returns those of {@code cohortIds} that are not rolled back yet. */

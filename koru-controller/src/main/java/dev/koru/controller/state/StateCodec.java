@@ -1,7 +1,7 @@
 package dev.koru.controller.state;
 
-import dev.koru.consensus.UnreadableDataException;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.consensus.UnreadableDataException;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.protocol.FeatureLevels;
 import java.io.ByteArrayOutputStream;

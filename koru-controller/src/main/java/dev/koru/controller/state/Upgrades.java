@@ -1,8 +1,8 @@
 package dev.koru.controller.state;
 
-import dev.koru.consensus.UnreadableDataException;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.koru.consensus.UnreadableDataException;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;

@@ -1,34 +1,35 @@
 package dev.koru.controller.replica;
 
-import java.util.List;
-import dev.koru.controller.testing.ControllerCluster;
+import static dev.koru.controller.testing.ApiAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.Role;
-import dev.koru.api.rollout.RolloutState;
-import java.util.HexFormat;
-import dev.koru.protocol.RevertOrders;
-import dev.koru.security.OrderSignatures;
-import dev.koru.api.rollout.Decision;
-import java.util.LinkedHashMap;
-import org.junit.jupiter.api.Test;
-import dev.koru.api.rollout.RolloutStatus;
-import dev.koru.runtime.EventLoop;
-import java.util.Map;
-import dev.koru.cluster.ClusterView;
-import dev.koru.api.rollout.RollbackRequest;
-import java.util.concurrent.CompletableFuture;
-import dev.koru.protocol.wire.ControllerRequest;
-import dev.koru.api.ErrorCode;
-import dev.koru.protocol.wire.NodeHeartbeat;
-import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.access.TokenRequest;
-import dev.koru.protocol.wire.RevertOrder;
-import java.time.Duration;
+import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.DecisionKind;
+import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutState;
+import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
-import static org.assertj.core.api.Assertions.tuple;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.koru.controller.testing.ApiAssertions.assertFails;
+import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.runtime.EventLoop;
+import dev.koru.security.OrderSignatures;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class ReverterTest {
     private final ControllerCluster cluster = ControllerCluster.createWithFleet();
@@ -46,7 +47,10 @@ class ReverterTest {
         ScriptedGateway gateway = new ScriptedGateway();
         MutationContext context = cluster.createContext();
 
-        ControllerCluster.NAMES.stream().map(name -> requestRollback(name, context)).toList().forEach(cluster::await);
+        ControllerCluster.NAMES.stream()
+                .map(name -> requestRollback(name, context))
+                .toList()
+                .forEach(cluster::await);
 
         assertThat(gateway.orders).hasSize(1);
         assertThat(cluster.listDecisions()).extracting(Decision::kind).containsOnlyOnce(DecisionKind.ROLLBACK);
@@ -57,7 +61,10 @@ class ReverterTest {
         ScriptedGateway gateway = new ScriptedGateway();
         restartAlone(follower);
 
-        assertFails(ErrorCode.REVERTING, "reverting, not yet saved", () -> cluster.await(cluster.requestRollback(follower)));
+        assertFails(
+                ErrorCode.REVERTING,
+                "reverting, not yet saved",
+                () -> cluster.await(cluster.requestRollback(follower)));
 
         gateway.assertOrderForRelease();
         ControllerCluster.NAMES.forEach(cluster::startController);
@@ -87,26 +94,35 @@ class ReverterTest {
     @Test
     void orderOfARevokedTokenIsSettledWithoutARollback() {
         ScriptedGateway gateway = new ScriptedGateway();
-        cluster.mutate((api, context) -> api.access().createToken(context, new TokenRequest("former", Role.OPERATOR, "1".repeat(64), null)));
+        cluster.mutate((api, context) ->
+                api.access().createToken(context, new TokenRequest("former", Role.OPERATOR, "1".repeat(64), null)));
         cluster.runSeconds(1);
         cluster.isolateController(follower);
         cluster.mutate((api, context) -> api.access().revokeToken(context, "former"));
 
-        assertFails(ErrorCode.REVERTING, "not yet saved", () -> cluster.await(requestRollback(follower, new MutationContext("former", "key"))));
+        assertFails(
+                ErrorCode.REVERTING,
+                "not yet saved",
+                () -> cluster.await(requestRollback(follower, new MutationContext("former", "key"))));
 
-        assertThat(gateway.view.revocations().getSettledOrderIdsList()).isNotEmpty().containsExactlyElementsOf(gateway.orders.keySet());
+        assertThat(gateway.view.revocations().getSettledOrderIdsList())
+                .isNotEmpty()
+                .containsExactlyElementsOf(gateway.orders.keySet());
         assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.RUNNING);
     }
 
     @Test
     void orderOfAnErasedRolloutRevokesItsModel() {
         String digest = ControllerCluster.getDigest("erased");
-        RevertOrder order = OrderSignatures.signAsOperator(RevertOrders.createSuspension(ControllerCluster.CLUSTER_ID, digest, 5, ""), ControllerCluster.AUTHORITY.operator());
+        RevertOrder order = OrderSignatures.signAsOperator(
+                RevertOrders.createSuspension(ControllerCluster.CLUSTER_ID, digest, 5, ""),
+                ControllerCluster.AUTHORITY.operator());
 
         cluster.getEdge().broadcast(ControllerRequest.newBuilder().setRevertOrder(order));
         cluster.runSeconds(1);
 
-        assertThat(cluster.awaitView().assignments().getStatesList()).allMatch(desired -> desired.getRevokedDigestsList().contains(digest));
+        assertThat(cluster.awaitView().assignments().getStatesList())
+                .allMatch(desired -> desired.getRevokedDigestsList().contains(digest));
     }
 
     private CompletableFuture<RolloutStatus> requestRollback(String nodeName, MutationContext context) {
@@ -133,8 +149,12 @@ class ReverterTest {
             EventLoop eventLoop = context.environment().createEventLoop("control");
             client = new ControllerClient(context, eventLoop, this);
             client.start();
-            eventLoop.scheduleRepeating(Duration.ofSeconds(1),
-                    () -> orders.values().forEach(order -> client.broadcast(ControllerRequest.newBuilder().setRevertOrder(order).build())));
+            eventLoop.scheduleRepeating(
+                    Duration.ofSeconds(1),
+                    () -> orders.values()
+                            .forEach(order -> client.broadcast(ControllerRequest.newBuilder()
+                                    .setRevertOrder(order)
+                                    .build())));
             cluster.runSeconds(1);
         }
 
@@ -146,7 +166,9 @@ class ReverterTest {
         @Override
         public void onOrder(RevertOrder order) {
             orders.put(order.getOrderId(), order);
-            client.broadcast(ControllerRequest.newBuilder().setStoredOrderId(order.getOrderId()).build());
+            client.broadcast(ControllerRequest.newBuilder()
+                    .setStoredOrderId(order.getOrderId())
+                    .build());
         }
 
         @Override
@@ -155,8 +177,10 @@ class ReverterTest {
         }
 
         void assertOrderForRelease() {
-            assertThat(orders.values()).extracting(RevertOrder::getDigest, RevertOrder::getRolloutId)
-                    .containsExactly(tuple(ControllerCluster.getDigest("v2"), HexFormat.fromHexDigitsToLong(release.id())));
+            assertThat(orders.values())
+                    .extracting(RevertOrder::getDigest, RevertOrder::getRolloutId)
+                    .containsExactly(
+                            tuple(ControllerCluster.getDigest("v2"), HexFormat.fromHexDigitsToLong(release.id())));
         }
     }
 }

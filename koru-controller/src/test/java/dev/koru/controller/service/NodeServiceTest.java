@@ -1,8 +1,5 @@
 package dev.koru.controller.service;
 
-import dev.koru.protocol.RevertOrders;
-import dev.koru.security.OrderSignatures;
-import dev.koru.protocol.wire.RevertOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.rollout.Decision;
@@ -13,13 +10,14 @@ import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
+import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.NodeHeartbeat;
-import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Identity;
-import dev.koru.security.Signatures;
+import dev.koru.security.OrderSignatures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -124,7 +122,9 @@ class NodeServiceTest {
         Identity operator = ControllerCluster.AUTHORITY.operator();
 
         sendOrders(
-                signOrder(ControllerCluster.CLUSTER_ID, rolloutId,
+                signOrder(
+                        ControllerCluster.CLUSTER_ID,
+                        rolloutId,
                         "",
                         ClusterAuthority.create().operator()),
                 signOrder("other-cluster", rolloutId, "", operator),
@@ -138,10 +138,11 @@ class NodeServiceTest {
     }
 
     private static RevertOrder signOrder(String clusterId, long rolloutId, String reason, Identity signer) {
-return OrderSignatures.signAsOperator(RevertOrders.createSuspension(clusterId, ControllerCluster.getDigest("v2"), rolloutId, reason), signer);
-}
+        return OrderSignatures.signAsOperator(
+                RevertOrders.createSuspension(clusterId, ControllerCluster.getDigest("v2"), rolloutId, reason), signer);
+    }
 
-private void sendOrders(RevertOrder... orders) {
+    private void sendOrders(RevertOrder... orders) {
         Stream.of(orders)
                 .forEach(order -> edge.broadcast(ControllerRequest.newBuilder().setRevertOrder(order)));
         cluster.runSeconds(1);

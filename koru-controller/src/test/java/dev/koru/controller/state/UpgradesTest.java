@@ -1,11 +1,11 @@
 package dev.koru.controller.state;
 
-import dev.koru.consensus.UnreadableDataException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.UnknownFieldSet;
 import dev.koru.consensus.LogPosition;
+import dev.koru.consensus.UnreadableDataException;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;

@@ -1,6 +1,5 @@
 package dev.koru.controller.testing;
 
-import dev.koru.security.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ApiException;
@@ -32,6 +31,7 @@ import dev.koru.controller.state.PartitionPlacement;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
 import dev.koru.security.Signatures;
 import dev.koru.testkit.SimulatedMachine;
@@ -70,7 +70,7 @@ public final class ControllerCluster {
 
     public static final StageSpec LAST_STAGE = StageSpec.of(100, false, 10L);
     private static final Credentials NODE_CREDENTIALS = AUTHORITY.issueNodeCredentials("node", "node");
-private static final Duration TIMEOUT = Duration.ofMinutes(20);
+    private static final Duration TIMEOUT = Duration.ofMinutes(20);
 
     private final Simulation simulation = new Simulation(1);
     private final Map<String, SimulatedMachine> machines = new TreeMap<>();

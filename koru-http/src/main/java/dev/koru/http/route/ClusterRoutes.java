@@ -23,6 +23,6 @@ final class ClusterRoutes {
         router.bind(ClusterEndpoints.GET_SETTINGS, call -> cluster.getSettings());
         router.bind(ClusterEndpoints.CHANGE_SETTINGS, call -> cluster.changeSettings(call.context(), call.request()));
         router.bind(ClusterEndpoints.CREATE_BACKUP, call -> cluster.createBackup());
-router.bind(ClusterEndpoints.READ_BACKUP_FILE, call -> cluster.readBackupFile(call.request()));
+        router.bind(ClusterEndpoints.READ_BACKUP_FILE, call -> cluster.readBackupFile(call.request()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.koru.http.route;
 
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -9,16 +10,19 @@ import java.util.function.Supplier;
 public final class HealthRoutes {
     private HealthRoutes() {}
 
-    public static void register(RoutesConfig routes, Supplier<String> metrics, BooleanSupplier readiness) {
+    public static void register(
+            RoutesConfig routes, Supplier<String> metrics, BooleanSupplier readiness, BooleanSupplier catchUp) {
         routes.get("/healthz", context -> context.result("ok\n"));
-        routes.get("/readyz", context -> {
-            boolean ready = readiness.getAsBoolean();
-            context.status(ready ? HttpStatus.OK : HttpStatus.SERVICE_UNAVAILABLE)
-                    .result(ready ? "ready\n" : "not ready\n");
-        });
+        routes.get("/readyz", context -> sendCheck(context, readiness.getAsBoolean(), "ready"));
+        routes.get("/startupz", context -> sendCheck(context, catchUp.getAsBoolean(), "caught up"));
         routes.get(
                 "/metrics",
                 context -> context.contentType("text/plain; version=0.0.4; charset=utf-8")
                         .result(metrics.get()));
+    }
+
+    private static void sendCheck(Context context, boolean passed, String condition) {
+        context.status(passed ? HttpStatus.OK : HttpStatus.SERVICE_UNAVAILABLE)
+                .result((passed ? "" : "not ") + condition + "\n");
     }
 }

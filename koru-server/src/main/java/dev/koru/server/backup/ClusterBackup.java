@@ -1,40 +1,39 @@
 package dev.koru.server.backup;
 
-import dev.koru.protocol.wire.ModelManifest;
-import dev.koru.controller.state.Models;
-import java.util.HashSet;
-import dev.koru.controller.proto.ControllerState;
-import java.util.HexFormat;
-import java.nio.file.Files;
-import dev.koru.protocol.Releases;
-import java.util.zip.ZipEntry;
-import dev.koru.api.client.KoruClient;
-import java.nio.file.Path;
-import dev.koru.transfer.ModelStore;
-import dev.koru.controller.Controller;
-import java.io.IOException;
-import java.security.MessageDigest;
-import dev.koru.api.cluster.BackupFileQuery;
-import dev.koru.controller.state.StateCodec;
-import dev.koru.api.Validation;
-import java.io.InputStream;
-import java.util.zip.ZipOutputStream;
-import dev.koru.transfer.DigestMismatchException;
-import java.util.zip.ZipException;
-import dev.koru.protocol.ModelDigests;
-import java.util.zip.ZipFile;
-import java.io.OutputStream;
-import java.io.ByteArrayInputStream;
-import java.util.Arrays;
 import dev.koru.api.ApiException;
-import dev.koru.controller.proto.ModelRecord;
-import java.util.Set;
-import dev.koru.runtime.Disk;
-import dev.koru.consensus.UnreadableDataException;
+import dev.koru.api.Validation;
+import dev.koru.api.client.KoruClient;
+import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.endpoint.ClusterEndpoints;
-import java.util.Collections;
+import dev.koru.consensus.UnreadableDataException;
+import dev.koru.controller.Controller;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Models;
+import dev.koru.controller.state.StateCodec;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.Releases;
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.runtime.Disk;
+import dev.koru.transfer.DigestMismatchException;
+import dev.koru.transfer.ModelStore;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Set;
 import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
 
 /**
  * A backup file: a ZIP archive of the controller state and the model files. The first release, and the API, yield the
@@ -56,7 +55,7 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         Set<String> writtenDigests = new HashSet<>();
         for (ModelManifest model : Models.listStoredModels(StateCodec.readState(new ByteArrayInputStream(state)))) {
             for (String digest : Releases.getFileSizes(model).keySet()) {
-                if ( writtenDigests.add(digest)) {
+                if (writtenDigests.add(digest)) {
                     archive.putNextEntry(new ZipEntry(MODEL_ENTRY_PREFIX + digest));
                     downloadFile(client, model.getName(), digest, archive);
                 }
@@ -79,7 +78,9 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
             throw ApiException.invalid(file + " is not a usable backup: " + e.getMessage());
         }
         String clusterId = state.getSettings().getClusterId();
-        Validation.require(clusterId.equals(expectedClusterId), file + " is a backup of cluster " + clusterId + ", expected cluster " + expectedClusterId);
+        Validation.require(
+                clusterId.equals(expectedClusterId),
+                file + " is a backup of cluster " + clusterId + ", expected cluster " + expectedClusterId);
         return new ClusterBackup(file, state, isArchive);
     }
 
@@ -92,7 +93,8 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         try (ZipFile archive = new ZipFile(file.toFile())) {
             for (ZipEntry entry : Collections.list(archive.entries())) {
                 if (entry.getName().startsWith(MODEL_ENTRY_PREFIX)) {
-                    store.importModel(entry.getName().substring(MODEL_ENTRY_PREFIX.length()), archive.getInputStream(entry));
+                    store.importModel(
+                            entry.getName().substring(MODEL_ENTRY_PREFIX.length()), archive.getInputStream(entry));
                 }
             }
         } catch (DigestMismatchException | ZipException e) {
@@ -116,7 +118,8 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         }
     }
 
-    private static void downloadFile(KoruClient client, String modelName, String digest, OutputStream target) throws IOException {
+    private static void downloadFile(KoruClient client, String modelName, String digest, OutputStream target)
+            throws IOException {
         MessageDigest hasher = ModelDigests.createHasher();
         String remedy = ". If no controller has the file intact, run: koru model register FILE --name " + modelName;
         try {

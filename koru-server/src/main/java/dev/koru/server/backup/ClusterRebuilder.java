@@ -1,27 +1,30 @@
 package dev.koru.server.backup;
 
-import dev.koru.protocol.wire.Topology;
-import dev.koru.api.cluster.NodeSpec;
-import java.util.UUID;
-import dev.koru.controller.proto.ControllerState;
-import java.nio.file.Path;
 import dev.koru.api.access.TokenSecrets;
-import dev.koru.controller.Controller;
-import java.io.IOException;
-import dev.koru.security.ClusterAuthority;
 import dev.koru.api.cluster.NodeRole;
-import dev.koru.runtime.LocalDisk;
+import dev.koru.api.cluster.NodeSpec;
+import dev.koru.controller.Controller;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
-import java.util.List;
+import dev.koru.ingest.IngestNode;
+import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.server.ClusterDirectory;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeDirectoryLayout;
-import dev.koru.server.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
-import dev.koru.ingest.IngestNode;
+import java.util.List;
+import java.util.UUID;
+
 /** Creates the node directories of a whole cluster from a backup and the operator's cluster directory. Methods block. */
 public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup) {
     public static ClusterRebuilder open(ClusterDirectory directory, Path backupFile) throws IOException {
-        return new ClusterRebuilder(directory, ClusterBackup.open(backupFile, directory.readDescription().clusterId()));
+        return new ClusterRebuilder(
+                directory,
+                ClusterBackup.open(backupFile, directory.readDescription().clusterId()));
     }
 
     /**
@@ -57,21 +60,35 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
         ClusterAuthority fresh = ClusterAuthority.create();
         String adminToken = TokenSecrets.generateSecret();
         // The operator key stays, because it has signed the models.
-        ClusterDirectory drill = ClusterDirectory.createKeys(root,
-                new ClusterAuthority(fresh.nodes(), fresh.robots(), ClusterAuthority.load(directory.root()).operator()), adminToken);
-        ControllerState state = Generations.createIsolatedCopy(backup.state(), UUID.randomUUID().toString(), TokenSecrets.computeDigest(adminToken));
-        ClusterDirectory.Description description = describeCluster(state, ClusterSpec.createLocal(1, 0).nodes());
+        ClusterDirectory drill = ClusterDirectory.createKeys(
+                root,
+                new ClusterAuthority(
+                        fresh.nodes(),
+                        fresh.robots(),
+                        ClusterAuthority.load(directory.root()).operator()),
+                adminToken);
+        ControllerState state = Generations.createIsolatedCopy(
+                backup.state(), UUID.randomUUID().toString(), TokenSecrets.computeDigest(adminToken));
+        ClusterDirectory.Description description =
+                describeCluster(state, ClusterSpec.createLocal(1, 0).nodes());
         formatNodes(drill, description, state);
         return description;
     }
 
-    private ClusterDirectory.Description describeCluster(ControllerState state, List<NodeSpec> nodes) throws IOException {
-        return new ClusterDirectory.Description(state.getSettings().getClusterId(), new ClusterSpec(nodes, state.getTopology().getPartitionsCount()), directory.readDescription().certificateNames());
+    private ClusterDirectory.Description describeCluster(ControllerState state, List<NodeSpec> nodes)
+            throws IOException {
+        return new ClusterDirectory.Description(
+                state.getSettings().getClusterId(),
+                new ClusterSpec(nodes, state.getTopology().getPartitionsCount()),
+                directory.readDescription().certificateNames());
     }
 
-    private void formatNodes(ClusterDirectory target, ClusterDirectory.Description description, ControllerState survivor) throws IOException {
+    private void formatNodes(
+            ClusterDirectory target, ClusterDirectory.Description description, ControllerState survivor)
+            throws IOException {
         Topology topology = description.cluster().toTopology();
-        ControllerState state = Generations.createRecoveredState(survivor.toBuilder().setTopology(topology).build(), Instant.now());
+        ControllerState state = Generations.createRecoveredState(
+                survivor.toBuilder().setTopology(topology).build(), Instant.now());
         for (NodeSpec node : description.cluster().nodes()) {
             LocalDisk disk = LocalDisk.open(target.writeNode(description, node).getDataDirectory());
             if (node.roles().contains(NodeRole.CONTROLLER)) {

@@ -1,9 +1,10 @@
 package dev.koru.server.config;
 
-import dev.koru.protocol.wire.Topology;
 import dev.koru.api.Validation;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.NodeAddress;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param archiveDirectory where report segments are copied before retention deletes them
  * @param knownCluster the nodes to contact until the controllers have published the current ones
  * @param addressOverrides addresses to dial instead of the advertised ones
+ * @param bootstrap present on the initial nodes of a cluster
  */
 public record NodeConfig(
         int formatVersion,
@@ -23,8 +25,12 @@ public record NodeConfig(
         String dataDirectory,
         @Nullable String archiveDirectory,
         ClusterSpec knownCluster,
-        List<NodeAddress> addressOverrides) {
+        List<NodeAddress> addressOverrides,
+        @Nullable Bootstrap bootstrap) {
     private static final int FORMAT_VERSION = 1;
+
+    /** What the initial nodes need to compute the same first state. */
+    public record Bootstrap(String adminTokenSha256, Instant createdAt) {}
 
     public NodeConfig {
         Validation.require(
@@ -32,21 +38,45 @@ public record NodeConfig(
     }
 
     public static NodeConfig create(String clusterId, NodeSpec node, ClusterSpec knownCluster) {
-        return new NodeConfig(FORMAT_VERSION, clusterId, node, null, "data", null, knownCluster, List.of());
+        return new NodeConfig(FORMAT_VERSION, clusterId, node, null, "data", null, knownCluster, List.of(), null);
     }
 
     public NodeConfig withAddressOverrides(List<NodeAddress> overrides) {
         return new NodeConfig(
-                formatVersion, clusterId, node, bindHost, dataDirectory, archiveDirectory, knownCluster, overrides);
+                formatVersion,
+                clusterId,
+                node,
+                bindHost,
+                dataDirectory,
+                archiveDirectory,
+                knownCluster,
+                overrides,
+                bootstrap);
     }
 
-/** Refuses a copy of a node at another address, which would impersonate the original to the nodes of {@code topology}. */
+    public NodeConfig withBootstrap(Bootstrap values) {
+        return new NodeConfig(
+                formatVersion,
+                clusterId,
+                node,
+                bindHost,
+                dataDirectory,
+                archiveDirectory,
+                knownCluster,
+                addressOverrides,
+                values);
+    }
+
+    /** Refuses a copy of a node at another address, which would impersonate the original to the nodes of {@code topology}. */
     public void checkAddress(Topology topology) {
         for (Topology.Node member : topology.getNodesList()) {
-            Validation.require(!member.getName().equals(node.name()) || (member.getHost().equals(node.host()) && member.getBasePort() == node.basePort()),
+            Validation.require(
+                    !member.getName().equals(node.name())
+                            || (member.getHost().equals(node.host()) && member.getBasePort() == node.basePort()),
                     ("the cluster has node %s at %s:%d, but node.yaml says %s:%d. To move a node, run 'koru node replace'; to"
-                        + " restore onto other machines, 'koru cluster rebuild'; to test a backup, 'koru cluster drill'")
-                        .formatted(node.name(), member.getHost(), member.getBasePort(), node.host(), node.basePort()));
+                                    + " restore onto other machines, 'koru cluster rebuild'; to test a backup, 'koru cluster drill'")
+                            .formatted(
+                                    node.name(), member.getHost(), member.getBasePort(), node.host(), node.basePort()));
         }
     }
 }

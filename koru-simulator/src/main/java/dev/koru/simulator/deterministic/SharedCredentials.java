@@ -1,8 +1,8 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.security.Credentials;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Credentials;
 import dev.koru.security.Signatures;
 import java.util.Base64;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 final class SharedCredentials {
     static final ClusterAuthority AUTHORITY = ClusterAuthority.create();
     static final Credentials NODE = AUTHORITY.issueNodeCredentials("node", "node");
-static final SignatureVerifier VERIFIER = new SignatureVerifier(AUTHORITY.getTrustRoots());
+    static final SignatureVerifier VERIFIER = new SignatureVerifier(AUTHORITY.getTrustRoots());
     /** A signature has 70 to 72 bytes at random. One length keeps file sizes, and so torn writes, reproducible. */
     private static final int SIGNATURE_BYTES = 71;
 

@@ -1,6 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.security.Credentials;
 import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.ErrorCode;
@@ -10,6 +9,7 @@ import dev.koru.consensus.LogOptions;
 import dev.koru.ingest.IngestOptions;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
+import dev.koru.security.Credentials;
 import dev.koru.security.TrustRoots;
 import dev.koru.server.Node;
 import dev.koru.server.config.NodeConfig;
@@ -131,7 +131,11 @@ final class VirtualNode {
     private void startProcess() throws IOException {
         LOG.info("Starting {}", getName());
         Environment environment = machine.start();
-        Node node = new Node(environment, config, new Credentials(SharedCredentials.NODE.identity(), trustRoots), new CompositeMeterRegistry());
+        Node node = new Node(
+                environment,
+                config,
+                new Credentials(SharedCredentials.NODE.identity(), trustRoots),
+                new CompositeMeterRegistry());
         ControllerApi api = null;
         if (isController()) {
             api = node.startController(SharedCredentials.AUTHORITY.robots());

@@ -1,6 +1,5 @@
 package dev.koru.simulator.live;
 
-import dev.koru.security.Credentials;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import dev.koru.netty.FreePorts;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Credentials;
 import dev.koru.server.ClusterDirectory;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.local.LocalCluster;
@@ -74,14 +74,14 @@ record RunSetup(
                         SystemEnvironment.LOOPBACK_HOST,
                         FreePorts.findBasePorts(1).get(0));
         Credentials credentials = authority.issueNodeCredentials(address.name(), address.host());
-SystemEnvironment environment = new SystemEnvironment( workDirectory, credentials,
-                address.host(),
-                address.basePort());
+        SystemEnvironment environment =
+                new SystemEnvironment(workDirectory, credentials, address.host(), address.basePort());
         NodeContext nodeContext = new NodeContext(
                 environment,
                 description.clusterId(),
                 address.name(),
-                new NodeDirectory(description.cluster().toTopology()), credentials);
+                new NodeDirectory(description.cluster().toTopology()),
+                credentials);
         RolloutEvents events = new RolloutEvents();
         Canaries canaries = new Canaries(model.getLayout());
         ClusterObserver observer =
