@@ -60,7 +60,7 @@ def upgrade_with_full_stop(check: PromiseCheck) -> None:
     require_model(check, promoted_digest)
 
     next_digest = promote_model(check, "promoted-after")
-    check.roll_back_and_wait("promoted-after", next_digest)
+    check.roll_back("promoted-after", next_digest)
     require_model(check, promoted_digest)
 
 
