@@ -3,7 +3,10 @@ package dev.koru.simulator.live;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.endpoint.MetricEndpoints;
 import dev.koru.api.json.Json;
+import dev.koru.api.metric.MetricKind;
+import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.Decision;
@@ -17,6 +20,7 @@ import dev.koru.security.Signatures;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.Interval;
+import dev.koru.simulator.scenario.CustomMetric;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +70,19 @@ final class Operator {
                 .registerModel(new ModelRegistration(modelName, digest, Files.size(file), signature, baseline), file);
         Files.delete(file);
         return ModelDigests.toModelId(digest);
+    }
+
+    void defineMetric(CustomMetric metric) {
+        MetricKind kind = switch (metric.kind()) {
+            case INCIDENTS -> MetricKind.INCIDENTS;
+            case FAILURES -> MetricKind.FAILURES;
+            case COMPLETIONS -> MetricKind.COMPLETIONS;
+            case MEAN, SHARE -> MetricKind.VALUES;
+        };
+        MetricSpec.Direction worse =
+                kind == MetricKind.COMPLETIONS ? MetricSpec.Direction.LOWER : MetricSpec.Direction.HIGHER;
+        Double limit = metric.kind() == CustomMetric.Kind.SHARE ? metric.getLimit() : null;
+        client.call(MetricEndpoints.DEFINE_METRIC, new MetricSpec(metric.name(), kind, null, worse, null, limit));
     }
 
     void startRollout(RolloutSpec spec) {

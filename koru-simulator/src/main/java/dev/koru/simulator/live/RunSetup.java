@@ -186,6 +186,7 @@ record RunSetup(
                 .toList();
         operator.getClient().fleet().importInventory(new InventoryImport(rows, false));
         operator.registerModel(BASELINE_MODEL_NAME, createBaselineModel(), true, workDirectory);
+        model.getScenario().metrics().forEach(operator::defineMetric);
         if (!historyRows.isEmpty()) {
             operator.getClient().reports().importHistory(historyRows);
         }
