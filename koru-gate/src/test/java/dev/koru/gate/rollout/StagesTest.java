@@ -47,6 +47,7 @@ class StagesTest {
 
     @Test
     void keepsOneControlAtEachSiteInAHoldbackStage() {
+        fleet.importHistory(age -> 1);
         fleet.start(createSpec(1)
                 .addStages(0, GateSpec.Stage.newBuilder().setFraction(1).setHoldback(true)));
         assertThat(fleet.listCandidateCohortIds().stream()
