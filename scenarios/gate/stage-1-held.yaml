@@ -1,2 +1,2 @@
 description: Base of the delay scenarios. Stage 1 is held for a day, so that no advance ends a trial.
-evaluation: {last_stage: 1, stage_holds: [24h], canary_sites_only: true}
+evaluation: {last_stage: 1, stage_holds: [24h]}

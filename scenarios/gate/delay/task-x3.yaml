@@ -1,4 +1,3 @@
 description: Takeovers x3 in one task, with stage 1 held.
 extends: ../stage-1-held.yaml
 effects: [{factor: 3, scope: task}]
-evaluation: {canary_sites_only: false}

@@ -1,2 +1,2 @@
 description: A good model with stage 1 held for 4 h, longer than it needs, followed by the other stages.
-evaluation: {stage_holds: [4h], canary_sites_only: true}
+evaluation: {stage_holds: [4h]}

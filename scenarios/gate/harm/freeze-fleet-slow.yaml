@@ -1,3 +1,3 @@
 description: Canaries stop reporting after a mean of 10 min.
 effects: [{kind: freeze, mean_interval: 10m}]
-evaluation: {last_stage: 1, canary_sites_only: true}
+evaluation: {last_stage: 1}

@@ -1,3 +1,3 @@
 description: Canaries stop reporting after a mean of 5 s.
 effects: [{kind: freeze}]
-evaluation: {last_stage: 1, canary_sites_only: true}
+evaluation: {last_stage: 1}

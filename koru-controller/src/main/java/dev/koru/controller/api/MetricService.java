@@ -107,7 +107,8 @@ public final class MetricService implements MetricApi {
         }
     }
 
-    private static MetricDefinition toDefinition(MetricSpec spec) {
+    /** Returns the definition of {@code spec}, without an id. */
+    public static MetricDefinition toDefinition(MetricSpec spec) {
         MetricDefinition.Builder definition = MetricDefinition.newBuilder()
                 .setName(spec.name())
                 .setKind(MetricDefinition.Kind.valueOf("KIND_" + spec.kind().name()))

@@ -42,6 +42,9 @@ final class CohortTest {
 
     record Warning(int cohort, int metric, double progress) {}
 
+    /** A cohort's excess events and those that its own alarm needs, both relative to the minimum. */
+    private record Excess(double share, double requiredShare) {}
+
     private static final class State {
         Totals start;
 
@@ -92,7 +95,13 @@ final class CohortTest {
             int cohort = test / metricCount;
             int metric = test % metricCount;
             double progress = state == null ? 0 : computeProgress(state, cohort, metric);
-            if (progress >= 1 && isWidespread(cohort, metric, 0)) {
+            if (progress > 0 && areMostCanariesAffected(cohort, metric)) {
+                context.alarms.raiseAlarm(Alarm.ofRule(
+                        Evidence.Rule.RULE_COHORT,
+                        layout.getFleetScope(),
+                        metric,
+                        "Most robots of most canary cohorts were affected, and the controls at their sites were not."));
+            } else if (progress >= 1 && isWidespread(cohort, metric, 0)) {
                 context.alarms.raiseAlarm(Alarm.ofRule(
                         Evidence.Rule.RULE_COHORT,
                         cohort,
@@ -143,6 +152,11 @@ final class CohortTest {
 
     /** Returns the excess events over those that an alarm needs; 0 while the cohort cannot be tested. */
     private double computeProgress(State state, int cohort, int metric) {
+        Excess excess = computeExcess(state, cohort, metric);
+        return excess.share() / excess.requiredShare();
+    }
+
+    private Excess computeExcess(State state, int cohort, int metric) {
         Totals totals = readTotals(cohort, metric);
         double seconds = totals.seconds() - state.start.seconds();
         double controlSeconds = totals.controlSeconds() - state.start.controlSeconds();
@@ -150,7 +164,7 @@ final class CohortTest {
                 || context.assignments.isProbed(cohort)
                 || context.assignments.isInWashout(cohort)
                 || controlSeconds <= seconds / 4) {
-            return 0;
+            return new Excess(0, 1);
         }
         double controlRate = streamNeighbors(cohort)
                         .mapToDouble(other -> context.offsets.getRate(metric, other) * layout.getRobotCount(other))
@@ -166,14 +180,29 @@ final class CohortTest {
                 * Tolerances.getToleratedRatio(layout.getMetric(metric));
         double excessCount =
                 (double) (totals.eventCount() - state.start.eventCount()) - BREAK_EVEN_RATIO * rate * seconds;
-        return excessCount
-                / (state.minExcessCount
-                        * Math.max(
-                                1,
-                                3600
-                                        * rate
-                                        * context.observations.getUsualWorkingCount(cohort)
-                                        / NOMINAL_HOURLY_COUNT));
+        double hourlyCount = 3600 * rate * context.observations.getUsualWorkingCount(cohort);
+        return new Excess(excessCount / state.minExcessCount, Math.max(1, hourlyCount / NOMINAL_HOURLY_COUNT));
+    }
+
+    /** Local trouble rarely strikes two sites at once, so most of the canaries together need less evidence each. */
+    private boolean areMostCanariesAffected(int cohort, int metric) {
+        if (!isAffected(cohort, metric)) {
+            return false;
+        }
+        int[] canaries =
+                layout.streamCohorts().filter(context.assignments::isCanary).toArray();
+        int[] affected = Arrays.stream(canaries)
+                .filter(canary -> isAffected(canary, metric))
+                .toArray();
+        return 2 * affected.length > canaries.length
+                && Arrays.stream(affected).map(layout::getSite).distinct().count() > 1;
+    }
+
+    private boolean isAffected(int cohort, int metric) {
+        State state = states.get(cohort * metricCount + metric);
+        return state != null
+                && isWidespread(cohort, metric, 0)
+                && computeExcess(state, cohort, metric).share() >= 0.5;
     }
 
     private boolean isWidespread(int cohort, int metric, int missingCount) {

@@ -1,24 +1,27 @@
 package dev.koru.simulator.evaluation;
 
-import dev.koru.gate.decision.Evidence;
+import static dev.koru.simulator.evaluation.SampleStatistics.computeQuantile;
+
+import dev.koru.simulator.evaluation.TrialResult.Costs;
+import dev.koru.simulator.evaluation.TrialResult.Harm;
+import dev.koru.simulator.evaluation.TrialResult.Rollback;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of {@code koru gate evaluate} for one scenario. A quantile counts a trial that never reaches the event as
- * infinitely late, and is null if it falls on such a trial.
+ * The result of {@code koru gate evaluate} for one scenario; {@link TrialResult} defines the measures. Those of harm
+ * cover the {@code harmedCount} trials in which it occurred. A quantile counts a trial that never reaches the event as
+ * infinitely late, and is null if it falls on such a trial. Costs are means.
  *
- * @param rollbackCount trials with an alarm in any scope
- * @param falseRollbackCount those of them with the alarm before any harm; detection times exclude these trials
- * @param promotionP50Seconds time from the start of the rollout to the 100% decision
- * @param stagePassP50Seconds for each stage, the time from its start to its first advance verdict
- * @param alarmCounts rollbacks by stage, scope kind and metric
+ * @param alarmCounts the first rollback of each trial, by stage, scope kind and metric
+ * @param ruleCounts the same by rule
  */
 public record EvaluationSummary(
         String scenario,
@@ -27,74 +30,93 @@ public record EvaluationSummary(
         int falseRollbackCount,
         int promotionCount,
         int heldCount,
+        int harmedCount,
+        int escapeCount,
         double rollbackRateUpperBound,
         @Nullable Double detectionP50Seconds,
         @Nullable Double detectionP95Seconds,
+        @Nullable Double exposureCutP50Seconds,
+        @Nullable Double exposureCutP95Seconds,
+        @Nullable Double revertP50Seconds,
+        @Nullable Double revertP95Seconds,
+        @Nullable Double excessIncidentsP50,
         @Nullable Double promotionP50Seconds,
         @Nullable Double promotionP95Seconds,
         List<@Nullable Double> stagePassP50Seconds,
-        Map<String, Integer> alarmCounts) {
+        @Nullable Double probeTimeFraction,
+        double switchesPerRobot,
+        double leftOnOldModelFraction,
+        double pagesPerTrial,
+        Map<String, Integer> alarmCounts,
+        Map<String, Integer> ruleCounts) {
 
     public static EvaluationSummary summarizeTrials(String scenarioName, List<TrialResult> results) {
-        int rollbackCount = countTrials(results, result -> result.alarm() != null);
-        int promotionCount = countTrials(results, TrialResult::promoted);
-        double[] detectionSeconds = results.stream()
-                .filter(result -> !result.isFalseRollback())
-                .mapToDouble(TrialResult::getDetectionSeconds)
-                .toArray();
-        double[] promotionSeconds = results.stream()
-                .map(result -> Optional.ofNullable(result.fullExposureSeconds()))
-                .mapToDouble(seconds -> seconds.map(Integer::doubleValue).orElse(Double.POSITIVE_INFINITY))
-                .toArray();
+        int rollbackCount = countMatches(results, result -> !result.rollbacks().isEmpty());
+        List<Harm> harms =
+                results.stream().map(TrialResult::harm).filter(Objects::nonNull).toList();
+        List<Costs> costs = results.stream().map(TrialResult::costs).toList();
+        List<Double> probeFractions = costs.stream()
+                .map(Costs::probeTimeFraction)
+                .filter(Objects::nonNull)
+                .toList();
         return new EvaluationSummary(
                 scenarioName,
                 results.size(),
                 rollbackCount,
-                countTrials(results, TrialResult::isFalseRollback),
-                promotionCount,
-                results.size() - rollbackCount - promotionCount,
+                countMatches(results, TrialResult::hasFalseRollback),
+                countMatches(results, TrialResult::promoted),
+                countMatches(
+                        results,
+                        result -> !result.promoted() && result.rollbacks().isEmpty()),
+                harms.size(),
+                countMatches(harms, Harm::escaped),
                 SampleStatistics.computeUpperBound(rollbackCount, results.size()),
-                SampleStatistics.computeQuantile(detectionSeconds, 0.5),
-                SampleStatistics.computeQuantile(detectionSeconds, 0.95),
-                SampleStatistics.computeQuantile(promotionSeconds, 0.5),
-                SampleStatistics.computeQuantile(promotionSeconds, 0.95),
+                computeQuantile(harms, Harm::detectionSeconds, 0.5),
+                computeQuantile(harms, Harm::detectionSeconds, 0.95),
+                computeQuantile(harms, Harm::cutSeconds, 0.5),
+                computeQuantile(harms, Harm::cutSeconds, 0.95),
+                computeQuantile(harms, Harm::revertSeconds, 0.5),
+                computeQuantile(harms, Harm::revertSeconds, 0.95),
+                computeQuantile(harms, Harm::excessIncidents, 0.5),
+                computeQuantile(results, TrialResult::fullExposureSeconds, 0.5),
+                computeQuantile(results, TrialResult::fullExposureSeconds, 0.95),
                 computeStageMedians(results),
-                countAlarms(results));
+                probeFractions.isEmpty() ? null : computeMean(probeFractions, Double::doubleValue),
+                computeMean(costs, Costs::switchesPerRobot),
+                computeMean(costs, Costs::leftRobotFraction),
+                computeMean(costs, Costs::pageCount),
+                countFirstRollbacks(results, Rollback::label),
+                countFirstRollbacks(results, Rollback::rule));
     }
 
-    private static int countTrials(List<TrialResult> results, Predicate<TrialResult> condition) {
-        return (int) results.stream().filter(condition).count();
+    private static <T> int countMatches(List<T> items, Predicate<T> condition) {
+        return (int) items.stream().filter(condition).count();
+    }
+
+    private static <T> double computeMean(List<T> items, ToDoubleFunction<T> measure) {
+        return items.stream().mapToDouble(measure).average().orElseThrow();
     }
 
     private static List<@Nullable Double> computeStageMedians(List<TrialResult> results) {
+        List<List<Double>> passes =
+                results.stream().map(TrialResult::passSeconds).toList();
+        int stageCount = passes.stream().mapToInt(List::size).max().orElse(0);
         List<@Nullable Double> medians = new ArrayList<>();
-        int stageCount =
-                results.stream().mapToInt(TrialResult::lastStageNumber).max().orElse(0);
         while (medians.size() < stageCount) {
             int stageIndex = medians.size();
-            double[] seconds = results.stream()
-                    .map(TrialResult::passSeconds)
-                    .mapToDouble(
-                            passes -> stageIndex < passes.size() ? passes.get(stageIndex) : Double.POSITIVE_INFINITY)
-                    .toArray();
-            medians.add(SampleStatistics.computeQuantile(seconds, 0.5));
+            medians.add(computeQuantile(
+                    passes,
+                    seconds -> stageIndex < seconds.size() ? seconds.get(stageIndex) : Double.POSITIVE_INFINITY,
+                    0.5));
         }
         return medians;
     }
 
-    private static Map<String, Integer> countAlarms(List<TrialResult> results) {
+    private static Map<String, Integer> countFirstRollbacks(List<TrialResult> results, Function<Rollback, String> key) {
         Map<String, Integer> counts = new TreeMap<>();
-        for (TrialResult result : results) {
-            Evidence alarm = result.alarm();
-            if (alarm != null) {
-                String scopeKind = alarm.scope().kind().name().toLowerCase(Locale.ROOT);
-                counts.merge(
-                        "stage " + result.lastStageNumber() + " " + scopeKind + " "
-                                + alarm.metric().getLabel(),
-                        1,
-                        Integer::sum);
-            }
-        }
+        results.stream()
+                .flatMap(result -> result.rollbacks().stream().limit(1))
+                .forEach(rollback -> counts.merge(key.apply(rollback), 1, Integer::sum));
         return counts;
     }
 }

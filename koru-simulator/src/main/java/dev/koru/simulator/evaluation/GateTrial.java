@@ -1,205 +1,242 @@
 package dev.koru.simulator.evaluation;
 
-import dev.koru.gate.decision.DataFreshness;
-import dev.koru.gate.decision.Evidence;
-import dev.koru.gate.decision.RolloutGate;
-import dev.koru.gate.decision.Verdict;
-import dev.koru.gate.monitor.EventMonitor;
-import dev.koru.gate.monitor.MonitoredRollout;
-import dev.koru.simulator.fleet.FleetLayout;
+import dev.koru.gate.offline.OfflineGate;
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.GateStep;
+import dev.koru.simulator.fleet.FleetLayout.Cohort;
+import dev.koru.simulator.fleet.FleetModel;
+import dev.koru.simulator.fleet.HealthSink;
 import dev.koru.simulator.fleet.ReportFeed;
+import dev.koru.simulator.fleet.Sampling;
 import dev.koru.simulator.fleet.StageScript;
-import dev.koru.simulator.scenario.Evaluation;
 import dev.koru.simulator.scenario.Scenario;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Function;
 
-/** One rollout through the production monitor and gate, until the first alarm, a stage timeout or the promotion. */
+/**
+ * One rollout through the production gate, until its harm is reverted, a stage times out or the watch ends. The operator
+ * acknowledges the rollback of a site or cohort at once, so the rollout continues. Not thread-safe.
+ */
 public final class GateTrial {
-    private static final long ROLLOUT_ID = 1;
-    private static final DataFreshness FRESH_DATA = new DataFreshness(1, 0);
+    private static final int SUM_INTERVAL_SECONDS = 10;
+    private static final int PASS_CHECK_SECONDS = 60;
 
-    private final TrialSetup setup;
-    private final Evaluation settings;
-    private final EventMonitor monitor = new EventMonitor();
-    private final MonitorSink sink = new MonitorSink(monitor);
-    private final RolloutGate gate;
-    private final List<ReportFeed> feeds = new ArrayList<>();
-    private final BitSet startedSites = new BitSet();
-    private final long startMillis;
+    private final FleetModel model;
+    private final Scenario scenario;
+    private final List<Cohort> cohorts;
+    private final OfflineGate gate;
+    private final ReportFeed feed;
+    private final StageClock stages;
+    private final HarmTracker harm;
+    private final CostTracker costs;
+    private final int warmUpSeconds;
+    private final BitSet canaryCohorts = new BitSet();
+    private final BitSet assignedCohorts = new BitSet();
+    /** The cohorts that were rolled back, or left on the old model by an undecided probe. */
+    private final BitSet revertedCohorts = new BitSet();
+    /** The cohorts that are assigned the candidate, or would be without a probe. */
+    private final BitSet candidateCohorts = new BitSet();
 
-    private final int stageCount;
-    private final List<Integer> passSeconds = new ArrayList<>();
-    private int elapsedSeconds;
-    private long publishedVersion;
-    private long logIndex;
+    private final List<TrialResult.Rollback> rollbacks = new ArrayList<>();
+    private final StringBuilder decisionLog = new StringBuilder();
+    private boolean promoted;
+    private boolean lastStageEnded;
 
-    /** The sites without a canary in the first stage, while they run. */
-    private @Nullable ReportFeed otherSitesFeed;
+    GateTrial(TrialSetup setup, Function<OfflineGate, HealthSink> sinkFactory) {
+        model = setup.model();
+        scenario = model.getScenario();
+        cohorts = model.getLayout().getCohorts();
+        long startMillis = model.getHistorySeconds() / SUM_INTERVAL_SECONDS * SUM_INTERVAL_SECONDS * 1_000;
+        gate = GateInputs.createGate(model, startMillis);
+        gate.importHistory(setup.history());
+        feed = new ReportFeed(
+                model, model.getLayout().getSites(), startMillis, SUM_INTERVAL_SECONDS, sinkFactory.apply(gate));
+        stages = new StageClock(
+                scenario.evaluation(), scenario.rollout().stages().size());
+        harm = new HarmTracker(model.getLayout(), feed);
+        costs = new CostTracker(model.getLayout().getRobotCount());
+        warmUpSeconds = (int) scenario.evaluation().warmUp().toSeconds();
+        while (feed.getElapsedSeconds() < warmUpSeconds) {
+            runSecond();
+        }
+        applyStep(gate.start(GateInputs.createSpec(model), Sampling.deriveSeed(model.getRunSeed(), "gate", 0)), true);
+    }
 
-    private @Nullable Evidence alarm;
-    private @Nullable Double harmOnsetSeconds;
-    private @Nullable Integer fullExposureSeconds;
-
-    private GateTrial(TrialSetup setup) {
-        this.setup = setup;
-        Scenario scenario = setup.model().getScenario();
-        settings = scenario.evaluation();
-        gate = new RolloutGate(setup.plan());
-        stageCount = setup.countStages();
-        sink.configureMonitor(setup.model().getLayout().getSites(), new BitSet(), List.of());
-        monitor.advanceTime(scenario.history().duration().toMillis());
-        monitor.importHistory(setup.history());
-        startMillis = scenario.history().duration().plus(settings.warmUp()).toMillis();
+    /** Runs the warm-up and starts the first stage. */
+    public static GateTrial startTrial(TrialSetup setup) {
+        return new GateTrial(
+                setup, gate -> new CounterSink(gate.getEvents(), setup.model().getMetrics()));
     }
 
     public static TrialResult runTrial(TrialSetup setup) {
-        GateTrial trial = new GateTrial(setup);
-        trial.runWarmUp();
-        int stageNumber = 0;
-        boolean continuing = true;
-        while (continuing && stageNumber < trial.stageCount) {
-            continuing = trial.runStage(stageNumber++);
+        return startTrial(setup).finishTrial();
+    }
+
+    /** Returns the layout indexes of the canaries of the stages so far. */
+    public BitSet getCanaryCohorts() {
+        return (BitSet) canaryCohorts.clone();
+    }
+
+    /** Returns one line per effect and decision so far, each with the seconds since the start of the rollout. */
+    public String getDecisionLog() {
+        return decisionLog.toString();
+    }
+
+    /** Runs the trial to its end. Must be called at most once. */
+    public TrialResult finishTrial() {
+        while (!isFinished()) {
+            runSecond();
+            if (stages.isStageHeld() && !isRolloutReverted()) {
+                checkHeldStage();
+            }
         }
+        if (!lastStageEnded && !stages.isInWatch() && !isRolloutReverted()) {
+            gate.listHolds().forEach(hold -> logDecision("hold: " + hold.getMessage()));
+        }
+        TrialResult.Harm result = harm.createResult(candidateCohorts);
+        logDecision(result != null && result.escaped() ? "end: the harm escaped" : "end");
         return new TrialResult(
-                trial.alarm,
-                continuing && trial.passSeconds.size() == trial.stageCount,
-                stageNumber,
-                trial.elapsedSeconds,
-                trial.passSeconds,
-                trial.harmOnsetSeconds,
-                trial.fullExposureSeconds);
+                rollbacks,
+                promoted,
+                stages.getPassSeconds(),
+                stages.getFullExposureSeconds(),
+                result,
+                costs.createResult());
     }
 
-    /** Returns the evidence of a rollback in any scope, or null for another verdict. */
-    public static @Nullable Evidence findAlarm(Verdict verdict) {
-        if (verdict instanceof Verdict.RollBack rollback) {
-            return rollback.evidence();
+    private int getNowSeconds() {
+        return feed.getElapsedSeconds() - warmUpSeconds;
+    }
+
+    private boolean isRolloutReverted() {
+        return revertedCohorts.nextClearBit(0) == cohorts.size();
+    }
+
+    private boolean isFinished() {
+        if (lastStageEnded
+                || stages.isTrialOver(getNowSeconds(), feed.getExposure().getHarmOnsetSeconds() - warmUpSeconds)) {
+            return true;
         }
-        return verdict instanceof Verdict.RollBackCohort rollback ? rollback.evidence() : null;
-    }
-
-    private void runWarmUp() {
-        startSites(0, startMillis - settings.warmUp().toMillis());
-        long marginSeconds = settings.allSitesMargin().toSeconds();
-        feeds.get(0).advanceSeconds(settings.warmUp().toSeconds() - marginSeconds);
-        otherSitesFeed = new ReportFeed(
-                setup.model(),
-                listUnstartedSites(setup.model().getLayout().getSites()),
-                startMillis - marginSeconds * 1_000,
-                sink);
-        for (long second = 0; second < marginSeconds; second++) {
-            advanceFeeds();
+        if (!harm.hasHarmStarted()) {
+            return isRolloutReverted();
         }
+        return harm.isReverted(candidateCohorts) && (isRolloutReverted() || !canLaterStagesHarm());
     }
 
-    private void startSites(int stageIndex, long nowMillis) {
-        List<FleetLayout.Site> newSites = listUnstartedSites(setup.selectSites(stageIndex));
-        newSites.forEach(site -> startedSites.set(site.index()));
-        feeds.add(new ReportFeed(setup.model(), newSites, nowMillis, sink));
+    private boolean canLaterStagesHarm() {
+        return stages.getStageNumber() < scenario.countEvaluatedStages()
+                && (!harm.isCoveredBy(revertedCohorts)
+                        || scenario.effects().stream().anyMatch(effect -> effect.stage() > stages.getStageNumber()));
     }
 
-    private List<FleetLayout.Site> listUnstartedSites(List<FleetLayout.Site> sites) {
-        return sites.stream().filter(site -> !startedSites.get(site.index())).toList();
-    }
-
-    private void advanceFeeds() {
-        if (otherSitesFeed != null
-                && otherSitesFeed.getElapsedSeconds()
-                        == 2 * settings.allSitesMargin().toSeconds()) {
-            stopOtherSites();
+    private void runSecond() {
+        feed.advanceOneSecond();
+        harm.observeExposure();
+        if (stages.isInWatch()) {
+            costs.recordWatchSecond();
         }
-        if (otherSitesFeed != null) {
-            otherSitesFeed.advanceOneSecond();
-        }
-        feeds.forEach(ReportFeed::advanceOneSecond);
-    }
-
-    private void stopOtherSites() {
-        if (otherSitesFeed != null) {
-            otherSitesFeed.stopRobots();
-            otherSitesFeed = null;
+        Optional<GateStep> step = gate.advanceTime(feed.getTimeMillis());
+        if (step.isPresent()) {
+            applyStep(step.get(), false);
         }
     }
 
-    /** Returns whether the trial continues with the next stage. */
-    private boolean runStage(int stageIndex) {
-        int startSeconds = elapsedSeconds;
-        boolean isFinalStage = setup.plan().getStages().get(stageIndex).releasesHoldback();
-        Duration hold = stageIndex < settings.stageHolds().size()
-                ? settings.stageHolds().get(stageIndex)
-                : null;
-        long limitSeconds =
-                Objects.requireNonNullElse(hold, settings.stageTimeout()).toSeconds();
-        if (isFinalStage && settings.stageHolds().isEmpty()) {
-            fullExposureSeconds = startSeconds;
+    private void checkHeldStage() {
+        boolean holdOver = stages.isHoldOver(getNowSeconds());
+        if (!stages.hasPassedStage()
+                && (holdOver || getNowSeconds() % PASS_CHECK_SECONDS == 0)
+                && gate.listHolds().isEmpty()) {
+            stages.recordPass(getNowSeconds());
         }
-        startStage(stageIndex);
-        while (elapsedSeconds - startSeconds < limitSeconds) {
-            runWindow();
-            if (passSeconds.size() > stageIndex && !gate.hasAlarm()) {
-                continue;
+        if (holdOver) {
+            applyStep(gate.forceAdvance(), true);
+        }
+    }
+
+    private void applyStep(GateStep step, boolean forced) {
+        GateLabels.describeStep(step).forEach(this::logDecision);
+        step.getNoticesList().stream().filter(GateStep.Notice::getPage).forEach(notice -> costs.recordPage());
+        step.getRollbacksList().forEach(this::applyRollback);
+        if (!forced && (step.hasAdvance() || step.getPromote())) {
+            stages.recordPass(getNowSeconds());
+        }
+        if (step.hasAdvance()) {
+            lastStageEnded = stages.getStageNumber() == scenario.countEvaluatedStages();
+        }
+        if (lastStageEnded || step.getPromote()) {
+            promoted = rollbacks.isEmpty() && stages.hasPassedAllStages();
+        }
+        if (lastStageEnded) {
+            return;
+        }
+        if (step.hasAdvance()) {
+            startStage(step.getAdvance());
+        }
+        if (step.getPromote()) {
+            stages.recordPromotion(getNowSeconds());
+            feed.promoteCandidate();
+        }
+        assignModels();
+    }
+
+    private void applyRollback(GateStep.Rollback rollback) {
+        BitSet members = new BitSet();
+        rollback.getCohortIdsList().forEach(members::set);
+        if (members.isEmpty()) {
+            members.set(0, cohorts.size());
+        }
+        boolean harmed = harm.recordRollback(members, rollback.getUndecided());
+        members.andNot(revertedCohorts);
+        revertedCohorts.or(members);
+        int robotCount =
+                members.stream().map(index -> cohorts.get(index).robotCount()).sum();
+        if (rollback.getUndecided()) {
+            costs.recordLeftRobots(harmed ? 0 : robotCount);
+            return;
+        }
+        gate.acknowledgeRollbacks();
+        costs.recordRolledBackRobots(robotCount);
+        Evidence evidence = rollback.getEvidence();
+        String label = String.join(
+                " ",
+                stages.isInWatch() ? "watch" : "stage " + stages.getStageNumber(),
+                GateLabels.formatConstant(evidence.getScope().getKind()),
+                evidence.getMetricName());
+        rollbacks.add(new TrialResult.Rollback(label, GateLabels.formatConstant(evidence.getRule()), !harmed));
+        if (!harmed) {
+            logDecision("the rollback was false");
+        }
+    }
+
+    private void startStage(GateStep.Advance advance) {
+        stages.startStage(getNowSeconds());
+        gate.setAdvanceAllowed(!stages.isStageHeld());
+        advance.getAddedCohortIdsList().forEach(canaryCohorts::set);
+        StageScript script = model.createStageScript(stages.getStageNumber(), canaryCohorts);
+        script.describeHarm(model.getLayout()).forEach(this::logDecision);
+        harm.addScript(script);
+        feed.startStage(script);
+    }
+
+    private void assignModels() {
+        for (Cohort cohort : cohorts) {
+            boolean candidate = gate.isOnCandidate(cohort.index());
+            if (candidate != assignedCohorts.get(cohort.index())) {
+                assignedCohorts.set(cohort.index(), candidate);
+                feed.assignModel(cohort, candidate);
+                costs.recordSwitch(cohort.robotCount(), candidate);
             }
-            Verdict verdict = gate.evaluate(FRESH_DATA);
-            alarm = findAlarm(verdict);
-            if (alarm != null) {
-                return false;
-            }
-            if (verdict instanceof Verdict.Advance && passSeconds.size() == stageIndex) {
-                passSeconds.add(elapsedSeconds - startSeconds);
-            }
-            if (verdict instanceof Verdict.Advance && hold == null) {
-                return true;
-            }
         }
-        return hold != null;
+        candidateCohorts.clear();
+        candidateCohorts.or(canaryCohorts);
+        candidateCohorts.andNot(revertedCohorts);
+        candidateCohorts.or(assignedCohorts);
     }
 
-    private void startStage(int stageIndex) {
-        BitSet canaryCohorts = setup.getCanaryCohorts(stageIndex);
-        MonitoredRollout rollout =
-                new MonitoredRollout(ROLLOUT_ID, setup.plan(), MonitorSink.CANDIDATE_MODEL_ID, stageIndex, Set.of());
-        sink.configureMonitor(setup.model().getLayout().getSites(), canaryCohorts, List.of(rollout));
-        gate.configure(stageIndex, Set.of());
-        StageScript script = setup.model().createStageScript(stageIndex + 1, canaryCohorts);
-        if (harmOnsetSeconds == null) {
-            harmOnsetSeconds = script.getHarmOnset()
-                    .map(onset -> elapsedSeconds + onset.toMillis() / 1_000.0)
-                    .orElse(null);
-        }
-        if (stageIndex > 0) {
-            stopOtherSites();
-            startSites(stageIndex, startMillis + elapsedSeconds * 1_000L);
-        }
-        feeds.forEach(feed -> feed.startStage(script, canaryCohorts));
-        if (otherSitesFeed != null) {
-            otherSitesFeed.startStage(script, canaryCohorts);
-        }
-    }
-
-    /** Runs until an alarm or the end of the window. */
-    private void runWindow() {
-        for (int second = 0; second < ReportFeed.WINDOW_SECONDS; second++) {
-            elapsedSeconds++;
-            advanceFeeds();
-            if (monitor.getEvidenceVersion() != publishedVersion) {
-                publishScores();
-                if (gate.hasAlarm()) {
-                    break;
-                }
-            }
-        }
-        monitor.refreshTotals();
-        publishScores();
-    }
-
-    private void publishScores() {
-        publishedVersion = monitor.getEvidenceVersion();
-        gate.acceptScores(0, ++logIndex, monitor.getScores(ROLLOUT_ID));
+    private void logDecision(String text) {
+        decisionLog.append("%9d s  %s\n".formatted(getNowSeconds(), text));
     }
 }

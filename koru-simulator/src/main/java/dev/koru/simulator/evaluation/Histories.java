@@ -1,14 +1,14 @@
 package dev.koru.simulator.evaluation;
 
+import dev.koru.gate.count.EventCounter;
+import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.history.HistoryRow;
-import dev.koru.gate.monitor.EventMonitor;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.HistoryGenerator;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** Builds the history that the planner would find on a cluster. */
@@ -26,14 +26,12 @@ final class Histories {
     }
 
     private static FleetHistory monitorSites(FleetModel model, List<Site> sites) {
-        MonitorSink sink = new MonitorSink(new EventMonitor());
-        sink.configureMonitor(sites, new BitSet(), List.of());
-        HistoryGenerator.replayHistory(model, sites, sink);
-        sink.monitor().refreshTotals();
-        return sink.monitor().exportHistory();
+        EventCounter counter = new EventCounter(new FleetCounts());
+        counter.configure(GateInputs.describeCohorts(sites));
+        HistoryGenerator.replayHistory(model, sites, new CounterSink(counter, model.getMetrics()));
+        return counter.captureHistory().get();
     }
 
-    /** Omits pick attempts, because trials do not feed them: they are proportional to working time in the model. */
     private static FleetHistory importRows(FleetModel model) {
         List<HistoryRow> rows = new ArrayList<>();
         for (var row : HistoryGenerator.generateRows(model, Instant.EPOCH)) {
@@ -47,7 +45,7 @@ final class Histories {
                     events.stuckEvents(),
                     events.safetyStops(),
                     events.pickFailures(),
-                    0,
+                    events.pickAttempts(),
                     0));
         }
         return FleetHistory.fromRows(rows);

@@ -1,15 +1,16 @@
 package dev.koru.simulator.evaluation;
 
-import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Summaries of trial results. */
 public final class SampleStatistics {
     private SampleStatistics() {}
 
-    /** Returns the nearest-rank quantile, or null if there are no values or it is infinite (censored). */
-    public static @Nullable Double computeQuantile(double[] values, double probability) {
-        double[] sorted = Arrays.stream(values).sorted().toArray();
+    /** Returns the nearest-rank quantile, or null if there are no items or it is infinite (censored). */
+    public static <T> @Nullable Double computeQuantile(List<T> items, ToDoubleFunction<T> measure, double probability) {
+        double[] sorted = items.stream().mapToDouble(measure).sorted().toArray();
         int rank = (int) Math.ceil(probability * sorted.length);
         return rank > 0 && Double.isFinite(sorted[rank - 1]) ? Double.valueOf(sorted[rank - 1]) : null;
     }

@@ -1,34 +1,60 @@
 package dev.koru.simulator.evaluation;
 
-import dev.koru.gate.decision.Evidence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of one trial. Times are seconds since the start of the rollout.
+ * The end of one trial. A time is infinite if its event did not occur.
  *
- * @param alarm the evidence of the first alarm in any scope, or null
- * @param promoted whether the gate passed every stage that the trial runs
- * @param passSeconds for each passed stage, the time from its start to its first advance verdict
- * @param harmOnsetSeconds null if the trial ended before a stage with a harmful effect
- * @param fullExposureSeconds the time of the decision to run the candidate everywhere, or null
+ * @param rollbacks the final rollbacks in any scope; probes and undecided probes are none
+ * @param promoted whether the gate passed every stage that the trial runs, before any rollback
+ * @param passSeconds for each stage that started, the time from its start until the gate would advance
+ * @param fullExposureSeconds the time from the start of the rollout to the decision to run the candidate everywhere
+ * @param harm null if no harmful effect applied to any robot
  */
 public record TrialResult(
-        @Nullable Evidence alarm,
+        List<Rollback> rollbacks,
         boolean promoted,
-        int lastStageNumber,
-        int endSeconds,
-        List<Integer> passSeconds,
-        @Nullable Double harmOnsetSeconds,
-        @Nullable Integer fullExposureSeconds) {
+        List<Double> passSeconds,
+        double fullExposureSeconds,
+        @Nullable Harm harm,
+        Costs costs) {
 
-    /** Returns whether the gate alarmed while there was no harm. */
-    public boolean isFalseRollback() {
-        return alarm != null && (harmOnsetSeconds == null || endSeconds <= harmOnsetSeconds);
-    }
+    /**
+     * One rollback.
+     *
+     * @param label the stage, the kind of scope and the metric
+     * @param rule the gate's rule that decided it
+     * @param isFalse whether none of its cohorts had been harmed
+     */
+    public record Rollback(String label, String rule, boolean isFalse) {}
 
-    /** Returns the time from the onset of harm to the alarm, which is infinite if there was no alarm. */
-    public double getDetectionSeconds() {
-        return alarm == null || harmOnsetSeconds == null ? Double.POSITIVE_INFINITY : endSeconds - harmOnsetSeconds;
+    /**
+     * The course of the harm. Times count from the moment at which a harmful effect first applied to a robot.
+     *
+     * @param detectionSeconds until the first final rollback of a harmed cohort
+     * @param cutSeconds until at most half of the harmed robots ran the candidate, relative to the peak
+     * @param revertSeconds until the last reachable harmed robot ran the old model for good
+     * @param escaped whether a harmed cohort still had the candidate at the end
+     */
+    public record Harm(
+            double detectionSeconds,
+            double cutSeconds,
+            double revertSeconds,
+            double excessIncidents,
+            boolean escaped) {}
+
+    /**
+     * What the gate's probes and swaps cost.
+     *
+     * @param probeTimeFraction the share of the watch's robot time on the old model without a rollback; null without a watch
+     * @param switchesPerRobot the mean number of assigned switches, the first one included
+     * @param leftRobotFraction the share of unharmed robots that undecided probes left on the old model
+     */
+    public record Costs(
+            @Nullable Double probeTimeFraction, double switchesPerRobot, double leftRobotFraction, int pageCount) {}
+
+    public boolean hasFalseRollback() {
+        return rollbacks.stream().anyMatch(Rollback::isFalse);
     }
 }

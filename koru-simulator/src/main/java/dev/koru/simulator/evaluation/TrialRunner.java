@@ -1,12 +1,12 @@
 package dev.koru.simulator.evaluation;
 
 import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.plan.GatePlanner;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.Sampling;
 import dev.koru.simulator.scenario.Checks;
 import dev.koru.simulator.scenario.Scenario;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,10 +52,10 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
                 .toList();
     }
 
-    private static Function<FleetModel, TrialSetup> createSetupFactory(FleetModel fleet) {
+    private static <T> Function<FleetModel, T> prepareFleet(
+            FleetModel fleet, Function<FleetModel, Function<TrialSetup, T>> trialFactory) {
         FleetHistory history = Histories.createHistory(fleet);
-        GatePlanner planner = TrialSetup.createPlanner(fleet, history);
-        return run -> TrialSetup.create(run, history, planner);
+        return trialFactory.apply(fleet).compose(run -> new TrialSetup(run, history));
     }
 
     private <T> List<List<T>> runFleet(
@@ -64,14 +64,17 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
         List<List<T>> results = new ArrayList<>();
         for (Scenario scenario : scenarios) {
             FleetModel fleet = FleetModel.create(scenario, Sampling.deriveSeed(seed, "fleet", fleetIndex));
-            List<Object> historyKey = List.of(
+            List<Object> historyKey = Arrays.asList(
                     scenario.fleet(),
+                    scenario.metrics(),
+                    scenario.evaluation().trace(),
+                    scenario.evaluation().field(),
                     scenario.rates(),
                     scenario.nuisance(),
                     scenario.history(),
                     scenario.evaluation().historySource());
-            Function<FleetModel, T> trial = trials.computeIfAbsent(
-                    historyKey, key -> createSetupFactory(fleet).andThen(trialFactory.apply(fleet)));
+            Function<FleetModel, T> trial =
+                    trials.computeIfAbsent(historyKey, key -> prepareFleet(fleet, trialFactory));
             results.add(IntStream.range(
                             fleetIndex * trialsPerFleet, Math.min(trialCount, (fleetIndex + 1) * trialsPerFleet))
                     .parallel()

@@ -30,8 +30,9 @@ final class DemandProcess {
     }
 
     double drawNextLevel() {
-        inDip ^= random.nextDouble() < (inDip ? dipEndProbability : dipStartProbability);
-        level = decay * level + innovationSigma * random.nextGaussian();
+        long bits = random.nextLong();
+        inDip ^= (double) (bits >>> 32) * 0x1p-32 < (inDip ? dipEndProbability : dipStartProbability);
+        level = decay * level + innovationSigma * Sampling.toNormal(bits);
         return inDip ? level + dipLevel : level;
     }
 }

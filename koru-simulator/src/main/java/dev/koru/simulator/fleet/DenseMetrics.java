@@ -28,6 +28,9 @@ final class DenseMetrics {
     private final DoubleSupplier shiftFactor;
     private final @Nullable SiteDemand demand;
     private final double[] demands;
+    /** The result of {@link #getRate} at a demand of 1, by metric and cohort. */
+    private final double[] baseRates;
+
     private double nextStepSeconds;
 
     DenseMetrics(FleetModel model, Site site, SplittableRandom random, DoubleSupplier shiftFactor) {
@@ -36,9 +39,12 @@ final class DenseMetrics {
         this.firstCohort = site.cohorts().get(0).index();
         this.random = random;
         this.shiftFactor = shiftFactor;
-        demand = model.hasNuisance() ? new SiteDemand(model, site) : null;
+        demand = model.hasNuisance() && !model.isHistory() ? new SiteDemand(model, site) : null;
         demands = new double[site.cohorts().size()];
         Arrays.fill(demands, 1);
+        baseRates = new double[metrics.getCount() * demands.length];
+        Arrays.setAll(
+                baseRates, index -> computeBaseRate(firstCohort + index % demands.length, index / demands.length));
     }
 
     void advanceDemand(double nowSeconds) {
@@ -50,20 +56,24 @@ final class DenseMetrics {
 
     /** Returns the successful attempts, completions or values that one working robot-second has on average. */
     double getRate(int cohort, int metricIndex) {
+        int offset = cohort - firstCohort;
+        double rate = baseRates[metricIndex * demands.length + offset];
+        return metrics.getKind(metricIndex) == CustomMetric.Kind.SHARE ? rate : rate * demands[offset];
+    }
+
+    private double computeBaseRate(int cohort, int metricIndex) {
         CustomMetric metric = metrics.getMetric(metricIndex);
-        double cohortDemand = demands[cohort - firstCohort];
         double perHour = switch (metric.kind()) {
             case INCIDENTS -> 0;
-            case FAILURES -> metric.attemptsPerHour() * cohortDemand * baselines.getLevel(cohort, metricIndex);
-            case COMPLETIONS -> metric.perRobotHour() * cohortDemand * baselines.getLevel(cohort, metricIndex);
-            case MEAN -> metric.perRobotHour() * cohortDemand;
-            case SHARE -> metric.perRobotHour();
+            case FAILURES -> metric.attemptsPerHour() * baselines.getLevel(cohort, metricIndex);
+            case COMPLETIONS -> metric.perRobotHour() * baselines.getLevel(cohort, metricIndex);
+            case MEAN, SHARE -> metric.perRobotHour();
         };
-        return perHour * (1 / 3_600.0);
+        return perHour / 3_600;
     }
 
     int drawCount(int cohort, int metric, double workingSeconds, double factor) {
-        boolean scalesCount = metrics.getMetric(metric).kind() == CustomMetric.Kind.COMPLETIONS;
+        boolean scalesCount = metrics.getKind(metric) == CustomMetric.Kind.COMPLETIONS;
         return Sampling.drawPoisson(random, getRate(cohort, metric) * workingSeconds * (scalesCount ? factor : 1));
     }
 

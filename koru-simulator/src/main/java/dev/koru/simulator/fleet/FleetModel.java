@@ -119,6 +119,11 @@ public final class FleetModel {
         return startSeconds;
     }
 
+    /** Returns whether this run is a day of the history, which has the long-run demand. */
+    boolean isHistory() {
+        return startSeconds < fleet.historyStartSeconds() + fleet.historySeconds();
+    }
+
     boolean hasNuisance() {
         return getScenario().nuisance().enabled() && fleet.trace() == null;
     }

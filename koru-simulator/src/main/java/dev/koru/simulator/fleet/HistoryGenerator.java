@@ -1,5 +1,7 @@
 package dev.koru.simulator.fleet;
 
+import static dev.koru.simulator.fleet.Sampling.SECONDS_PER_DAY;
+
 import dev.koru.api.report.HistoryRow;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import java.time.Duration;
@@ -9,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** Simulates the period before the rollout, with all of the scenario's random nuisance and a new drift each day. */
 public final class HistoryGenerator {
-    private static final int SECONDS_PER_DAY = 86_400;
+    private static final int SUM_INTERVAL_SECONDS = 600;
     /** Small enough for the state of a group to fit in a core's cache. */
     private static final int SITES_PER_GROUP = 4;
 
@@ -49,24 +51,18 @@ public final class HistoryGenerator {
 
     private static void replayDay(FleetModel model, List<Site> sites, int day, HealthSink sink) {
         ReportFeed feed = new ReportFeed(
-                model.deriveHistoryDay(day), sites, Duration.ofDays(day).toMillis(), sink);
-        long stageSeconds = model.getScenario().nuisance().stageDuration().toSeconds();
-        long daySeconds = getDaySeconds(model, day);
-        for (int second = 0; second < daySeconds; second++) {
-            if (second % stageSeconds == 0) {
-                feed.startStageNuisance();
-            }
+                model.deriveHistoryDay(day), sites, Duration.ofDays(day).toMillis(), SUM_INTERVAL_SECONDS, sink);
+        feed.startHistory(StageScript.createForHistory(model), (double) day * SECONDS_PER_DAY);
+        for (long second = getDaySeconds(model, day); second > 0; second--) {
             feed.advanceOneSecond();
         }
     }
 
     private static int countDays(FleetModel model) {
-        return (int) ((model.getScenario().history().duration().toSeconds() + SECONDS_PER_DAY - 1) / SECONDS_PER_DAY);
+        return (int) ((model.getHistorySeconds() + SECONDS_PER_DAY - 1) / SECONDS_PER_DAY);
     }
 
     private static long getDaySeconds(FleetModel model, int day) {
-        return Math.min(
-                SECONDS_PER_DAY,
-                model.getScenario().history().duration().minusDays(day).toSeconds());
+        return Math.min(SECONDS_PER_DAY, model.getHistorySeconds() - (long) day * SECONDS_PER_DAY);
     }
 }

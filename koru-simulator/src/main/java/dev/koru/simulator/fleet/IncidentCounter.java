@@ -2,6 +2,7 @@ package dev.koru.simulator.fleet;
 
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.HistoryRow;
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.scenario.MetricTable;
 import java.time.Instant;
@@ -43,7 +44,7 @@ final class IncidentCounter implements HealthSink {
     }
 
     @Override
-    public void setRobotState(int robotIndex, boolean working, boolean candidateRunning) {
+    public void setRobotState(int robotIndex, boolean working, boolean onCandidate) {
         if (workingSinceMillis[robotIndex] != NOT_WORKING) {
             workingMillis[robotIndex] += nowMillis - workingSinceMillis[robotIndex];
         }
@@ -51,26 +52,25 @@ final class IncidentCounter implements HealthSink {
     }
 
     @Override
-    public void markSilent(int robotIndex) {
+    public void markSilent(int robotIndex, boolean orderly) {
         setRobotState(robotIndex, false, false);
     }
 
     @Override
-    public void addIncident(int robotIndex, int metric) {
+    public void addIncident(int robotIndex, int metric, boolean onCandidate, int ageSeconds) {
+        // The import format has only the built-in metrics, and the log lacks the working time of silent robots.
+        if (metric >= incidentCounts.length || ageSeconds * 1_000L >= PartitionCounter.SILENCE_TIMEOUT_MILLIS) {
+            return;
+        }
         if (nowMillis >= repeatDeadlines[metric][robotIndex]) {
             incidentCounts[metric][robotIndex]++;
         }
         repeatDeadlines[metric][robotIndex] = nowMillis + REPEAT_WINDOW_MILLIS;
     }
 
-    @Override
-    public void addCrash(int robotIndex) {
-        // The import format has no crash count.
-    }
-
     List<HistoryRow> createRows(List<FleetLayout.Site> sites, Instant startTime, long durationSeconds) {
         sites.forEach(site -> IntStream.range(site.firstRobot(), site.firstRobot() + site.robotCount())
-                .forEach(this::markSilent));
+                .forEach(robot -> markSilent(robot, true)));
         Set<Integer> siteIndexes = sites.stream().map(FleetLayout.Site::index).collect(Collectors.toSet());
         return layout.getCohorts().stream()
                 .filter(cohort -> siteIndexes.contains(cohort.siteIndex()))

@@ -3,6 +3,7 @@ package dev.koru.simulator.fleet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * The current Poisson rates of one site, per second, by robot and event metric. A cell is
@@ -11,15 +12,14 @@ import java.util.List;
 final class RateTable {
     private final int metricCount;
     private double[] baseRates;
-    private final double[] cumulativeRates;
-    /** For each of equally wide ranges of the total rate, the first cell that overlaps it. */
-    private final int[] firstCellByRange;
+    private final double[] currentRates;
+    private final AliasSampler cellSampler;
     /** The rates without the candidate's effects. Empty if there are no such effects. */
     private double[] ratesWithoutEffects = {};
 
     private final List<Modifier> modifiers = new ArrayList<>();
     private double totalRate;
-    private double rangesPerRate;
+    private boolean hasEffects;
     private boolean stale = true;
 
     /** Changes rates to {@code rate * factor + addedRate}. A change of its fields or robots requires {@link #markStale}. */
@@ -46,8 +46,8 @@ final class RateTable {
     RateTable(int metricCount, double[] baseRates) {
         this.metricCount = metricCount;
         this.baseRates = baseRates;
-        cumulativeRates = new double[baseRates.length];
-        firstCellByRange = new int[baseRates.length];
+        currentRates = new double[baseRates.length];
+        cellSampler = new AliasSampler(baseRates.length);
     }
 
     int getMetricCount() {
@@ -79,26 +79,19 @@ final class RateTable {
         return totalRate;
     }
 
-    /** Maps an {@code offset} below the total rate to its cell. */
-    int findCell(double offset) {
-        int cell = firstCellByRange[Math.min((int) (offset * rangesPerRate), firstCellByRange.length - 1)];
-        while (cumulativeRates[cell] <= offset) {
-            cell++;
-        }
-        return cell;
+    /** Draws a cell in proportion to its rate. The total rate must be positive. */
+    int drawCell(SplittableRandom random) {
+        return cellSampler.drawIndex(random);
     }
 
     /** Returns the share of a cell's positive rate that the candidate causes. It is negative for an improvement. */
     double computeExcessShare(int cell) {
-        if (ratesWithoutEffects.length == 0) {
-            return 0;
-        }
-        return 1 - ratesWithoutEffects[cell] / (cumulativeRates[cell] - (cell == 0 ? 0 : cumulativeRates[cell - 1]));
+        return hasEffects ? 1 - ratesWithoutEffects[cell] / currentRates[cell] : 0;
     }
 
     private void rebuildTable() {
         int cellCount = baseRates.length;
-        boolean hasEffects = false;
+        hasEffects = false;
         for (Modifier modifier : modifiers) {
             hasEffects |= modifier.isEffect && !modifier.robots.isEmpty();
         }
@@ -106,19 +99,13 @@ final class RateTable {
         if (hasEffects) {
             computeRates(ratesWithoutEffects, false);
         }
-        computeRates(cumulativeRates, true);
-        for (int cell = 1; cell < cellCount; cell++) {
-            cumulativeRates[cell] += cumulativeRates[cell - 1];
+        computeRates(currentRates, true);
+        totalRate = 0;
+        for (double rate : currentRates) {
+            totalRate += rate;
         }
-        totalRate = cumulativeRates[cellCount - 1];
-        rangesPerRate = cellCount / totalRate;
-        double rangeWidth = totalRate / cellCount;
-        int cell = 0;
-        for (int range = 0; range < cellCount; range++) {
-            while (cumulativeRates[cell] < range * rangeWidth) {
-                cell++;
-            }
-            firstCellByRange[range] = cell;
+        if (totalRate > 0) {
+            cellSampler.setWeights(currentRates, totalRate);
         }
         stale = false;
     }

@@ -1,199 +1,175 @@
 package dev.koru.simulator.fleet;
 
-import dev.koru.gate.monitor.PartitionMonitor;
+import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.fleet.FleetLayout.Site;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.koru.simulator.scenario.Evaluation;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.SplittableRandom;
 
 /**
- * Stands in for agents, gateways and ingest in virtual time: runs a set of sites and tells a {@link HealthSink} what
- * their reports would show. One thread drives it.
+ * Stands in for agents, links and gateways in virtual time: runs a set of sites, switches their robots, and tells a
+ * {@link HealthSink} what their reports would show. One thread drives it.
  *
- * <p>A signal arrives at the end of the second in which it occurs. An incident on a disconnected robot arrives when the
- * link returns, unless it is older than the silence timeout by then. A robot that crashes stays on the old model.
+ * <p>A signal is sent at the end of the second in which it occurs. The cost is proportional to the number of events and
+ * cohorts, not to the number of robot-seconds.
  */
 public final class ReportFeed {
-    /** Sites run ahead to the next multiple of this period, so a stage can start only at such a time. */
-    public static final int WINDOW_SECONDS = 30;
-
-    private static final int SILENCE_TIMEOUT_SECONDS = (int) (PartitionMonitor.SILENCE_TIMEOUT_MILLIS / 1_000);
+    private static final int FLEET_STALL_PERIOD_SECONDS = 600;
+    private static final int MAX_CONGESTION_FACTOR = 3;
 
     private final FleetLayout layout;
-    private final List<Site> sites;
-    private final List<SiteSimulation> simulations = new ArrayList<>();
+    private final Evaluation.Field field;
+    private final long nominalStageSeconds;
     private final long startMillis;
+    private final int sumIntervalSeconds;
     private final HealthSink sink;
-    private final SignalBuffer buffer = new SignalBuffer(WINDOW_SECONDS);
-    private final SiteListener delivery = new Delivery();
-    private final BitSet working = new BitSet();
-    private final BitSet onCandidate = new BitSet();
-    private final BitSet crashed = new BitSet();
-    /** Per robot, how many of "link down" and "frozen" hold. */
-    private final byte[] gapCauseCounts;
+    private final SecondScheduler scheduler = new SecondScheduler();
+    private final SiteGroup sites;
+    private final CohortSampler sampler;
+    private final ReportDelivery delivery;
+    private final Exposure exposure;
+    private final VirtualAgents agents;
+    private final SplittableRandom congestionRandom;
+    private final BitSet stalledSites = new BitSet();
+    private final int[] stallEndSeconds;
+    private long nextStageNuisanceSeconds;
 
-    private final int[] gapStartSeconds;
-    private final ArrayDeque<GapSignal> gapStarts = new ArrayDeque<>();
-    private final ArrayDeque<GapSignal> unsentIncidents = new ArrayDeque<>();
-    private int elapsedSeconds;
-
-    /** The start of a gap if {@code metric} is null, and otherwise an incident during a gap. */
-    private record GapSignal(
-            int second, int robotIndex, @Nullable Integer metric) {}
-
-    /** Starts {@code sites} at {@code startMillis} on the sink's clock and reports the state of each robot. */
-    public ReportFeed(FleetModel model, List<Site> sites, long startMillis, HealthSink sink) {
+    /**
+     * Starts {@code siteList} at {@code startMillis} on the sink's clock and reports the state of each robot.
+     *
+     * @param sumIntervalSeconds the time between two sums of a cohort's dense metrics
+     */
+    public ReportFeed(
+            FleetModel model, List<Site> siteList, long startMillis, int sumIntervalSeconds, HealthSink target) {
         this.layout = model.getLayout();
-        this.sites = sites;
         this.startMillis = startMillis;
-        this.sink = sink;
-        gapCauseCounts = new byte[layout.getRobotCount()];
-        gapStartSeconds = new int[layout.getRobotCount()];
+        this.sumIntervalSeconds = sumIntervalSeconds;
+        field = model.getScenario().evaluation().field();
+        nominalStageSeconds = model.getScenario().nuisance().stageDuration().toSeconds();
+        nextStageNuisanceSeconds = nominalStageSeconds;
+        int maxDelaySeconds = (int) field.maxReportDelay().toSeconds();
+        sink = maxDelaySeconds > 0 ? new DelayedSink(model, maxDelaySeconds, target) : target;
+        sites = new SiteGroup(model, siteList, scheduler);
+        sampler = new CohortSampler(model, sites, scheduler, sink);
+        delivery = new ReportDelivery(layout.getRobotCount(), scheduler, sink, sampler);
+        exposure = new Exposure(layout.getRobotCount());
+        agents = new VirtualAgents(model, sites, scheduler, delivery, exposure);
+        congestionRandom = Sampling.createRandom(model.getRunSeed(), "congestion", 0);
+        stallEndSeconds = new int[layout.getSites().size()];
         sink.advanceTime(startMillis);
-        for (Site site : sites) {
-            SiteSimulation simulation = model.startSite(site.index(), buffer);
-            simulations.add(simulation);
+        sites.startSites(agents);
+        for (Site site : siteList) {
             for (int robot = site.firstRobot(); robot < site.firstRobot() + site.robotCount(); robot++) {
-                working.set(robot, simulation.isWorking(robot));
-                reportState(robot);
+                delivery.startRobot(robot, sites.getSimulation(site.index()).isWorking(robot));
             }
         }
     }
 
     public int getElapsedSeconds() {
-        return elapsedSeconds;
+        return scheduler.getNowSeconds();
     }
 
-    /** Switches all robots of {@code canaryCohorts} to the candidate at once and starts {@code script}. */
-    public void startStage(StageScript script, BitSet canaryCohorts) {
-        if (elapsedSeconds % WINDOW_SECONDS != 0) {
-            throw new IllegalStateException("a stage cannot start at second " + elapsedSeconds);
+    /** Returns the current time on the sink's clock. */
+    public long getTimeMillis() {
+        return startMillis + getElapsedSeconds() * 1_000L;
+    }
+
+    public Exposure getExposure() {
+        return exposure;
+    }
+
+    /** Returns the simulation of a site at the current time. */
+    public SiteSimulation getSimulation(int siteIndex) {
+        return sites.synchronizeSimulation(siteIndex);
+    }
+
+    /** Returns the expected number of incidents so far, without repeats, that the old model would not have had. */
+    public double sumExcessIncidents() {
+        return sites.getSites().stream()
+                .mapToDouble(site -> sites.getSimulation(site.index()).getExcessIncidentCount())
+                .sum();
+    }
+
+    public void startStage(StageScript script) {
+        sites.getSites().forEach(site -> getSimulation(site.index()).startStage(script));
+        nextStageNuisanceSeconds = getElapsedSeconds() + nominalStageSeconds;
+    }
+
+    /** Tells the robots of a cohort to switch to the candidate or to the old model. */
+    public void assignModel(Cohort cohort, boolean candidate) {
+        for (int robot = cohort.firstRobot(); robot < cohort.getEndRobot(); robot++) {
+            agents.assignModel(robot, candidate);
         }
-        for (int index = 0; index < sites.size(); index++) {
-            Site site = sites.get(index);
-            simulations.get(index).startStage(script);
-            for (int robot = site.firstRobot(); robot < site.firstRobot() + site.robotCount(); robot++) {
-                if (canaryCohorts.get(layout.getCohortOfRobot(robot).index()) && !crashed.get(robot)) {
-                    simulations.get(index).setCandidateRunning(robot, true);
-                    onCandidate.set(robot);
-                    reportState(robot);
-                }
-            }
+        int congestionSeconds = (int) field.switchCongestion().toSeconds();
+        if (congestionSeconds > 0) {
+            Site site = layout.getSites().get(cohort.siteIndex());
+            double addedSeconds = Sampling.drawUniform(congestionRandom, 0.5, 1.5)
+                    * congestionSeconds
+                    * cohort.robotCount()
+                    / site.robotCount();
+            int seconds = Math.max(0, stallEndSeconds[site.index()] - getElapsedSeconds())
+                    + (int) (addedSeconds + congestionRandom.nextDouble());
+            stallSite(site, Math.min(seconds, MAX_CONGESTION_FACTOR * congestionSeconds));
         }
     }
 
-    /** Reports every robot as idle. The feed must not be advanced afterwards. */
-    public void stopRobots() {
-        for (Site site : sites) {
-            for (int robot = site.firstRobot(); robot < site.firstRobot() + site.robotCount(); robot++) {
-                sink.setRobotState(robot, false, onCandidate.get(robot));
-            }
-        }
-    }
-
-    public void advanceSeconds(long secondCount) {
-        for (long second = 0; second < secondCount; second++) {
-            advanceOneSecond();
-        }
+    public void promoteCandidate() {
+        agents.promoteCandidate();
     }
 
     public void advanceOneSecond() {
-        if (elapsedSeconds % WINDOW_SECONDS == 0) {
-            buffer.startWindow(elapsedSeconds);
-            for (SiteSimulation simulation : simulations) {
-                simulation.advanceTo((elapsedSeconds + WINDOW_SECONDS) * 1_000L);
-            }
-        }
-        sink.advanceTime(startMillis + ++elapsedSeconds * 1_000L);
-        while (isExpired(unsentIncidents.peek())) {
-            unsentIncidents.remove();
-        }
-        buffer.drainSecond(elapsedSeconds - 1, delivery);
-        while (isExpired(gapStarts.peek())) {
-            GapSignal gap = gapStarts.remove();
-            int robot = gap.robotIndex();
-            if (gapCauseCounts[robot] > 0 && gapStartSeconds[robot] == gap.second()) {
-                sink.markSilent(robot);
-            }
-        }
-    }
-
-    /** Schedules the once-per-stage nuisance, which history has too. */
-    void startStageNuisance() {
-        simulations.forEach(simulation -> simulation.startStageNuisance(-1));
-    }
-
-    private boolean isExpired(@Nullable GapSignal signal) {
-        return signal != null && elapsedSeconds - signal.second() >= SILENCE_TIMEOUT_SECONDS;
-    }
-
-    private void reportState(int robot) {
-        if (gapCauseCounts[robot] == 0) {
-            sink.setRobotState(robot, working.get(robot), onCandidate.get(robot));
-        }
-    }
-
-    private void changeGapCause(int robot, boolean started) {
-        gapCauseCounts[robot] = (byte) (gapCauseCounts[robot] + (started ? 1 : -1));
-        if (started && gapCauseCounts[robot] == 1) {
-            gapStartSeconds[robot] = elapsedSeconds;
-            gapStarts.add(new GapSignal(elapsedSeconds, robot, null));
-        } else if (gapCauseCounts[robot] == 0) {
-            reportState(robot);
-            for (Iterator<GapSignal> iterator = unsentIncidents.iterator(); iterator.hasNext(); ) {
-                GapSignal incident = iterator.next();
-                if (incident.robotIndex() == robot) {
-                    iterator.remove();
-                    sink.addIncident(robot, Objects.requireNonNull(incident.metric()));
+        // Switches that take no time were scheduled after the previous second's actions ran.
+        scheduler.runDueActions();
+        scheduler.startNextSecond();
+        int nowSeconds = getElapsedSeconds();
+        sink.advanceTime(getTimeMillis());
+        sites.runDueEvents();
+        scheduler.runDueActions();
+        if (nowSeconds % sumIntervalSeconds == 0) {
+            for (Site site : sites.getSites()) {
+                if (!stalledSites.get(site.index())) {
+                    sampler.sendSums(site);
                 }
             }
         }
+        if (nowSeconds % FLEET_STALL_PERIOD_SECONDS == FLEET_STALL_PERIOD_SECONDS / 2) {
+            sites.getSites()
+                    .forEach(site -> stallSite(site, (int) field.fleetStall().toSeconds()));
+        }
+        if (nowSeconds >= nextStageNuisanceSeconds) {
+            startStageNuisance();
+        }
+        sink.finishSecond(this);
     }
 
-    private final class Delivery implements SiteListener {
-        @Override
-        public void onIncident(long timeMillis, int robotIndex, int metric) {
-            if (gapCauseCounts[robotIndex] == 0) {
-                sink.addIncident(robotIndex, metric);
-            } else {
-                unsentIncidents.add(new GapSignal(elapsedSeconds, robotIndex, metric));
+    /** Starts a part of the history, {@code elapsedSeconds} after the start of {@code script}. */
+    void startHistory(StageScript script, double elapsedSeconds) {
+        startStageNuisance();
+        sites.getSites().forEach(site -> getSimulation(site.index()).scheduleDisturbances(script, elapsedSeconds));
+    }
+
+    /** The once-per-stage nuisance recurs in the history, in long stages and in the watch. */
+    private void startStageNuisance() {
+        sites.getSites().forEach(site -> getSimulation(site.index()).startStageNuisance(-1));
+        nextStageNuisanceSeconds = getElapsedSeconds() + nominalStageSeconds;
+    }
+
+    private void stallSite(Site site, int seconds) {
+        int endSeconds = getElapsedSeconds() + seconds;
+        if (seconds > 0 && endSeconds > stallEndSeconds[site.index()]) {
+            stallEndSeconds[site.index()] = endSeconds;
+            setStalled(site, true);
+            scheduler.scheduleAction(seconds, () -> setStalled(site, stallEndSeconds[site.index()] > endSeconds));
+        }
+    }
+
+    private void setStalled(Site site, boolean stalled) {
+        if (stalledSites.get(site.index()) != stalled) {
+            stalledSites.set(site.index(), stalled);
+            for (int robot = site.firstRobot(); robot < site.firstRobot() + site.robotCount(); robot++) {
+                delivery.setFlag(robot, ReportDelivery.STALLED, stalled);
             }
-        }
-
-        @Override
-        public void onWorkingChanged(long timeMillis, int robotIndex, boolean isWorking) {
-            working.set(robotIndex, isWorking);
-            reportState(robotIndex);
-        }
-
-        @Override
-        public void onLinkChanged(long timeMillis, int robotIndex, boolean linkUp) {
-            changeGapCause(robotIndex, !linkUp);
-        }
-
-        @Override
-        public void onFrozenChanged(long timeMillis, int robotIndex, boolean frozen) {
-            changeGapCause(robotIndex, frozen);
-        }
-
-        @Override
-        public void onCrash(long timeMillis, int robotIndex) {
-            if (crashed.get(robotIndex)) {
-                return;
-            }
-            crashed.set(robotIndex);
-            if (gapCauseCounts[robotIndex] == 0) {
-                sink.addCrash(robotIndex);
-            }
-            Site site =
-                    layout.getSites().get(layout.getCohortOfRobot(robotIndex).siteIndex());
-            simulations.get(sites.indexOf(site)).setCandidateRunning(robotIndex, false);
-            onCandidate.clear(robotIndex);
-            reportState(robotIndex);
         }
     }
 }

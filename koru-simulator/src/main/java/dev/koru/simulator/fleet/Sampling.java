@@ -2,13 +2,16 @@ package dev.koru.simulator.fleet;
 
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
 
 /** Seed derivation and the distributions of the fleet model. */
 public final class Sampling {
     static final int SECONDS_PER_DAY = 86_400;
 
     /** From this mean, a skew-corrected normal variate replaces the exact Poisson draw. */
-    private static final double MIN_APPROXIMATED_MEAN = 8;
+    private static final double MIN_APPROXIMATED_MEAN = 2.5;
+
+    private static final float[] NORMAL_SAMPLE = drawNormalSample();
 
     private Sampling() {}
 
@@ -36,9 +39,30 @@ public final class Sampling {
         return minimum * Math.pow(maximum / minimum, random.nextDouble());
     }
 
+    /** Maps the low bits of a random number to a standard normal value, several times as fast as an exact draw. */
+    static double toNormal(long bits) {
+        return NORMAL_SAMPLE[(int) bits & (NORMAL_SAMPLE.length - 1)];
+    }
+
+    /** Returns 2,048 evenly spaced quantiles of a large symmetric sample. */
+    private static float[] drawNormalSample() {
+        int stride = 64;
+        float[] quantiles = new float[2_048];
+        SplittableRandom random = new SplittableRandom(0);
+        double[] magnitudes = DoubleStream.generate(() -> Math.abs(random.nextGaussian()))
+                .limit((long) stride * quantiles.length / 2)
+                .sorted()
+                .toArray();
+        for (int index = 0; index < quantiles.length; index += 2) {
+            quantiles[index] = (float) magnitudes[(index + 1) * stride / 2];
+            quantiles[index + 1] = -quantiles[index];
+        }
+        return quantiles;
+    }
+
     static int drawPoisson(SplittableRandom random, double mean) {
         if (mean >= MIN_APPROXIMATED_MEAN) {
-            double normal = random.nextGaussian();
+            double normal = toNormal(random.nextLong());
             // The skew term and the rounding add 1/18 and 1/12 to the variance.
             double value = mean + Math.sqrt(mean - 5 / 36.0) * normal + (normal * normal - 1) * (1 / 6.0);
             return Math.max(0, (int) (value + 0.5));

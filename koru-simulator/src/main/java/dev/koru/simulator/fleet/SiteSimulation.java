@@ -150,17 +150,18 @@ public final class SiteSimulation {
 
     /** Draws the number of a metric's successful attempts, completions or measured values in {@code workingMillis}. */
     public int drawCount(int robotIndex, int metric, long workingMillis) {
-        return getDenseMetrics()
+        return getDenseMetrics(timeline.getNowSeconds())
                 .drawCount(getCohortIndex(robotIndex), metric, workingMillis / 1_000.0, getFactor(robotIndex, metric));
     }
 
     /** Draws one measured value. */
     public double drawValue(int robotIndex, int metric) {
-        return getDenseMetrics().drawValue(getCohortIndex(robotIndex), metric, getFactor(robotIndex, metric));
+        return getDenseMetrics(timeline.getNowSeconds())
+                .drawValue(getCohortIndex(robotIndex), metric, getFactor(robotIndex, metric));
     }
 
-    DenseMetrics getDenseMetrics() {
-        denseMetrics.advanceDemand(timeline.getNowSeconds());
+    DenseMetrics getDenseMetrics(double timeSeconds) {
+        denseMetrics.advanceDemand(timeSeconds);
         return denseMetrics;
     }
 
@@ -236,7 +237,7 @@ public final class SiteSimulation {
             robots.applyTransition(offset - rates.getTotalRate());
             return;
         }
-        int cell = rates.findCell(offset);
+        int cell = rates.drawCell(random);
         int robot = cell / rates.getMetricCount();
         if (robots.isActive(robot)) {
             excessIncidentCount += rates.computeExcessShare(cell);

@@ -20,7 +20,22 @@ public final class StageScript {
     private final int faultyCanaryRobot;
 
     /** A disturbance and the fleet-wide indexes of its robots. */
-    record Entry(Disturbance disturbance, boolean isEffect, boolean isHarmful, BitSet robots) {}
+    record Entry(Disturbance disturbance, boolean isEffect, boolean isHarmful, BitSet robots) {
+        String describe(Cohort firstCohort) {
+            return String.format(
+                    Locale.ROOT,
+                    "effect %s %s x%.2f +%.1f/h after %d s on %d robots in the %s of cohort %d (%s)",
+                    disturbance.kind().name().toLowerCase(Locale.ROOT),
+                    disturbance.metrics(),
+                    disturbance.factor(),
+                    disturbance.addedPerHour(),
+                    disturbance.onset().toSeconds(),
+                    robots.cardinality(),
+                    disturbance.scope().name().toLowerCase(Locale.ROOT),
+                    firstCohort.index(),
+                    firstCohort.getName());
+        }
+    }
 
     private StageScript(List<Entry> entries, int faultyCanaryRobot) {
         this.entries = entries;
@@ -82,6 +97,15 @@ public final class StageScript {
         BitSet robots = new BitSet();
         entries.stream().filter(Entry::isHarmful).forEach(entry -> robots.or(entry.robots()));
         return robots;
+    }
+
+    /** Describes each harmful effect in one line. */
+    public List<String> describeHarm(FleetLayout layout) {
+        return entries.stream()
+                .filter(entry -> entry.isHarmful() && !entry.robots().isEmpty())
+                .map(entry ->
+                        entry.describe(layout.getCohortOfRobot(entry.robots().nextSetBit(0))))
+                .toList();
     }
 
     List<Entry> getEntries() {

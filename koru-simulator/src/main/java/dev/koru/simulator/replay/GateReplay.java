@@ -1,197 +1,146 @@
 package dev.koru.simulator.replay;
 
-import dev.koru.api.Validation;
+import dev.koru.api.report.HistoryRow;
 import dev.koru.controller.gate.GateConversions;
-import dev.koru.gate.decision.DataFreshness;
-import dev.koru.gate.decision.Evidence;
-import dev.koru.gate.decision.HoldReason;
-import dev.koru.gate.decision.RolloutGate;
-import dev.koru.gate.decision.Verdict;
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.monitor.MonitoredCohort;
-import dev.koru.gate.monitor.MonitoredRollout;
-import dev.koru.gate.monitor.PartitionMonitor;
-import dev.koru.gate.plan.CohortProfile;
-import dev.koru.gate.plan.GatePlan;
-import dev.koru.gate.plan.GatePlanner;
-import dev.koru.protocol.report.HealthReport;
-import dev.koru.simulator.evaluation.GateTrial;
+import dev.koru.gate.offline.OfflineGate;
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.GateStep;
+import dev.koru.protocol.wire.MetricDefinition;
+import dev.koru.simulator.evaluation.GateLabels;
 import dev.koru.simulator.replay.Recording.Report;
 import dev.koru.simulator.replay.ReplayResult.Outcome;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Judges one recorded stage with the production planner, monitor and gate, up to the first alarm. Single use. */
+/**
+ * Judges one recorded stage with the production counter and gate, up to the first rollback. A recording cannot follow a
+ * probe, so an alarm that would start one holds the stage instead. Single use.
+ */
 public final class GateReplay {
-    private static final long ROLLOUT_ID = 1;
+    private static final long TICK_MILLIS = 1_000;
 
     private final ReplayPlan plan;
     private final ReplayInventory inventory;
     private final Recording recording;
     private final ReplayedStage stage;
-    private final List<Report> timelyReports;
-    /** The Unix time that is 0 on the monitor's clock. */
-    private final long originMillis;
-
-    private final PartitionMonitor monitor = new PartitionMonitor();
+    private final OfflineGate gate;
+    private final PartitionCounter counter;
+    private final Set<String> alarms = new LinkedHashSet<>();
+    private int reportIndex;
+    private GateStep.@Nullable Rollback rollback;
+    private @Nullable Double decisionSeconds;
 
     public GateReplay(ReplayPlan plan, ReplayInventory inventory, Recording recording) {
         this.plan = plan;
         this.inventory = inventory;
         this.recording = recording;
         stage = ReplayedStage.resolveStage(plan, inventory, recording);
-        timelyReports =
-                recording.reports().stream().filter(report -> !report.late()).toList();
-        originMillis = Math.min(stage.startMillis(), timelyReports.get(0).receivedMillis())
-                - PartitionMonitor.SILENCE_TIMEOUT_MILLIS;
+        long firstMillis =
+                Math.min(stage.startMillis(), recording.reports().get(0).receivedMillis());
+        gate = inventory.createGate(plan.defineCustomMetrics(), firstMillis - TICK_MILLIS);
+        counter = gate.getSummaries();
     }
 
-    /** Takes the baselines from {@code historyRows} and from the reports that precede the stage. */
-    public ReplayResult runReplay(List<dev.koru.api.report.HistoryRow> historyRows) {
-        List<Report> earlierReports = timelyReports.stream()
-                .filter(report -> report.receivedMillis() < stage.startMillis())
-                .toList();
-        Validation.require(
-                !earlierReports.isEmpty() || !historyRows.isEmpty(),
-                "the gate needs baselines: pass --history, or export reports from before the stage too");
-        monitor.configure(describeCohorts(earlierReports, Set.of()), List.of());
-        monitor.importHistory(FleetHistory.fromRows(historyRows.stream()
-                .map(row -> GateConversions.toGateRow(
-                        row, inventory.getCohortId(row.site(), row.hardwareRevision(), row.task())))
-                .toList()));
-        earlierReports.forEach(this::feedReport);
-        monitor.advanceWatermark(stage.startMillis() - originMillis);
-
-        GatePlan gatePlan = createGatePlan();
-        List<Report> stageReports =
-                timelyReports.stream().filter(stage::contains).toList();
-        monitor.configure(
-                describeCohorts(stageReports, stage.canaryCohortIds()),
-                List.of(new MonitoredRollout(ROLLOUT_ID, gatePlan, plan.getModelId(), 0, Set.of())));
-        return judgeStage(gatePlan, stageReports);
-    }
-
-    private ReplayResult judgeStage(GatePlan gatePlan, List<Report> reports) {
-        RolloutGate gate = new RolloutGate(gatePlan);
-        gate.configure(0, Set.of());
-        Verdict decision = new Verdict.Hold(List.of());
-        long decisionMillis = 0;
-        long publishedVersion = -1;
-        long publishedMillis = stage.startMillis();
-        for (int index = 0; index < reports.size() && !gate.hasAlarm(); index++) {
-            Report report = reports.get(index);
-            feedReport(report);
-            if (monitor.getEvidenceVersion() != publishedVersion
-                    || report.receivedMillis() - publishedMillis >= 1_000
-                    || index == reports.size() - 1) {
-                publishedVersion = monitor.getEvidenceVersion();
-                publishedMillis = report.receivedMillis();
-                gate.acceptScores(0, index + 1L, monitor.getScores(ROLLOUT_ID));
-                if (gate.hasAlarm() || decision instanceof Verdict.Hold) {
-                    decision = gate.evaluate(new DataFreshness(1, 0));
-                    decisionMillis = publishedMillis - stage.startMillis();
-                }
-            }
+    /** Takes the baselines from {@code historyRows} and from the reports that precede the stage. Both may be absent. */
+    public ReplayResult runReplay(List<HistoryRow> historyRows) {
+        gate.importHistory(
+                FleetHistory.fromRows(historyRows.stream().map(this::convertRow).toList()));
+        feedReports(stage.startMillis() - 1);
+        gate.advanceTime(stage.startMillis() - 1);
+        BitSet canaries = new BitSet();
+        stage.canaryCohortIds().forEach(canaries::set);
+        gate.setAdvanceAllowed(false);
+        gate.adopt(
+                plan.createSpec(
+                        (double) canaries.cardinality() / inventory.getCohorts().size()),
+                0,
+                canaries);
+        List<Report> reports = recording.reports();
+        long endMillis =
+                Math.min(stage.endMillis(), reports.get(reports.size() - 1).receivedMillis());
+        for (long millis = stage.startMillis();
+                rollback == null && millis - TICK_MILLIS < endMillis;
+                millis += TICK_MILLIS) {
+            runTick(Math.min(millis, endMillis));
         }
-        return createResult(gatePlan, decision, decisionMillis / 1_000.0);
+        return createResult();
     }
 
-    private void feedReport(Report report) {
-        long receivedMillis = report.receivedMillis() - originMillis;
-        HealthReport health = report.health();
-        monitor.advanceWatermark(receivedMillis);
-        monitor.addSummary(
-                report.robotId(),
-                receivedMillis - report.ageMillis(),
-                health.working() ? health.intervalMillis() : 0,
-                report.modelId(),
-                health.takeoverCount(),
-                health.stuckCount(),
-                health.safetyStopCount(),
-                health.pickFailureCount(),
-                health.pickAttemptCount(),
-                false);
+    private dev.koru.gate.history.HistoryRow convertRow(HistoryRow row) {
+        Map<Integer, Long> customCounts = new HashMap<>();
+        for (MetricDefinition metric : plan.defineCustomMetrics()) {
+            Optional.ofNullable(row.counters().get(metric.getName()))
+                    .ifPresent(count -> customCounts.put(metric.getId(), count));
+        }
+        return GateConversions.toGateRow(row, inventory.getCohortId(row.site(), row.hardwareRevision(), row.task()))
+                .withCustomCounts(customCounts);
     }
 
-    private GatePlan createGatePlan() {
-        List<CohortProfile> profiles = inventory.getCohorts().stream()
-                .map(cohort -> {
-                    boolean isCanary = stage.canaryCohortIds().contains(cohort.id());
-                    return new CohortProfile(
-                            cohort.id(),
-                            cohort.siteId(),
-                            cohort.hardwareRevision(),
-                            cohort.task(),
-                            cohort.robotIds().size(),
-                            isCanary,
-                            !isCanary);
-                })
-                .toList();
-        return GatePlanner.createPlan(
-                profiles,
-                monitor.exportHistory(),
-                GateConversions.toGateStages(plan.getStages()),
-                plan.allowUnwatched(),
-                0);
+    private void runTick(long nowMillis) {
+        feedReports(nowMillis);
+        GateStep step = gate.advanceTime(nowMillis).orElse(GateStep.getDefaultInstance());
+        step.getNoticesList().stream()
+                .filter(notice -> notice.getKind() == GateStep.Notice.Kind.KIND_ALARM)
+                .forEach(notice ->
+                        alarms.add("A cluster would start a probe. " + describeEvidence(notice.getEvidence())));
+        rollback = step.getRollbacksList().stream().findFirst().orElse(null);
+        if (rollback != null || (decisionSeconds == null && gate.listHolds().isEmpty())) {
+            decisionSeconds = (nowMillis - stage.startMillis()) / 1_000.0;
+        }
     }
 
-    /** The desired model of a cohort that is not a canary is the old model on which it sent the most reports. */
-    private List<MonitoredCohort> describeCohorts(List<Report> reports, Set<Integer> canaryCohortIds) {
-        long candidateModelId = plan.getModelId();
-        Map<Integer, TreeMap<Long, Long>> reportCounts = reports.stream()
-                .filter(report -> report.modelId() != candidateModelId)
-                .collect(Collectors.groupingBy(
-                        report -> inventory.getCohortOfRobot(report.robotId()).id(),
-                        Collectors.groupingBy(Report::modelId, TreeMap::new, Collectors.counting())));
-        return inventory.getCohorts().stream()
-                .map(cohort -> {
-                    long oldModelId = reportCounts.getOrDefault(cohort.id(), new TreeMap<>()).entrySet().stream()
-                            .max(Map.Entry.comparingByValue())
-                            .map(Map.Entry::getKey)
-                            .orElse(~candidateModelId);
-                    return new MonitoredCohort(
-                            cohort.id(),
-                            cohort.siteId(),
-                            canaryCohortIds.contains(cohort.id()) ? candidateModelId : oldModelId,
-                            cohort.robotIds());
-                })
-                .toList();
+    private void feedReports(long untilMillis) {
+        List<Report> reports = recording.reports();
+        while (reportIndex < reports.size() && reports.get(reportIndex).receivedMillis() <= untilMillis) {
+            reports.get(reportIndex++).addToCounter(counter);
+        }
     }
 
-    private ReplayResult createResult(GatePlan gatePlan, Verdict decision, double decisionSeconds) {
-        List<ReplayInventory.Cohort> cohorts = inventory.getCohorts();
-        Evidence alarm = GateTrial.findAlarm(decision);
+    private ReplayResult createResult() {
+        Evidence evidence = rollback == null ? null : rollback.getEvidence();
         Outcome outcome = Outcome.PASSED;
-        List<String> reasons = List.of();
-        String scope = null;
-        if (alarm != null) {
+        List<String> reasons = new ArrayList<>();
+        if (evidence != null) {
             outcome = Outcome.ROLLED_BACK;
-            reasons = List.of(alarm.summary());
-            scope = decision instanceof Verdict.RollBackCohort rollback
-                    ? "cohort " + cohorts.get(rollback.cohortId()).getName()
-                    : alarm.scope().getLabel();
-        } else if (decision instanceof Verdict.Hold hold) {
+            reasons.add(describeEvidence(evidence));
+            reasons.addAll(evidence.getNotesList());
+        } else if (decisionSeconds == null || !alarms.isEmpty()) {
             outcome = Outcome.HELD;
-            reasons = hold.reasons().stream().map(HoldReason::message).toList();
+            reasons.addAll(alarms);
+            gate.listHolds().forEach(hold -> reasons.add(hold.getMessage()));
         }
         return new ReplayResult(
                 outcome,
                 Instant.ofEpochMilli(stage.startMillis()),
                 outcome == Outcome.HELD ? null : decisionSeconds,
-                scope,
-                alarm == null ? null : alarm.metric().getLabel(),
+                evidence == null ? null : inventory.describeScope(evidence.getScope()),
+                evidence == null ? null : evidence.getMetricName(),
                 reasons,
                 recording.reports().size(),
                 recording.duplicateCount(),
-                recording.reports().size() - timelyReports.size(),
+                (int) recording.reports().stream().filter(Report::late).count(),
                 stage.canaryCohortIds().size(),
-                gatePlan.getUnwatchedCohorts().stream()
-                        .map(cohort -> cohorts.get(cohort.cohortId()).getName() + ": "
-                                + cohort.reason().getDescription())
+                List.of(),
+                recording.reports().stream()
+                        .flatMap(report -> report.readings().stream())
+                        .map(NamedReading::name)
+                        .distinct()
+                        .filter(name -> counter.findHandle(name) == PartitionCounter.UNDEFINED)
+                        .sorted()
                         .toList());
+    }
+
+    private String describeEvidence(Evidence evidence) {
+        return inventory.describeScope(evidence.getScope()) + ": " + GateLabels.describeMeasurement(evidence);
     }
 }

@@ -9,6 +9,7 @@ import dev.koru.api.json.Json;
 import dev.koru.api.json.MappingErrors;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.StoredReport;
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.protocol.report.HealthReport;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +25,9 @@ import java.util.regex.Pattern;
 /** The distinct reports of an export file, in order of arrival. The file may have any order. */
 public record Recording(List<Report> reports, int duplicateCount) {
     private static final int MAX_REPORT_COUNT = 20_000_000;
+    /** The age of a report from an earlier boot. Its events have no times, so they are not judged. */
+    private static final long UNKNOWN_AGE = -1;
+
     private static final Pattern HEX_ID = Pattern.compile("\\p{XDigit}{16}");
 
     /** One report. {@code receivedMillis} is Unix time. */
@@ -35,7 +39,29 @@ public record Recording(List<Report> reports, int duplicateCount) {
             long ageMillis,
             long modelId,
             boolean late,
-            HealthReport health) {}
+            HealthReport health,
+            List<NamedReading> readings) {
+
+        void addToCounter(PartitionCounter counter) {
+            if (ageMillis == UNKNOWN_AGE) {
+                return;
+            }
+            counter.advanceTime(receivedMillis);
+            counter.addSummary(
+                    robotId,
+                    modelId,
+                    receivedMillis - ageMillis,
+                    health.intervalMillis(),
+                    health.working() ? health.intervalMillis() : 0,
+                    health.takeoverCount(),
+                    health.stuckCount(),
+                    health.safetyStopCount(),
+                    health.pickFailureCount(),
+                    health.pickAttemptCount(),
+                    0);
+            readings.forEach(reading -> reading.addToCounter(counter));
+        }
+    }
 
     /** Reads JSON Lines if the name of {@code file} ends in .jsonl, .ndjson or .json, and CSV otherwise. */
     public static Recording readFile(Path file, ReplayInventory inventory) throws IOException {
@@ -95,10 +121,11 @@ public record Recording(List<Report> reports, int duplicateCount) {
                 parseId("session_id", stored.sessionId()),
                 stored.sequence(),
                 stored.receivedAt().toEpochMilli(),
-                Objects.requireNonNullElse(stored.ageMillis(), 0L),
+                Objects.requireNonNullElse(stored.ageMillis(), UNKNOWN_AGE),
                 parseId("model_id", stored.modelId()),
                 stored.late() || stored.ageMillis() == null,
-                health);
+                health,
+                NamedReading.listReadings(stored));
     }
 
     private static int toInt(String field, long value) {

@@ -3,6 +3,10 @@ package dev.koru.simulator.replay;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.fleet.InventoryRow;
+import dev.koru.gate.design.GateCohort;
+import dev.koru.gate.offline.OfflineGate;
+import dev.koru.protocol.wire.MetricDefinition;
+import dev.koru.protocol.wire.Scope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,6 +49,35 @@ public final class ReplayInventory {
 
     List<Cohort> getCohorts() {
         return List.copyOf(cohortsByName.values());
+    }
+
+    OfflineGate createGate(List<MetricDefinition> customMetrics, long startMillis) {
+        List<GateCohort> cohorts = getCohorts().stream()
+                .map(cohort -> new GateCohort(
+                        cohort.id(),
+                        cohort.siteId(),
+                        cohort.hardwareRevision(),
+                        cohort.task(),
+                        cohort.robotIds().size()))
+                .toList();
+        return new OfflineGate(
+                cohorts, cohortByRobot.stream().mapToInt(Cohort::id).toArray(), customMetrics, startMillis);
+    }
+
+    String describeScope(Scope scope) {
+        return switch (scope.getKind()) {
+            case KIND_COHORT -> "cohort " + getCohorts().get(scope.getId()).getName();
+            case KIND_SITE ->
+                "site "
+                        + getCohorts().stream()
+                                .filter(cohort -> cohort.siteId() == scope.getId())
+                                .findFirst()
+                                .orElseThrow()
+                                .site();
+            case KIND_HARDWARE_REVISION -> "hardware revision " + scope.getName();
+            case KIND_TASK -> "task " + scope.getName();
+            case KIND_FLEET, UNRECOGNIZED -> "all canaries";
+        };
     }
 
     Cohort getCohortOfRobot(int robotId) {

@@ -2,9 +2,18 @@ package dev.koru.simulator.replay;
 
 import dev.koru.api.Validation;
 import dev.koru.api.fleet.Selector;
+import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.rollout.StageSpec;
+import dev.koru.controller.api.MetricService;
+import dev.koru.controller.gate.StageConversions;
+import dev.koru.gate.proto.GateSpec;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.MetricDefinition;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param startTime the start of the stage; by default the first timely report on the candidate
  * @param endTime reports received after this time are ignored
  * @param canaries by default the cohorts with a timely report on the candidate during the stage
+ * @param metrics the definitions of the named metrics in the reports
  */
 public record ReplayPlan(
         String model,
@@ -23,7 +33,8 @@ public record ReplayPlan(
         boolean allowUnwatched,
         @Nullable Long minSoakSeconds,
         @Nullable Double maxFleetRateRatio,
-        @Nullable Double maxClassRateRatio) {
+        @Nullable Double maxClassRateRatio,
+        List<MetricSpec> metrics) {
 
     public ReplayPlan {
         Validation.require(
@@ -32,16 +43,37 @@ public record ReplayPlan(
         Validation.require(
                 startTime == null || endTime == null || startTime.isBefore(endTime),
                 "start_time must be before end_time");
+        Set<String> names = new HashSet<>(
+                BuiltInMetrics.ALL.stream().map(MetricDefinition::getName).toList());
+        metrics.forEach(metric -> Validation.require(
+                names.add(metric.name()),
+                "metrics: the name " + Validation.quote(metric.name()) + " is built in or repeated"));
     }
 
     long getModelId() {
         return Long.parseUnsignedLong(model.substring(0, 16), 16);
     }
 
-    /** Returns the replayed stage, which covers all canaries, and the final stage that every plan needs. */
-    List<StageSpec> getStages() {
-        return List.of(
-                new StageSpec(100, true, minSoakSeconds, null, false, maxFleetRateRatio, maxClassRateRatio),
+    List<MetricDefinition> defineCustomMetrics() {
+        return IntStream.range(0, metrics.size())
+                .mapToObj(index -> MetricService.toDefinition(metrics.get(index)).toBuilder()
+                        .setId(BuiltInMetrics.FIRST_CUSTOM_ID + index)
+                        .build())
+                .toList();
+    }
+
+    /** Returns a spec with the replayed stage, and the final stage that every spec needs. */
+    GateSpec createSpec(double canaryFraction) {
+        List<StageSpec> stages = List.of(
+                new StageSpec(
+                        100 * canaryFraction, false, minSoakSeconds, null, false, maxFleetRateRatio, maxClassRateRatio),
                 StageSpec.of(100, false, null));
+        return GateSpec.newBuilder()
+                .setCandidateModelId(getModelId())
+                .addAllStages(StageConversions.toGateStages(canaryFraction < 1 ? stages : stages.subList(0, 1)))
+                .addAllMetrics(BuiltInMetrics.ALL)
+                .addAllMetrics(defineCustomMetrics())
+                .setProbesOff(true)
+                .build();
     }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param decisionSeconds time from {@code startTime} to the first alarm or, without one, to the first advance verdict
  * @param reasons the evidence of the alarm, or what the hold is waiting for at the end of the recording
  * @param reportCount distinct reports in the file, late ones included
- * @param unwatchedCohorts canary cohorts that the gate could not judge, each with the cause
+ * @param unwatchedCohorts always empty, because the gate judges every canary
+ * @param undefinedMetrics names in the reports that the plan does not define, which are not judged
  */
 public record ReplayResult(
         Outcome outcome,
@@ -23,7 +24,8 @@ public record ReplayResult(
         int duplicateReportCount,
         int lateReportCount,
         int canaryCohortCount,
-        List<String> unwatchedCohorts) {
+        List<String> unwatchedCohorts,
+        List<String> undefinedMetrics) {
 
     /** What the gate would have decided about the stage. */
     public enum Outcome {

@@ -25,6 +25,7 @@ public final class MetricTable {
 
     private final List<CustomMetric> metrics = new ArrayList<>();
     private final List<String> names;
+    private final Kind[] kinds;
     private final int eventMetricCount;
 
     MetricTable(EventRates rates, List<CustomMetric> customMetrics) {
@@ -40,6 +41,7 @@ public final class MetricTable {
         metrics.add(new CustomMetric("throughput", Kind.COMPLETIONS, rates.picksPerHour(), 0, 1, 0));
         customMetrics.stream().filter(metric -> metric.kind().isDense()).forEach(metrics::add);
         names = metrics.stream().map(CustomMetric::name).toList();
+        kinds = metrics.stream().map(CustomMetric::kind).toArray(Kind[]::new);
         for (String name : names) {
             Checks.require(
                     names.indexOf(name) == names.lastIndexOf(name) && !name.equals(ALL_EVENTS),
@@ -74,6 +76,10 @@ public final class MetricTable {
 
     public CustomMetric getMetric(int index) {
         return metrics.get(index);
+    }
+
+    public Kind getKind(int index) {
+        return kinds[index];
     }
 
     /** Returns a mask with the bit of each event metric set. */

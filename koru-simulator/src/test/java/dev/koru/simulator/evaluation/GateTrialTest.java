@@ -1,10 +1,12 @@
 package dev.koru.simulator.evaluation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.scenario.ScenarioLoader;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,7 +48,7 @@ class GateTrialTest {
 
         assertThat(summary.rollbackCount()).isEqualTo(6);
         assertThat(summary.falseRollbackCount()).isZero();
-        assertThat(summary.detectionP95Seconds()).isBetween(1.0, 120.0);
+        assertThat(summary.exposureCutP95Seconds()).isBetween(1.0, 120.0);
     }
 
     @ParameterizedTest
@@ -73,7 +75,39 @@ class GateTrialTest {
                 .get(0);
 
         assertThat(results)
-                .allSatisfy(result -> assertThat(result.getDetectionSeconds()).isBetween(1.0, 60.0));
+                .allSatisfy(result -> assertThat(
+                                Objects.requireNonNull(result.harm()).detectionSeconds())
+                        .isBetween(1.0, 60.0));
+    }
+
+    @Test
+    void revertsHarmThatStartsAfterThePromotion() {
+        EvaluationSummary summary =
+                evaluateScenario("effects: [{factor: 10, stage: 2, onset: 1h}]\nevaluation: {watch_duration: 6h}", 1);
+
+        assertThat(summary.promotionCount()).isEqualTo(6);
+        assertThat(summary.rollbackCount()).isEqualTo(6);
+        assertThat(summary.escapeCount()).isZero();
+        assertThat(summary.exposureCutP50Seconds()).isPositive().isLessThanOrEqualTo(summary.revertP50Seconds());
+        assertThat(summary.revertP50Seconds()).isBetween(summary.detectionP50Seconds(), 600.0);
+        assertThat(summary.excessIncidentsP50()).isPositive();
+    }
+
+    @Test
+    void countsHeldHarmAsAnEscapeWithoutADelay() {
+        EvaluationSummary summary = evaluateScenario("effects: [{factor: 1.1}]\nevaluation: {stage_timeout: 30s}", 1);
+
+        assertThat(summary.escapeCount()).isEqualTo(6);
+        assertThat(summary.revertP50Seconds()).isNull();
+    }
+
+    @Test
+    void rejectsAnOnsetAfterTheEndOfEveryTrial() {
+        String yaml = "effects: [{factor: 10, stage: 2, onset: 1d}]";
+        EvaluationSummary summary = evaluateScenario(yaml, 1);
+
+        assertThatThrownBy(() -> HarmChecks.requireHarm(ScenarioLoader.parse(SMALL_FLEET + yaml), summary))
+                .hasMessageContaining("harmed no robot");
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.koru.simulator.evaluation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.List;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,11 +12,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SampleStatisticsTest {
     @Test
     void reportsNoQuantileThatFallsOnACensoredValue() {
-        double[] values = {3, Double.POSITIVE_INFINITY, 1, 2};
+        List<Double> values =
+                DoubleStream.of(3, Double.POSITIVE_INFINITY, 1, 2).boxed().toList();
 
-        assertThat(SampleStatistics.computeQuantile(values, 0.5)).isEqualTo(2);
-        assertThat(SampleStatistics.computeQuantile(values, 0.95)).isNull();
-        assertThat(SampleStatistics.computeQuantile(new double[0], 0.5)).isNull();
+        assertThat(SampleStatistics.computeQuantile(values, Double::doubleValue, 0.5))
+                .isEqualTo(2);
+        assertThat(SampleStatistics.computeQuantile(values, Double::doubleValue, 0.95))
+                .isNull();
+        assertThat(SampleStatistics.computeQuantile(List.of(), Double::doubleValue, 0.5))
+                .isNull();
     }
 
     @ParameterizedTest

@@ -3,9 +3,12 @@ package dev.koru.simulator.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.koru.api.csv.ReportCsv;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.json.Json;
+import dev.koru.api.metric.MetricKind;
+import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.HistoryRow;
 import dev.koru.api.report.StoredReport;
@@ -32,6 +35,9 @@ class GateReplayTest {
             .mapToObj(index ->
                     new InventoryRow("robot-" + index, "site-" + index % 4, "rev-a", index < 40 ? "pick" : "tote"))
             .toList();
+
+    private static final MetricSpec COLLISION =
+            new MetricSpec("collision", MetricKind.INCIDENTS, null, MetricSpec.Direction.HIGHER, null, null);
 
     @TempDir
     Path directory;
@@ -85,7 +91,9 @@ class GateReplayTest {
         ReplayInventory inventory = new ReplayInventory(ROBOTS);
         Recording recording = Recording.readFile(Files.writeString(directory.resolve(name), content), inventory);
         return new GateReplay(
-                        new ReplayPlan(CANDIDATE, null, null, List.of(), false, null, null, null), inventory, recording)
+                        new ReplayPlan(CANDIDATE, null, null, List.of(), false, null, null, null, List.of(COLLISION)),
+                        inventory,
+                        recording)
                 .runReplay(history);
     }
 
@@ -109,12 +117,12 @@ class GateReplayTest {
     }
 
     @Test
-    void countsLateReportsWithoutJudgingThem() throws IOException {
+    void flagsAndJudgesLateReports() throws IOException {
         List<StoredReport> reports = createReports(10, true);
 
         ReplayResult result = replayCsv(reports);
 
-        assertThat(result.rollbackMetric()).isNotEqualTo("takeover");
+        assertThat(result.rollbackMetric()).isEqualTo("takeover");
         assertThat((long) result.lateReportCount())
                 .isPositive()
                 .isEqualTo(reports.stream().filter(StoredReport::late).count());
@@ -137,6 +145,24 @@ class GateReplayTest {
                 .usingRecursiveComparison()
                 .ignoringFields("duplicateReportCount")
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void judgesDefinedMetricsAndListsUndefinedOnes() throws IOException {
+        StringBuilder lines = new StringBuilder();
+        for (StoredReport report : createReports(10, false)) {
+            ObjectNode line = Json.MAPPER.valueToTree(report);
+            line.withObjectProperty("events").put("takeovers", 0);
+            line.putObject("counters")
+                    .put("collision", report.events().takeovers())
+                    .put("door_cycles", 1);
+            lines.append(line).append('\n');
+        }
+
+        ReplayResult result = replayFile("reports.jsonl", lines.toString());
+
+        assertThat(result.rollbackMetric()).isEqualTo("collision");
+        assertThat(result.undefinedMetrics()).containsExactly("door_cycles");
     }
 
     @Test

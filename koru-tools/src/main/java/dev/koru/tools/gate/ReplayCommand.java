@@ -86,7 +86,8 @@ final class ReplayCommand implements Callable<Integer> {
                 "Stage started at %s with %d canary cohorts".formatted(result.startTime(), result.canaryCohortCount()));
         lines.add("%d reports, of which %d late; %d duplicates ignored"
                 .formatted(result.reportCount(), result.lateReportCount(), result.duplicateReportCount()));
-        result.unwatchedCohorts().forEach(cohort -> lines.add("Not judged: " + cohort));
+        result.undefinedMetrics()
+                .forEach(name -> lines.add("Not judged, because the plan does not define it: " + name));
         lines.add(
                 switch (result.outcome()) {
                     case ROLLED_BACK -> "Rolled back after " + elapsed + ": " + result.rollbackScope();

@@ -57,9 +57,9 @@ class GateCommandTest {
     }
 
     @Test
-    void rejectsAReplayWithoutBaselines() throws IOException {
-        JsonNode result = runCommand("replay ../examples/replay/reports.csv", ExitCodes.INVALID_INPUT);
+    void replaysWithoutHistory() throws IOException {
+        JsonNode result = runCommand("replay ../examples/replay/reports.csv", ExitCodes.SUCCESS);
 
-        assertThat(result.get("message").asText()).contains("pass --history");
+        assertThat(result.get("outcome").asText()).isEqualTo("rolled_back");
     }
 }

@@ -1,8 +1,6 @@
 package dev.koru.benchmark.peers;
 
-import dev.koru.simulator.evaluation.GateTrial;
-import dev.koru.simulator.evaluation.SampleStatistics;
-import dev.koru.simulator.evaluation.TrialResult;
+import dev.koru.benchmark.peers.TrialOutcomes.Outcome;
 import dev.koru.simulator.evaluation.TrialRunner;
 import dev.koru.simulator.scenario.Checks;
 import dev.koru.simulator.scenario.Scenario;
@@ -12,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tunes the peers on a good scenario, then runs them and the gate on the same new trials. Peers spend their whole error
@@ -30,24 +30,6 @@ public record PeerComparison(
     private static final int MIN_GOOD_TRIAL_COUNT = 200;
     private static final int MAX_HORIZON_SECONDS = 7 * 86_400;
     private static final int GATE_INDEX = 0;
-
-    /** What the gate or a peer did in one trial. */
-    private record Outcome(boolean alarm, double censoredDelaySeconds) {}
-
-    /** The trials of one scenario. Each has the outcome of the gate, followed by that of each peer. */
-    private record Trials(List<List<Outcome>> outcomes) {
-        int countAlarms(int index) {
-            return (int)
-                    outcomes.stream().filter(trial -> trial.get(index).alarm()).count();
-        }
-
-        double computeMedian(int index) {
-            double[] delays = outcomes.stream()
-                    .mapToDouble(trial -> trial.get(index).censoredDelaySeconds())
-                    .toArray();
-            return Objects.requireNonNull(SampleStatistics.computeQuantile(delays, 0.5));
-        }
-    }
 
     public PeerComparison {
         checkScenario("the good scenario", goodScenario, false);
@@ -70,16 +52,19 @@ public record PeerComparison(
         List<Scenario> scenarios = Stream.concat(Stream.of(otherGoodScenarios), harmfulScenarios.values().stream())
                 .flatMap(group -> group.values().stream())
                 .toList();
-        Trials goodTrials = runTrials(goodRunner, List.of(goodScenario), peers).get(0);
-        List<Trials> trials = runTrials(harmfulRunner, scenarios, peers);
-        Function<Scenario, Trials> trialsByScenario = scenario -> trials.get(scenarios.indexOf(scenario));
+        TrialOutcomes goodTrials =
+                runTrials(goodRunner, List.of(goodScenario), peers).get(0);
+        List<TrialOutcomes> trials = runTrials(harmfulRunner, scenarios, peers);
+        Function<Scenario, TrialOutcomes> trialsByScenario = scenario -> trials.get(scenarios.indexOf(scenario));
         List<ComparisonReport.Entry> entries = new ArrayList<>();
         while (entries.size() <= peers.size()) {
             int index = entries.size();
             entries.add(new ComparisonReport.Entry(
                     index == GATE_INDEX ? "koru" : peers.get(index - 1).name(),
-                    goodTrials.countAlarms(index),
-                    mapValues(otherGoodScenarios, trialsByScenario.andThen(other -> other.countAlarms(index))),
+                    goodTrials.countTrials(index, Outcome::rolledBack),
+                    mapValues(
+                            otherGoodScenarios,
+                            trialsByScenario.andThen(other -> other.countTrials(index, Outcome::rolledBack))),
                     mapValues(harmfulScenarios, group -> summarizeDelays(mapValues(group, trialsByScenario), index)),
                     index == GATE_INDEX ? List.of() : peers.get(index - 1).describeRules()));
         }
@@ -106,33 +91,48 @@ public record PeerComparison(
         return peers;
     }
 
-    private static List<Trials> runTrials(TrialRunner runner, List<Scenario> scenarios, List<TunedPeer> peers) {
+    private static List<TrialOutcomes> runTrials(TrialRunner runner, List<Scenario> scenarios, List<TunedPeer> peers) {
         return PeerTrial.runTrials(runner, scenarios, trial -> listOutcomes(trial, peers)).stream()
-                .map(Trials::new)
+                .map(TrialOutcomes::new)
                 .toList();
     }
 
     private static List<Outcome> listOutcomes(PeerTrial trial, List<TunedPeer> peers) {
-        TrialResult gateResult = GateTrial.runTrial(trial.setup());
-        double gateDelay = gateResult.isFalseRollback() ? 0 : gateResult.getDetectionSeconds();
-        return Stream.concat(Stream.of(gateDelay), peers.stream().map(peer -> peer.computeDelay(trial)))
-                .map(delay -> new Outcome(Double.isFinite(delay), trial.censorDelay(delay)))
+        return Stream.concat(
+                        Stream.of(Outcome.fromGateResult(trial.gateTrial().finishTrial())),
+                        peers.stream().map(peer -> trial.createOutcome(peer.computeDelay(trial))))
                 .toList();
     }
 
-    private static ComparisonReport.Delays summarizeDelays(Map<String, Trials> trialsByName, int index) {
-        double mean = computeGeometricMean(trialsByName, index);
+    private static ComparisonReport.Delays summarizeDelays(Map<String, TrialOutcomes> trialsByName, int index) {
+        Double mean = computeGeometricMean(trialsByName, index);
+        Double gateMean = computeGeometricMean(trialsByName, GATE_INDEX);
         return new ComparisonReport.Delays(
-                mapValues(trialsByName, trials -> trials.computeMedian(index)),
+                computeMedians(trialsByName, index, Outcome::delaySeconds),
+                computeMedians(trialsByName, index, Outcome::excessIncidents),
+                mapValues(trialsByName, trials -> trials.countTrials(index, Outcome::isMiss)),
+                TrialOutcomes.poolScenarios(trialsByName.values()).computeMedian(index, Outcome::excessIncidents),
                 mean,
-                mean / computeGeometricMean(trialsByName, GATE_INDEX));
+                mean == null || gateMean == null ? null : mean / gateMean);
     }
 
-    private static double computeGeometricMean(Map<String, Trials> trialsByName, int index) {
-        return Math.exp(trialsByName.values().stream()
-                .mapToDouble(trials -> Math.log(trials.computeMedian(index)))
-                .average()
-                .orElseThrow());
+    private static Map<String, @Nullable Double> computeMedians(
+            Map<String, TrialOutcomes> trialsByName, int index, ToDoubleFunction<Outcome> measure) {
+        Map<String, @Nullable Double> medians = new LinkedHashMap<>();
+        trialsByName.forEach((name, trials) -> medians.put(name, trials.computeMedian(index, measure)));
+        return medians;
+    }
+
+    private static @Nullable Double computeGeometricMean(Map<String, TrialOutcomes> trialsByName, int index) {
+        double logSum = 0;
+        for (TrialOutcomes trials : trialsByName.values()) {
+            Double median = trials.computeMedian(index, Outcome::delaySeconds);
+            if (median == null) {
+                return null;
+            }
+            logSum += Math.log(median);
+        }
+        return Math.exp(logSum / trialsByName.size());
     }
 
     private static <T, R> Map<String, R> mapValues(Map<String, T> map, Function<T, R> function) {

@@ -1,12 +1,14 @@
 package dev.koru.benchmark.peers;
 
 import dev.koru.api.report.HistoryRow;
+import dev.koru.benchmark.peers.TrialOutcomes.Outcome;
+import dev.koru.simulator.evaluation.GateTrial;
 import dev.koru.simulator.evaluation.TrialRunner;
 import dev.koru.simulator.evaluation.TrialSetup;
+import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.HistoryGenerator;
 import dev.koru.simulator.fleet.ReportFeed;
-import dev.koru.simulator.fleet.StageScript;
 import dev.koru.simulator.scenario.Scenario;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,8 +19,9 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** The recording of one held first stage, with the same canaries and events as the gate's trial of the same setup. */
-record PeerTrial(TrialSetup setup, SeriesRecorder recorder, double harmOnsetSeconds) {
+/** The recording of one held first stage, with the same canaries and events as the started {@code gateTrial}. */
+@SuppressWarnings("ArrayRecordComponent")
+record PeerTrial(GateTrial gateTrial, SeriesRecorder recorder, double harmOnsetSeconds, double[] excessBySecond) {
     /** Records the trials of each scenario, and returns their results under {@code measurement}. */
     static <T> List<List<T>> runTrials(
             TrialRunner runner, Collection<Scenario> scenarios, Function<PeerTrial, T> measurement) {
@@ -38,17 +41,38 @@ record PeerTrial(TrialSetup setup, SeriesRecorder recorder, double harmOnsetSeco
 
     private static PeerTrial recordTrial(TrialSetup setup, double[] baselineRates) {
         int durationSeconds = getHorizonSeconds(setup.model().getScenario());
-        BitSet canaryCohorts = setup.getCanaryCohorts(0);
-        SeriesRecorder recorder =
-                new SeriesRecorder(setup.model().getLayout(), canaryCohorts, baselineRates, durationSeconds);
-        Duration warmUp = setup.model().getScenario().evaluation().warmUp();
-        ReportFeed feed = new ReportFeed(setup.model(), setup.listCanarySites(0), -warmUp.toMillis(), recorder);
-        feed.advanceSeconds(warmUp.toSeconds());
-        StageScript script = setup.model().createStageScript(1, canaryCohorts);
-        feed.startStage(script, canaryCohorts);
-        feed.advanceSeconds(durationSeconds);
-        return new PeerTrial(
-                setup, recorder, script.getHarmOnset().orElse(Duration.ZERO).toMillis() / 1_000.0);
+        FleetModel model = setup.model();
+        GateTrial gateTrial = GateTrial.startTrial(setup);
+        BitSet canaryCohorts = gateTrial.getCanaryCohorts();
+        SeriesRecorder recorder = new SeriesRecorder(model.getLayout(), canaryCohorts, baselineRates, durationSeconds);
+        List<FleetLayout.Site> canarySites = model.getLayout().getSites().stream()
+                .filter(site -> site.cohorts().stream().anyMatch(cohort -> canaryCohorts.get(cohort.index())))
+                .toList();
+        long warmUpMillis = model.getScenario().evaluation().warmUp().toMillis();
+        ReportFeed feed = new ReportFeed(model, canarySites, -warmUpMillis, Integer.MAX_VALUE, recorder);
+        while (feed.getTimeMillis() < 0) {
+            feed.advanceOneSecond();
+        }
+        feed.startStage(model.createStageScript(1, canaryCohorts));
+        canaryCohorts.stream()
+                .forEach(
+                        index -> feed.assignModel(model.getLayout().getCohorts().get(index), true));
+        double[] excessBySecond = new double[durationSeconds + 1];
+        for (int second = 1; second <= durationSeconds; second++) {
+            feed.advanceOneSecond();
+            excessBySecond[second] = feed.sumExcessIncidents();
+        }
+        double onsetSeconds = feed.getExposure().getHarmOnsetSeconds() - warmUpMillis / 1_000.0;
+        return new PeerTrial(gateTrial, recorder, Math.min(onsetSeconds, durationSeconds), excessBySecond);
+    }
+
+    /** A peer's first alarm reverts all canaries one second later. */
+    Outcome createOutcome(double delaySeconds) {
+        if (delaySeconds <= 0 || Double.isInfinite(delaySeconds)) {
+            return Outcome.createMiss(Double.isFinite(delaySeconds));
+        }
+        int revertSecond = (int) Math.round(harmOnsetSeconds + delaySeconds) + 1;
+        return new Outcome(true, delaySeconds, excessBySecond[Math.min(revertSecond, excessBySecond.length - 1)]);
     }
 
     /** Estimates each cohort's takeovers per working robot-second from the history that the gate also gets. */
@@ -66,9 +90,9 @@ record PeerTrial(TrialSetup setup, SeriesRecorder recorder, double harmOnsetSeco
                 .toArray();
     }
 
-    /** Limits a delay to the horizon. An alarm before the onset counts as a miss. */
+    /** Limits a delay to the horizon, for tuning only. An alarm before the onset counts as a miss. */
     double censorDelay(double delaySeconds) {
-        int horizonSeconds = getHorizonSeconds(setup.model().getScenario());
+        int horizonSeconds = excessBySecond.length - 1;
         return delaySeconds > 0 ? Math.min(delaySeconds, horizonSeconds) : horizonSeconds;
     }
 

@@ -1,5 +1,6 @@
 package dev.koru.benchmark.peers;
 
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.fleet.HealthSink;
@@ -109,7 +110,7 @@ final class SeriesRecorder implements HealthSink {
     }
 
     @Override
-    public void setRobotState(int robotIndex, boolean isWorking, boolean candidateRunning) {
+    public void setRobotState(int robotIndex, boolean isWorking, boolean onCandidate) {
         if (working.get(robotIndex) != isWorking) {
             working.set(robotIndex, isWorking);
             long scaledRate = scaledRates[layout.getCohortOfRobot(robotIndex).index()];
@@ -118,13 +119,16 @@ final class SeriesRecorder implements HealthSink {
     }
 
     @Override
-    public void markSilent(int robotIndex) {
+    public void markSilent(int robotIndex, boolean orderly) {
         setRobotState(robotIndex, false, false);
     }
 
     @Override
-    public void addIncident(int robotIndex, int metric) {
-        if (metric != MetricTable.TAKEOVER || nowSeconds < -REPEAT_SECONDS) {
+    public void addIncident(int robotIndex, int metric, boolean onCandidate, int ageSeconds) {
+        // A silent robot has no working time in the series, so its incidents would bias them.
+        if (metric != MetricTable.TAKEOVER
+                || nowSeconds < -REPEAT_SECONDS
+                || ageSeconds * 1_000L >= PartitionCounter.SILENCE_TIMEOUT_MILLIS) {
             return;
         }
         for (int debounceIndex = 0; debounceIndex < nextCountableSeconds.length; debounceIndex++) {
@@ -135,11 +139,6 @@ final class SeriesRecorder implements HealthSink {
                 }
             }
         }
-    }
-
-    @Override
-    public void addCrash(int robotIndex) {
-        // Peers test takeovers only.
     }
 
     private List<Arm> getArms(int robotIndex) {

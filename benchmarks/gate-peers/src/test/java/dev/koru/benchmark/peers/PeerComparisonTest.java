@@ -24,7 +24,7 @@ class PeerComparisonTest {
                         ScenarioLoader.parse(GOOD_SCENARIO),
                         Map.of("surge", ScenarioLoader.parse(GOOD_SCENARIO + "scripted_nuisance: [{factor: 8}]")),
                         Map.of("0s", Map.of("x10", harmful)),
-                        new TrialRunner(1, 200, 200, () -> {}),
+                        new TrialRunner(1, 200, 10, () -> {}),
                         new TrialRunner(1, 20, 200, () -> {}))
                 .runComparison();
 

@@ -1,0 +1,73 @@
+package dev.koru.simulator.evaluation;
+
+import dev.koru.gate.count.EventCounter;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.simulator.fleet.HealthSink;
+import dev.koru.simulator.scenario.MetricTable;
+import java.util.stream.IntStream;
+
+/** Feeds the gate's event-driven entry point. */
+final class CounterSink implements HealthSink {
+    private final EventCounter counter;
+    private final int[] metricIds;
+
+    CounterSink(EventCounter counter, MetricTable metrics) {
+        this.counter = counter;
+        metricIds = IntStream.range(0, metrics.getCount())
+                .map(index -> GateInputs.getMetricId(metrics, index))
+                .toArray();
+    }
+
+    static long getModelId(boolean onCandidate) {
+        return onCandidate ? GateInputs.CANDIDATE_MODEL_ID : GateInputs.OLD_MODEL_ID;
+    }
+
+    @Override
+    public void advanceTime(long timeMillis) {
+        counter.advanceTime(timeMillis);
+    }
+
+    @Override
+    public void setRobotState(int robotIndex, boolean working, boolean onCandidate) {
+        counter.setRobotState(robotIndex, working, getModelId(onCandidate));
+    }
+
+    @Override
+    public void markSilent(int robotIndex, boolean orderly) {
+        if (orderly) {
+            counter.markOffline(robotIndex);
+        } else {
+            counter.markSilent(robotIndex);
+        }
+    }
+
+    @Override
+    public void addIncident(int robotIndex, int metric, boolean onCandidate, int ageSeconds) {
+        counter.addIncident(robotIndex, metricIds[metric], getModelId(onCandidate), ageSeconds * 1_000L);
+    }
+
+    @Override
+    public void addCrash(int robotIndex, boolean onCandidate) {
+        counter.addCrash(robotIndex, getModelId(onCandidate));
+    }
+
+    @Override
+    public void addRestart(int robotIndex, boolean onCandidate) {
+        counter.addRestart(robotIndex, getModelId(onCandidate));
+    }
+
+    @Override
+    public void addLateWork(int robotIndex, boolean onCandidate, int workingSeconds) {
+        counter.addLateWork(robotIndex, getModelId(onCandidate), workingSeconds);
+    }
+
+    @Override
+    public void addSums(int cohortIndex, int metric, double numerator, double denominator) {
+        counter.addSums(cohortIndex, metricIds[metric], numerator, denominator);
+    }
+
+    @Override
+    public void addWorkingShare(int cohortIndex, double workingSeconds, double reportedSeconds) {
+        counter.addSums(cohortIndex, BuiltInMetrics.WORKING_SHARE, workingSeconds, reportedSeconds);
+    }
+}

@@ -1,0 +1,4 @@
+description: From 100%, the agent and the control process die together every 75 s.
+extends: ../drawn-fleet.yaml
+effects: [{kind: restart, mean_interval: 75s, stage: 4}]
+evaluation: {watch_duration: 48h}

@@ -1,0 +1,30 @@
+description: A good model, with 28 custom metrics besides the four built-in incident metrics.
+metrics:
+  - {name: cycle_time, kind: mean, per_robot_hour: 300}
+  - {name: grasp_time, kind: mean, per_robot_hour: 300, median: 2}
+  - {name: inference_latency, kind: share, per_robot_hour: 3600, median: 0.03}
+  - {name: planning_latency, kind: share, per_robot_hour: 3600, median: 0.1}
+  - {name: totes_moved, kind: completions, per_robot_hour: 60}
+  - {name: scan_failure, kind: failures, per_robot_hour: 2}
+  - {name: collision, per_robot_hour: 0.05}
+  - {name: dropped_item, per_robot_hour: 0.5}
+  - {name: joint_1_fault, per_robot_hour: 0.2}
+  - {name: joint_2_fault, per_robot_hour: 0.2}
+  - {name: joint_3_fault, per_robot_hour: 0.2}
+  - {name: joint_4_fault, per_robot_hour: 0.2}
+  - {name: joint_5_fault, per_robot_hour: 0.2}
+  - {name: joint_6_fault, per_robot_hour: 0.2}
+  - {name: joint_7_fault, per_robot_hour: 0.2}
+  - {name: joint_1_torque, kind: mean, per_robot_hour: 300}
+  - {name: joint_2_torque, kind: mean, per_robot_hour: 300}
+  - {name: joint_3_torque, kind: mean, per_robot_hour: 300}
+  - {name: joint_4_torque, kind: mean, per_robot_hour: 300}
+  - {name: joint_5_torque, kind: mean, per_robot_hour: 300}
+  - {name: joint_6_torque, kind: mean, per_robot_hour: 300}
+  - {name: joint_7_torque, kind: mean, per_robot_hour: 300}
+  - {name: camera_1_latency, kind: share, per_robot_hour: 3600, median: 0.02}
+  - {name: camera_2_latency, kind: share, per_robot_hour: 3600, median: 0.02}
+  - {name: camera_3_latency, kind: share, per_robot_hour: 3600, median: 0.02}
+  - {name: camera_4_latency, kind: share, per_robot_hour: 3600, median: 0.02}
+  - {name: camera_5_latency, kind: share, per_robot_hour: 3600, median: 0.02}
+  - {name: camera_6_latency, kind: share, per_robot_hour: 3600, median: 0.02}

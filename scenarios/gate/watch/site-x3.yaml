@@ -1,0 +1,3 @@
+description: Takeovers x3 at one site, 40 minutes after 100%.
+extends: ../watched.yaml
+effects: [{factor: 3, scope: site, stage: 4, onset: 40m}]
