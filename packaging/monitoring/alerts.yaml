@@ -13,7 +13,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "No controller leads, so nothing can be rolled back automatically. 'koru rollout suspend' still works."
+          summary: "No controller leads, so no decision can be saved. Rollbacks and recalls still reach the robots."
       - alert: KoruControllerNotVoting
         expr: koru_controller_voting == 0
         for: 5m

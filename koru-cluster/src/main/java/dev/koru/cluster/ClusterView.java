@@ -42,7 +42,7 @@ public record ClusterView(
                 update.hasSettings() ? update.getSettings() : settings,
                 update.hasTopology() ? update.getTopology() : topology,
                 updateFleet(update),
-                update.hasAssignments() ? update.getAssignments() : assignments,
+                updateAssignments(update),
                 update.hasRollouts() ? mapKnownPlans(update.getRollouts(), UnaryOperator.identity()) : rollouts,
                 update.hasRevocations() ? update.getRevocations() : revocations);
     }
@@ -52,11 +52,17 @@ public record ClusterView(
         ViewUpdate.Builder update = ViewUpdate.newBuilder().setStamp(next.stamp);
         findChange(next, ClusterView::settings).ifPresent(update::setSettings);
         findChange(next, ClusterView::topology).ifPresent(update::setTopology);
-        findChange(next, ClusterView::assignments).ifPresent(update::setAssignments);
+
         findChange(next, ClusterView::revocations).ifPresent(update::setRevocations);
         if (!hasSameGeneration(next)) {
-            return update.setFleet(next.fleet).setRollouts(next.rollouts).build();
+            return update.setFleet(next.fleet)
+                    .setAssignments(next.assignments)
+                    .setRollouts(next.rollouts)
+                    .build();
         }
+        findChange(next, ClusterView::assignments)
+                .ifPresent(
+                        changed -> update.setAssignmentChange(AssignmentChanges.computeChange(assignments, changed)));
         findChange(next, ClusterView::fleet)
                 .ifPresent(changed -> update.setFleetChange(FleetChanges.computeChange(fleet, changed)));
         findChange(next, ClusterView::rollouts)
@@ -87,6 +93,13 @@ public record ClusterView(
     private <T> Optional<T> findChange(ClusterView next, Function<ClusterView, T> section) {
         return Optional.of(section.apply(next))
                 .filter(value -> !hasSameGeneration(next) || !value.equals(section.apply(this)));
+    }
+
+    private Assignments updateAssignments(ViewUpdate update) {
+        if (update.hasAssignmentChange()) {
+            return AssignmentChanges.applyChange(assignments, update.getAssignmentChange());
+        }
+        return update.hasAssignments() ? update.getAssignments() : assignments;
     }
 
     private FleetTable updateFleet(ViewUpdate update) {

@@ -1,17 +1,21 @@
 package dev.koru.cluster;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.protocol.wire.ResponseChunk;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +114,7 @@ public final class ControllerClient {
                 .setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
         private long lastMessageMillis = eventLoop.getTimeMillis();
         private boolean leader;
+        private ByteString receivedChunks = ByteString.EMPTY;
 
         Replica(NodeAddress address) {
             name = address.name();
@@ -135,6 +140,10 @@ public final class ControllerClient {
         @Override
         public void onMessage(ControllerResponse response) {
             lastMessageMillis = eventLoop.getTimeMillis();
+            if (response.hasChunk()) {
+                addChunk(response.getChunk());
+                return;
+            }
             if (response.hasHeartbeat()) {
                 heartbeat.setEchoedTimeMillis(response.getHeartbeat().getTimeMillis());
             }
@@ -159,6 +168,18 @@ public final class ControllerClient {
                 listener.onConfirmation(response.getConfirmationResponse().getRequestId());
             } else if (response.hasHeartbeat()) {
                 recordRole(response.getHeartbeat().getLeader());
+            }
+        }
+
+        private void addChunk(ResponseChunk chunk) {
+            ByteString content = receivedChunks.concat(chunk.getData());
+            receivedChunks = chunk.getLast() ? ByteString.EMPTY : content;
+            if (chunk.getLast()) {
+                try {
+                    onMessage(ControllerResponse.parseFrom(content));
+                } catch (InvalidProtocolBufferException e) {
+                    throw new UncheckedIOException("the chunks from controller " + name + " are not a response", e);
+                }
             }
         }
 

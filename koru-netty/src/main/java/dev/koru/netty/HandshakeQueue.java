@@ -3,6 +3,8 @@ package dev.koru.netty;
 import dev.koru.runtime.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,6 +35,7 @@ final class HandshakeQueue {
         if (channels.isEmpty()) {
             eventLoop.schedule(BATCH_DELAY, this::startBatch);
         }
+        channel.pipeline().addLast(new ResetHandler());
         channels.add(channel);
     }
 
@@ -41,6 +44,7 @@ final class HandshakeQueue {
         while (startedCount < BATCH_SIZE && !channels.isEmpty()) {
             Channel channel = channels.remove();
             if (isEstablished(channel)) {
+                channel.pipeline().remove(ResetHandler.class);
                 channel.pipeline().addLast(initializerFactory.get());
                 channel.config().setAutoRead(true);
                 startedCount++;
@@ -56,5 +60,13 @@ final class HandshakeQueue {
         return channel.isActive()
                 && (!(channel instanceof EpollSocketChannel socket)
                         || socket.tcpInfo().state() == TCP_ESTABLISHED);
+    }
+
+    /** Closes a waiting socket that its peer has reset. Netty would log a stack trace for each. */
+    private static final class ResetHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
     }
 }

@@ -12,6 +12,18 @@ class ClusterCommandsIT {
     static final ClusterExtension cluster = new ClusterExtension();
 
     @Test
+    void addsAndRemovesASiteCache() {
+        assertThat(cluster.runCommand("cluster settings --site-cache bonn-tote=[fd00::5]:7400", 0)
+                        .output())
+                .contains("[fd00::5]:7400");
+        cluster.runCommand("cluster settings --site-cache bonn-tote=10.1.0.5", ExitCodes.INVALID_INPUT);
+        cluster.runCommand("cluster settings --site-cache nobody=10.1.0.5:7400", ExitCodes.NOT_FOUND);
+        assertThat(cluster.runCommand("cluster settings --site-cache bonn-tote=", 0)
+                        .output())
+                .contains("site_caches: []");
+    }
+
+    @Test
     void changesOneSettingAndNeverOverwritesABackup() {
         assertThat(cluster.runCommand("cluster settings --report-retention-days 45", 0)
                         .output())

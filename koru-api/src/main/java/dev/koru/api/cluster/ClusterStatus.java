@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param respondingNode name of the controller that answered
  * @param leader name of the leader, if one is known
  * @param stamp stamp of the last entry that the responding node applied
+ * @param featureLevel the committed feature level, which rises once every node runs a later release
  * @param warnings conditions that need an operator, each with the command that resolves it
  */
 public record ClusterStatus(
@@ -20,6 +21,7 @@ public record ClusterStatus(
         @Nullable String leader,
         boolean majorityAvailable,
         Stamp stamp,
+        int featureLevel,
         List<NodeStatus> nodes,
         List<PartitionStatus> partitions,
         List<String> warnings) {

@@ -8,6 +8,7 @@ import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Lineages;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.PartitionStatus;
@@ -44,6 +45,7 @@ record ClusterDescriber(
                 local.log().leaderName().orElse(null),
                 local.log().leaderName().isPresent(),
                 Decisions.toApiStamp(local.state().getStamp()),
+                FeatureLevels.getCommittedLevel(local.state().getSettings()),
                 nodes.stream().map(this::describeNode).toList(),
                 partitionIds.stream().map(this::describePartition).toList(),
                 warnings);

@@ -1,6 +1,5 @@
 package dev.koru.controller.service;
 
-import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.gate.GateRunner;
@@ -46,7 +45,7 @@ public final class NodeService {
     private final Map<NodeSession, Contact> subscribers = new LinkedHashMap<>();
     private final String nodeName;
     private final Supplier<String> diskProblem;
-    private ClusterView view = ClusterView.EMPTY;
+    private PublishedView view = PublishedView.EMPTY;
     private CompletableFuture<?> forwarding = CompletableFuture.allOf();
 
     public NodeService(NodeContext context, Replica replica, GateRunner gateRunner, NodeCaller nodes) {
@@ -67,7 +66,7 @@ public final class NodeService {
     }
 
     public void onState(ControllerState state) {
-        view = viewBuilder.buildView(state);
+        view = new PublishedView(viewBuilder.buildView(state));
         subscribers.keySet().forEach(session -> session.publishView(view));
     }
 
@@ -181,7 +180,8 @@ public final class NodeService {
     private boolean supportsCommittedLevel(NodeSession session) {
         int maxLevel =
                 Objects.requireNonNull(subscribers.get(session)).heartbeat.getMaxFeatureLevel();
-        return Math.max(FeatureLevels.MIN_WRITTEN, maxLevel) >= FeatureLevels.getCommittedLevel(view.settings());
+        return Math.max(FeatureLevels.MIN_WRITTEN, maxLevel)
+                >= FeatureLevels.getCommittedLevel(view.getView().settings());
     }
 
     private static void sendConfirmation(NodeSession session, long requestId, boolean confirmed) {

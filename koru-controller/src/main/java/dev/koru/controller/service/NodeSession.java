@@ -4,10 +4,11 @@ import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.RevertOrder;
-import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * One connection from a gateway, an ingest node or another controller. It runs on the connection's event loop, so that
@@ -22,7 +23,11 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
     private final Connection<ControllerResponse> connection;
     private final EventLoop replicaLoop;
     private final NodeService service;
-    private ClusterView latestView = ClusterView.EMPTY;
+
+    /** View updates and confirmations, which must keep their order. */
+    private final Queue<ControllerResponse> orderedResponses = new ArrayDeque<>();
+
+    private PublishedView latestView = PublishedView.EMPTY;
     private ClusterView sentView = ClusterView.EMPTY;
     private int unreadResponseCount;
     private long echoedTimeMillis;
@@ -41,12 +46,10 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
     }
 
     /** Sends {@code view} once the connection is writable, unless a later view replaces it first. */
-    void publishView(ClusterView view) {
+    void publishView(PublishedView view) {
         connection.getEventLoop().execute(() -> {
             latestView = view;
-            if (connection.isWritable()) {
-                sendLatestView();
-            }
+            sendOrderedResponses();
         });
     }
 
@@ -55,9 +58,8 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
         connection.getEventLoop().execute(() -> {
             if (!storedViewSent) {
                 storedViewSent = true;
-                connection.send(ControllerResponse.newBuilder()
-                        .setStoredView(createUpdate(ClusterView.EMPTY, view))
-                        .build());
+                orderedResponses.addAll(new PublishedView(view).createStoredView());
+                sendOrderedResponses();
             }
         });
     }
@@ -75,9 +77,12 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
                 return;
             }
             if (response.getConfirmationResponse().getConfirmed()) {
-                sendLatestView();
+                queueLatestView();
+                orderedResponses.add(response);
+                sendOrderedResponses();
+            } else {
+                connection.send(response);
             }
-            connection.send(response);
         });
     }
 
@@ -94,7 +99,7 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
 
     @Override
     public void onWritable() {
-        sendLatestView();
+        sendOrderedResponses();
     }
 
     @Override
@@ -102,20 +107,18 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
         replicaLoop.execute(() -> service.removeSession(this));
     }
 
-    private void sendLatestView() {
-        if (!latestView.stamp().equals(sentView.stamp())) {
-            ViewUpdate.Builder update = createUpdate(sentView, latestView);
-            sentView = latestView;
-            connection.send(
-                    ControllerResponse.newBuilder().setViewUpdate(update).build());
+    private void sendOrderedResponses() {
+        while (connection.isWritable() && (!orderedResponses.isEmpty() || queueLatestView())) {
+            connection.send(orderedResponses.remove());
         }
     }
 
-    private ViewUpdate.Builder createUpdate(ClusterView previous, ClusterView next) {
-        ViewUpdate.Builder update = previous.computeUpdate(next).toBuilder();
-        if (omitGatePlans && update.hasRollouts()) {
-            update.getRolloutsBuilder().getRolloutsBuilderList().forEach(rollout -> rollout.clearGatePlan());
+    private boolean queueLatestView() {
+        if (latestView.getView().stamp().equals(sentView.stamp())) {
+            return false;
         }
-        return update;
+        orderedResponses.addAll(latestView.getUpdate(sentView, omitGatePlans));
+        sentView = latestView.getView();
+        return true;
     }
 }

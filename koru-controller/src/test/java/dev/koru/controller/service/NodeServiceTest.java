@@ -2,6 +2,8 @@ package dev.koru.controller.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RolloutState;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +103,20 @@ class NodeServiceTest {
         assertThat(rollout.getGatePlan()).isNotEmpty();
         assertThat(views.get(views.size() - 1).rollouts().getRolloutsList())
                 .containsExactly(rollout.toBuilder().clearGatePlan().build());
+    }
+
+    @Test
+    void confirmationFollowsAViewOfManyChunks() {
+        List<InventoryRow> rows = IntStream.range(0, 20_000)
+                .mapToObj(index -> new InventoryRow("r".repeat(100) + index, "large", "rev-0", "pick"))
+                .toList();
+
+        cluster.mutate((api, context) -> api.fleet().importInventory(context, new InventoryImport(rows, false)));
+        long requestId = edge.requestConfirmation();
+        cluster.runSeconds(1);
+
+        assertThat(edge.findConfirmedView(requestId).orElseThrow().fleet().getRobotNamesCount())
+                .isEqualTo(20_400);
     }
 
     @Test
