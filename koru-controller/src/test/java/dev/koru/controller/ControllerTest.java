@@ -4,7 +4,6 @@ import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.koru.api.ActionRequest;
 import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.ErrorCode;
@@ -13,6 +12,8 @@ import dev.koru.api.access.AuditQuery;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.fleet.Selector;
+import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.RolloutState;
@@ -91,7 +92,7 @@ class ControllerTest {
         cluster.startRelease();
         byte[] backup = cluster.call(api -> api.cluster().createBackup());
         cluster.await(cluster.requestRollback(cluster.awaitLeader()));
-        cluster.mutate((api, context) -> api.models().recallModel(context, "v1", new ActionRequest(null)));
+        cluster.mutate((api, context) -> api.models().recallModel(context, "v1", new RecallRequest(null, true)));
         cluster.awaitView();
         ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
 
@@ -129,7 +130,8 @@ class ControllerTest {
         assertFails(
                 ErrorCode.CONFLICT,
                 "has revoked this one",
-                () -> cluster.mutate((api, context) -> api.models().setBaseline(context, "v2", Selector.ALL)));
+                () -> cluster.mutate((api, context) ->
+                        api.models().setBaseline(context, "v2", BaselineRequest.of(Selector.ALL, false))));
     }
 
     private void restoreOnFirstNode(byte[] backup) throws IOException {
@@ -150,7 +152,8 @@ class ControllerTest {
         Controller.restore(
                 cluster.getMachine("c1").getDisk().getRoot(), "c1", new ByteArrayInputStream(backup), RECOVERY_TIME);
         ControllerCluster.NAMES.forEach(cluster::startController);
-        cluster.mutate((api, context) -> api.models().setBaseline(context, "v1", Selector.ALL));
+        cluster.mutate(
+                (api, context) -> api.models().setBaseline(context, "v1", BaselineRequest.of(Selector.ALL, false)));
         cluster.runSeconds(20);
 
         assertThat(cluster.call(api -> api.cluster().getStatus()).warnings())
@@ -174,7 +177,8 @@ class ControllerTest {
         assertThat(cluster.call(api -> api.cluster().getStatus()).warnings())
                 .anyMatch(warning -> warning.contains("koru model baseline"));
 
-        cluster.mutate((api, context) -> api.models().setBaseline(context, "v1", Selector.ALL));
+        cluster.mutate(
+                (api, context) -> api.models().setBaseline(context, "v1", BaselineRequest.of(Selector.ALL, false)));
         assertThat(cluster.awaitView().assignments().getStatesList())
                 .extracting(desired -> desired.getKnownGood().getName())
                 .containsOnly("v1");

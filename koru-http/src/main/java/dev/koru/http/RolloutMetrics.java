@@ -2,7 +2,6 @@ package dev.koru.http;
 
 import dev.koru.api.ControllerApi;
 import dev.koru.api.rollout.RolloutProgress;
-import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -22,11 +21,12 @@ import org.slf4j.LoggerFactory;
 final class RolloutMetrics {
     private static final Logger LOGGER = LoggerFactory.getLogger(RolloutMetrics.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
-    /** Bounds the number of time series. Active rollouts are always published. */
-    private static final int RECENT_ROLLOUT_COUNT = 10;
 
     private final ControllerApi controller;
     private final PrometheusMeterRegistry registry;
+    /** By rollout id, the revision at which every robot had confirmed its rollbacks. That is final, so it is not read again. */
+    private final Map<String, Long> confirmedRevisions = new HashMap<>();
+
     private final Map<String, MultiGauge> gauges = new HashMap<>();
     private final Map<String, List<MultiGauge.Row<?>>> rows = new HashMap<>();
 
@@ -46,25 +46,27 @@ final class RolloutMetrics {
     }
 
     private void addRollouts(List<RolloutStatus> rollouts) {
-        Map<Tags, CompletableFuture<RolloutProgress>> progressReads = new HashMap<>();
-        for (int index = 0; index < rollouts.size(); index++) {
-            RolloutStatus rollout = rollouts.get(index);
-            Tags tags = Tags.of("rollout", rollout.name());
+        Map<RolloutStatus, CompletableFuture<RolloutProgress>> progressReads = new HashMap<>();
+        for (RolloutStatus rollout : rollouts) {
             if (rollout.state().isActive()) {
-                addActiveRollout(rollout, tags);
+                addActiveRollout(rollout, Tags.of("rollout", rollout.name()));
             }
             if (rollout.state().isActive()
-                    || (rollout.state() == RolloutState.ROLLED_BACK
-                            && index >= rollouts.size() - RECENT_ROLLOUT_COUNT)) {
+                    || (rollout.rolledBackCohortCount() > 0
+                            && confirmedRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision())) {
                 progressReads.put(
-                        tags,
+                        rollout,
                         controller
                                 .rollouts()
                                 .getProgress(rollout.id())
                                 .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
             }
         }
-        progressReads.forEach((tags, read) -> readValue(read).ifPresent(progress -> {
+        progressReads.forEach((rollout, read) -> readValue(read).ifPresent(progress -> {
+            if (progress.countPendingReverts() == 0) {
+                confirmedRevisions.put(rollout.id(), rollout.revision());
+            }
+            Tags tags = Tags.of("rollout", rollout.name());
             addValue("koru.rollout.desired.robots", tags, progress.desiredCandidateCount());
             addValue("koru.rollout.observed.robots", tags, progress.observedCandidateCount());
             addValue("koru.rollout.unreverted.robots", tags, progress.countPendingReverts());

@@ -4,7 +4,6 @@ import dev.koru.api.ActionRequest;
 import dev.koru.api.MutationContext;
 import dev.koru.api.PageQuery;
 import dev.koru.api.fleet.ModelChange;
-import dev.koru.api.fleet.Selector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,13 +31,4 @@ public interface ModelApi {
 
     /** Revokes a model, given by name or digest, and returns every cohort that runs it to its previous model. */
     CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, RecallRequest request);
-
-    default CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, Selector selector) {
-        return setBaseline(context, model, BaselineRequest.of(selector, false));
-    }
-
-    /** Recalls a model even if that stops robots. */
-    default CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, ActionRequest request) {
-        return recallModel(context, model, new RecallRequest(request.reason(), true));
-    }
 }

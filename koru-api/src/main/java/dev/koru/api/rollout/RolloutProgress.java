@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param observedCandidateCount robots that last reported the candidate
  * @param unrevertedCount robots of rolled-back cohorts that have not confirmed the rollback
  * @param expiredLeaseCount the unreverted robots that hold no lease: they have never connected, or the model was never promoted and they have been silent for longer than a lease
- * @param divergentRobots at most {@link #MAX_LISTED_ROBOTS} robots: the unreverted ones, then those that lack the candidate
+ * @param divergentRobots at most {@link #MAX_LISTED_ROBOTS} robots: the unreverted ones first, and those that lack the candidate last
+ * @param missingCandidateCount robots that should run the candidate and have not reported it
+ * @param remainingCount robots within the reach of a rollback that keep the model however long one waits: another decision assigns it, or they were retired while they ran it without a lease
+ * @param outOfServiceCount connected robots of rolled-back cohorts that have no model to run
+ * @param revokedCount robots that were revoked before they confirmed the rollback; no other count of a rollback includes them
  */
 public record RolloutProgress(
         int robotCount,
@@ -19,7 +23,11 @@ public record RolloutProgress(
         int unreachableCount,
         int unrevertedCount,
         int expiredLeaseCount,
-        List<DivergentRobot> divergentRobots) {
+        List<DivergentRobot> divergentRobots,
+        int missingCandidateCount,
+        int remainingCount,
+        int outOfServiceCount,
+        int revokedCount) {
     public static final int MAX_LISTED_ROBOTS = 1000;
 
     /** Returns the number of robots that may still run the model although their cohort was rolled back. */
@@ -31,7 +39,7 @@ public record RolloutProgress(
      * A robot that has not confirmed its desired model.
      *
      * @param observedModel digest or digest prefix; absent if the robot has never reported
-     * @param condition {@code offline}, or what the agent last reported, such as {@code downloading} or {@code missing_grants}
+     * @param condition {@code offline}, {@code retired}, {@code revoked}, {@code duplicate_id}, {@code assigned_by_other_decision}, or what the agent last reported, such as {@code downloading} or {@code missing_grants}
      */
     public record DivergentRobot(
             String robotId,

@@ -10,6 +10,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -121,5 +123,15 @@ class InventoryCsvTest {
 
     private static List<InventoryRow> readInventory(byte[] content) throws IOException {
         return InventoryCsv.read(new ByteArrayInputStream(content));
+    }
+
+    @Test
+    void extraColumnsBecomeLabelsUnlessTheyDescribeSingleRobots() throws IOException {
+        String csv = IntStream.range(0, 9)
+                .mapToObj(index -> "r%d,bonn,rev-a,pick,SN%1$d,%s\n".formatted(index, index == 0 ? "night" : "day"))
+                .collect(Collectors.joining("", "robot_id,site,hardware_revision,task,serial,Shift\n", ""));
+        assertThat(InventoryCsv.read(new ByteArrayInputStream(csv.getBytes(StandardCharsets.UTF_8))))
+                .extracting(InventoryRow::labels)
+                .containsOnly(List.of("shift=day", "shift=night"));
     }
 }

@@ -16,10 +16,12 @@ public final class ExitCodes {
     public static final int UNAVAILABLE = 6;
 
     public static final int OUTCOME_UNKNOWN = 7;
-    /** The awaited rollout was rolled back. */
+    /** The awaited rollout was rolled back or cancelled. */
     public static final int ROLLED_BACK = 8;
 
     public static final int WAIT_TIMEOUT = 9;
+    /** The rollback is saved, but some robots keep the model or have none to run. */
+    public static final int REVERT_INCOMPLETE = 10;
 
     private ExitCodes() {}
 

@@ -2,6 +2,7 @@ package dev.koru.cli.rollout;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.UnsavedRevert;
@@ -27,7 +28,10 @@ final class RollbackCommand extends DecisionCommand {
                 () -> client.rollouts().rollBack(rollout, new RollbackRequest(cohortIds, reason.getText()));
         if (!wait.isEnabled()) {
             UnsavedRevert.sendRequest(request, unsaved -> output.printResult(unsaved, UnsavedRevert::message))
-                    .ifPresent(status -> output.printResult(status, RolloutText::formatStatus));
+                    .ifPresent(status -> {
+                        output.printResult(status, RolloutText::formatStatus);
+                        checkCoverage(status);
+                    });
             return;
         }
         Optional<RolloutStatus> saved;
@@ -38,5 +42,16 @@ final class RollbackCommand extends DecisionCommand {
                 saved.isEmpty()
                         ? ExitCodes.WAIT_TIMEOUT
                         : wait.reportRollout(client, saved.get(), RolloutWatcher.Goal.REVERTED, output));
+        saved.ifPresent(this::checkCoverage);
+    }
+
+    /** A rollback omits the cohorts that it would leave without a model. */
+    private void checkCoverage(RolloutStatus status) {
+        if (cohortIds.isEmpty() && status.state() != RolloutState.ROLLED_BACK) {
+            output.printProgress(
+                    "error: cohorts without a fallback keep model %1$s. Roll out another model, or stop them with: koru model recall %1$s --confirm"
+                            .formatted(status.modelName()));
+            setExitCode(ExitCodes.REVERT_INCOMPLETE);
+        }
     }
 }

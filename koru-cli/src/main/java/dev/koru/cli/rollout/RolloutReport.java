@@ -31,4 +31,8 @@ record RolloutReport(
     boolean hasNoPendingReverts() {
         return progress != null && progress.countPendingReverts() == 0;
     }
+
+    boolean isRevertComplete() {
+        return progress != null && progress.remainingCount() == 0 && progress.outOfServiceCount() == 0;
+    }
 }

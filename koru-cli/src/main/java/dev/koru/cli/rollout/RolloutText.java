@@ -1,11 +1,13 @@
 package dev.koru.cli.rollout;
 
 import dev.koru.api.rollout.RolloutProgress;
+import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.TextFormats;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,30 @@ final class RolloutText {
         return text.toString();
     }
 
+    /** Lists the robots for which the outcome of an awaited rollout does not hold. */
+    static List<String> listWarnings(RolloutReport report) {
+        RolloutProgress progress = report.progress();
+        if (progress == null) {
+            return List.of("robot reports are unavailable, so it is unknown which robots run the model");
+        }
+        String model = report.status().modelName();
+        boolean promoted = report.status().state() == RolloutState.PROMOTED;
+        return Stream.of(
+                        Map.entry(
+                                progress.remainingCount(),
+                                "keep " + model + ". If another decision assigns it, run 'koru model recall " + model
+                                        + "'. Import retired robots again, or revoke them"),
+                        Map.entry(
+                                progress.outOfServiceCount(), "are out of service, because they have no model to run"),
+                        Map.entry(progress.revokedCount(), "were revoked before they confirmed the rollback"),
+                        Map.entry(
+                                promoted ? progress.missingCandidateCount() : 0,
+                                "have not switched to " + model + " yet"))
+                .filter(warning -> warning.getKey() > 0)
+                .map(warning -> warning.getKey() + " robots " + warning.getValue())
+                .toList();
+    }
+
     static String formatProgressLine(RolloutReport report) {
         RolloutStatus status = report.status();
         return ProgressBar.formatBar(status.canaryCohortCount(), status.targetCohortCount()) + " stage "
@@ -91,7 +117,10 @@ final class RolloutText {
                         + (progress.expiredLeaseCount() == 0
                                 ? ""
                                 : " (" + progress.expiredLeaseCount() + " offline without a lease)")
-                        + ", " + progress.unreachableCount() + " unreachable";
+                        + formatCount(progress.missingCandidateCount(), "without it yet")
+                        + formatCount(progress.remainingCount(), "keeping it")
+                        + formatCount(progress.outOfServiceCount(), "out of service") + ", "
+                        + progress.unreachableCount() + " unreachable";
     }
 
     private static String formatRobot(RolloutProgress.DivergentRobot robot) {

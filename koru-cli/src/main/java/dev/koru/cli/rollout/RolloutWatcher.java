@@ -64,9 +64,11 @@ final class RolloutWatcher {
             printTimeout(output);
             return ExitCodes.WAIT_TIMEOUT;
         }
-        return (goal == Goal.REVERTED || report.status().state() == RolloutState.PROMOTED)
-                ? ExitCodes.SUCCESS
-                : ExitCodes.ROLLED_BACK;
+        RolloutText.listWarnings(report).forEach(warning -> output.printProgress("warning: " + warning));
+        if (goal == Goal.REVERTED) {
+            return report.isRevertComplete() ? ExitCodes.SUCCESS : ExitCodes.REVERT_INCOMPLETE;
+        }
+        return report.status().state() == RolloutState.PROMOTED ? ExitCodes.SUCCESS : ExitCodes.ROLLED_BACK;
     }
 
     /** Returns false if the timeout passes before the controllers have a majority. */

@@ -31,7 +31,7 @@ final class StartCommand extends ApiCommand {
     }
 
     private RolloutStatus startOrReattach(KoruClient client, RolloutSpec spec) {
-        if ((wait.enabled || wait.watcher.hasTimeout()) && isStarted(client, spec)) {
+        if (wait.isEnabled() && isStarted(client, spec)) {
             output.printProgress("Rollout " + spec.name() + " was already started with this spec; following it.");
             return client.rollouts().getRolloutStatus(spec.name());
         }

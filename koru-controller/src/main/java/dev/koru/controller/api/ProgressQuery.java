@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.api.json.Json;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
@@ -8,19 +7,17 @@ import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.Withdrawal;
 import dev.koru.protocol.ModelDigests;
-import dev.koru.protocol.wire.Assignments;
-import dev.koru.protocol.wire.FleetTable;
-import dev.koru.protocol.wire.IngestRequest;
-import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import java.util.BitSet;
-import java.util.HexFormat;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -29,65 +26,69 @@ final class ProgressQuery {
     /** Bounds the number of robots that are fetched in order to name those that lack the candidate. */
     private static final int MAX_INSPECTED_ROBOTS = 20_000;
 
-    /** Covers the age of a robot's last frame at its last grant, and the revert after the lease. */
-    private static final long LEASE_MARGIN_MILLIS = 30_000;
-
-    private final PartitionCaller partitions;
+    private final RobotStatusReader reader;
     private final ControllerState state;
-    private final Assignments assignments;
     private final long candidateModelId;
     private final BitSet reachedCohorts;
-    private final BitSet candidateCohorts = new BitSet();
-    private final List<Withdrawal> withdrawals;
+    private final BitSet candidateCohorts;
+    private final RevertCheck revertCheck;
 
     ProgressQuery(PartitionCaller partitions, ControllerState state, RolloutRecord rollout) {
-        this.partitions = partitions;
         this.state = state;
-        assignments = DesiredStates.buildAssignments(state);
-        String digest = rollout.getModel().getDigest();
-        candidateModelId = ModelDigests.toModelId(digest);
-        withdrawals = Withdrawal.listWithdrawals(state, rollout);
-        reachedCohorts = Rollouts.getExposedCohorts(rollout);
-        withdrawals.forEach(withdrawal -> reachedCohorts.or(withdrawal.cohortIds()));
-        reachedCohorts.stream()
-                .filter(cohortId -> getDesiredDigest(cohortId).equals(digest))
-                .forEach(candidateCohorts::set);
+        reader = new RobotStatusReader(partitions, state, DesiredStates.buildAssignments(state));
+        revertCheck = new RevertCheck(reader, rollout);
+        candidateModelId = ModelDigests.toModelId(rollout.getModel().getDigest());
+        reachedCohorts = Cohorts.unite(
+                Rollouts.getExposedCohorts(rollout),
+                Lineages.findPromotedCohorts(state.getLineages(), rollout.getId()));
+        Withdrawal.listWithdrawals(state, rollout).forEach(withdrawal -> reachedCohorts.or(withdrawal.cohortIds()));
+        candidateCohorts =
+                reader.selectCohorts(reachedCohorts, rollout.getModel().getDigest());
     }
 
     /** The counts are exact. {@code observed} can be a second old, and only selects the cohorts to inspect. */
     CompletableFuture<RolloutProgress> fetchProgress(List<ObservedModels> observed) {
-        var running = queryRobots(reachedCohorts, RobotStatusQuery.newBuilder().setRunningModelId(candidateModelId));
-        var unreachable =
-                queryRobots(reachedCohorts, RobotStatusQuery.newBuilder().setConnected(false));
-        var unreverted =
-                queryUnrevertedRobots(RobotStatusQuery.newBuilder().setLimit(RolloutProgress.MAX_LISTED_ROBOTS));
-        var expired = queryUnrevertedRobots(RobotStatusQuery.newBuilder()
-                .setConnected(false)
-                .setMinLastSeenAgeMillis(
-                        withdrawals.stream().allMatch(Withdrawal::leased)
-                                ? state.getSettings().getLeaseMillis() + LEASE_MARGIN_MILLIS
-                                : Long.MAX_VALUE));
-        var inspected = queryRobots(
+        var desired = reader.queryCohorts(
+                candidateCohorts, RobotStatusQuery.newBuilder().setRunningModelId(candidateModelId));
+        var undesired = reader.queryCohorts(
+                Cohorts.subtract(reachedCohorts, candidateCohorts),
+                RobotStatusQuery.newBuilder().setRunningModelId(candidateModelId));
+        var unreachable = reader.queryCohorts(
+                reachedCohorts, RobotStatusQuery.newBuilder().setConnected(false));
+        var inspected = reader.queryCohorts(
                 selectIncompleteCohorts(observed), RobotStatusQuery.newBuilder().setLimit(MAX_INSPECTED_ROBOTS));
-        return CompletableFuture.allOf(running, unreachable, unreverted, expired, inspected)
-                .thenApply(finished -> new RolloutProgress(
-                        Cohorts.countRobots(state.getInventory(), reachedCohorts),
-                        Cohorts.countRobots(state.getInventory(), candidateCohorts),
-                        running.join().getMatchCount(),
-                        unreachable.join().getMatchCount(),
-                        unreverted.join().getMatchCount(),
-                        expired.join().getMatchCount(),
-                        listDivergentRobots(unreverted.join(), inspected.join())));
+        int desiredCount = Cohorts.countRobots(state.getInventory(), candidateCohorts);
+        return CompletableFuture.allOf(desired, undesired, unreachable, inspected)
+                .thenCombine(
+                        revertCheck.fetchResult(),
+                        (finished, reverts) -> new RolloutProgress(
+                                Cohorts.countRobots(state.getInventory(), reachedCohorts),
+                                desiredCount,
+                                desired.join().getMatchCount()
+                                        + undesired.join().getMatchCount(),
+                                unreachable.join().getMatchCount(),
+                                reverts.unreverted().count(),
+                                Math.min(
+                                        reverts.expiredLeaseCount(),
+                                        reverts.unreverted().count()),
+                                listDivergentRobots(reverts, inspected.join()),
+                                Math.max(0, desiredCount - desired.join().getMatchCount()),
+                                reverts.remaining().count(),
+                                reverts.outOfService().count(),
+                                reverts.revoked().count()));
     }
 
     private List<RolloutProgress.DivergentRobot> listDivergentRobots(
-            RobotStatusPage unreverted, RobotStatusPage inspected) {
+            RevertCheck.Result reverts, RobotStatusPage inspected) {
+        Set<String> listedNames = new HashSet<>();
         return Stream.concat(
-                        unreverted.getRobotsList().stream(),
+                        Stream.of(reverts.unreverted(), reverts.outOfService(), reverts.remaining(), reverts.revoked())
+                                .flatMap(robots -> robots.listed().stream()),
                         inspected.getRobotsList().stream()
-                                .filter(robot -> robot.getStatus().getRunningModelId() != candidateModelId))
+                                .filter(robot -> robot.getStatus().getRunningModelId() != candidateModelId)
+                                .map(reader::describeRobot))
+                .filter(robot -> listedNames.add(robot.robotId()))
                 .limit(RolloutProgress.MAX_LISTED_ROBOTS)
-                .map(this::describeRobot)
                 .toList();
     }
 
@@ -109,60 +110,5 @@ final class ProgressQuery {
             robotCount += inventory.getCohortRobotCounts(cohortId);
         }
         return selected;
-    }
-
-    /** Omits the cohorts to which a retry has assigned the model again. */
-    private CompletableFuture<RobotStatusPage> queryUnrevertedRobots(RobotStatusQuery.Builder query) {
-        BitSet allCohorts = new BitSet();
-        for (Withdrawal withdrawal : withdrawals) {
-            allCohorts.or(withdrawal.cohortIds());
-            query.addUnconfirmedRollbacksBuilder()
-                    .addAllCohortIds(Cohorts.toList(withdrawal.cohortIds()))
-                    .setStamp(withdrawal.stamp())
-                    .setModelId(candidateModelId);
-        }
-        allCohorts.andNot(candidateCohorts);
-        return queryRobots(allCohorts, query);
-    }
-
-    private CompletableFuture<RobotStatusPage> queryRobots(BitSet cohortIds, RobotStatusQuery.Builder query) {
-        // An empty filter would select every cohort.
-        if (cohortIds.isEmpty()) {
-            return CompletableFuture.completedFuture(RobotStatusPage.getDefaultInstance());
-        }
-        query.addAllCohortIds(Cohorts.toList(cohortIds));
-        return partitions
-                .sendToAll(state, IngestRequest.newBuilder().setRobotStatusQuery(query))
-                .thenApply(responses -> {
-                    RobotStatusPage.Builder merged = RobotStatusPage.newBuilder();
-                    for (IngestResponse response : responses) {
-                        RobotStatusPage page = response.getRobotStatusPage();
-                        merged.addAllRobots(page.getRobotsList())
-                                .setMatchCount(merged.getMatchCount() + page.getMatchCount());
-                    }
-                    return merged.build();
-                });
-    }
-
-    private RolloutProgress.DivergentRobot describeRobot(RobotStatusPage.Robot robot) {
-        FleetTable table = state.getInventory().getTable();
-        return new RolloutProgress.DivergentRobot(
-                // The partition may have applied an import that is newer than the state.
-                robot.getRobotId() < table.getRobotNamesCount()
-                        ? table.getRobotNames(robot.getRobotId())
-                        : "#" + robot.getRobotId(),
-                Cohorts.getSite(table, robot.getCohortId()).getName(),
-                robot.getCohortId(),
-                getDesiredDigest(robot.getCohortId()),
-                robot.hasStatus() ? HexFormat.of().toHexDigits(robot.getStatus().getRunningModelId()) : null,
-                robot.hasLastSeenAgeMillis() ? robot.getLastSeenAgeMillis() : null,
-                robot.getConnected()
-                        ? Json.formatEnum(robot.getStatus().getCondition()).replace("condition_", "")
-                        : "offline");
-    }
-
-    private String getDesiredDigest(int cohortId) {
-        return DesiredStates.findDesiredDigest(DesiredStates.getState(assignments, cohortId))
-                .orElse("");
     }
 }

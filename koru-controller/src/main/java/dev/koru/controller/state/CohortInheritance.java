@@ -137,27 +137,24 @@ final class CohortInheritance {
                 .or(() -> findMajority(arrivals.keySet(), arrivalCount, robotCount));
     }
 
-    /** Finds the known-good model of over half of {@code robotCount} robots, and returns its most common lineage. */
+    /** Finds the known-good model of over half of {@code robotCount} robots, and returns the lineage of its largest cohort. */
     private Optional<Lineage> findMajority(Collection<Integer> cohortIds, IntUnaryOperator weights, int robotCount) {
         Map<String, Map<Integer, Integer>> weightsByModel = new HashMap<>();
         for (int cohortId : cohortIds) {
             Lineages.findKnownGood(Lineages.getLineage(lineages, cohortId))
                     .ifPresent(promotion -> weightsByModel
                             .computeIfAbsent(promotion.getDigest(), absent -> new LinkedHashMap<>())
-                            .merge(
-                                    lineages.getCohortLineageIndexes(cohortId),
-                                    weights.applyAsInt(cohortId),
-                                    Integer::sum));
+                            .put(cohortId, weights.applyAsInt(cohortId)));
         }
         return weightsByModel.values().stream()
-                .filter(byLineage -> 2L
-                                * byLineage.values().stream()
+                .filter(byCohort -> 2L
+                                * byCohort.values().stream()
                                         .mapToInt(Integer::intValue)
                                         .sum()
                         > robotCount)
                 .flatMap(byLineage -> byLineage.entrySet().stream())
                 .max(Map.Entry.comparingByValue())
-                .map(entry -> lineages.getLineages(entry.getKey()));
+                .map(entry -> Lineages.getLineage(lineages, entry.getKey()));
     }
 
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */
@@ -196,12 +193,14 @@ final class CohortInheritance {
 
     /** A cohort that was empty keeps its revocations, and never inherits a model among them. */
     private static Lineage mergeRevocations(Lineage template, Lineage own) {
-        if (template.equals(own) || own.getRevokedDigestsList().contains(getKnownGoodDigest(template))) {
+        if (own.getRevokedDigestsList().contains(getKnownGoodDigest(template))) {
             return own;
         }
         Lineage merged = template;
         for (String digest : own.getRevokedDigestsList()) {
-            merged = Lineages.revokeModel(merged, digest);
+            merged = Lineages.hasModel(own, digest)
+                    ? Lineages.addRevocation(merged, digest)
+                    : Lineages.revokeModel(merged, digest);
         }
         return merged;
     }

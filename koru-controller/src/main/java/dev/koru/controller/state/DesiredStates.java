@@ -68,6 +68,16 @@ public final class DesiredStates {
         return assignments.getStates(assignments.getCohortStateIndexes(cohortId));
     }
 
+    /** Returns the cohorts to which a standing decision assigns the model, including those that a probe has in its old arm. */
+    public static BitSet findAssignedCohorts(ControllerStateOrBuilder state, String digest) {
+        BitSet cohortIds = Lineages.findCohorts(state.getLineages(), lineage -> Lineages.isKnownGood(lineage, digest));
+        Rollouts.listActive(state).stream()
+                .filter(rollout -> Rollouts.hasModel(rollout, digest))
+                .forEach(rollout -> cohortIds.or(
+                        Cohorts.unite(Rollouts.getCanaryCohorts(rollout), Rollouts.getCohortsWithArms(rollout))));
+        return cohortIds;
+    }
+
     /** Returns the digest of the model that should run, or empty if the robots keep the model that they have. */
     public static Optional<String> findDesiredDigest(DesiredState desired) {
         return Optional.of(getDesiredModel(desired).getDigest()).filter(digest -> !digest.isEmpty());
@@ -143,6 +153,10 @@ public final class DesiredStates {
             return;
         }
         if (participation.arm == Arm.NEW) {
+            if (desired.hasCandidate()) {
+                // The cohort returns to the probed model if its old one is revoked, so the robots must keep it.
+                desired.setPrefetch(desired.getCandidate());
+            }
             desired.setCandidate(rollout.getModel())
                     .setRolloutId(rollout.getId())
                     .setFrozen(participation.frozen);

@@ -31,6 +31,7 @@ final class InventoryControl {
         applyFragments(state, commit);
         CohortInheritance.assignLineages(state, previous);
         recordDepartures(state, previous.getTable());
+        RolloutReconciler.reconcileRollouts(transaction);
         if (previous.getTable().getRobotNamesCount() > 0) {
             transaction.requireConfirmation(
                     "the import", new ImportImpact(transaction.getPreviousState(), state).listConsequences());

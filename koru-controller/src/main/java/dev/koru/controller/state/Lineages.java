@@ -68,7 +68,7 @@ public final class Lineages {
     }
 
     /** Returns the cohorts that have the promotion of {@code rolloutId}, including later cohorts that inherited it. */
-    static BitSet findPromotedCohorts(LineageTable table, long rolloutId) {
+    public static BitSet findPromotedCohorts(LineageTable table, long rolloutId) {
         return findCohorts(
                 table,
                 lineage -> lineage.getPromotionsList().stream()

@@ -3,6 +3,7 @@ package dev.koru.controller.state;
 import dev.koru.api.ApiException;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
 import java.util.Optional;
@@ -73,8 +74,17 @@ public final class StartValidator {
         return Rollouts.findLatest(state, digest)
                 .filter(latest -> latest.getState() == RolloutRecord.State.ROLLED_BACK)
                 .or(() -> state.getRolloutsList().stream()
-                        .filter(rollout -> Rollouts.hasModel(rollout, digest)
-                                && Rollouts.getTargetCohorts(rollout).intersects(revokedTargets))
+                        .filter(rollout ->
+                                Rollouts.hasModel(rollout, digest) && mayHaveRevoked(state, rollout, revokedTargets))
                         .reduce((earlier, later) -> later));
+    }
+
+    /** Level 1 overlooked the cohorts that had inherited a promotion or a revocation. */
+    private static boolean mayHaveRevoked(ControllerStateOrBuilder state, RolloutRecord rollout, BitSet cohortIds) {
+        return FeatureLevels.getCommittedLevel(state.getSettings()) == FeatureLevels.FIRST
+                ? Rollouts.getTargetCohorts(rollout).intersects(cohortIds)
+                : !cohortIds.isEmpty()
+                        && (rollout.getState() == RolloutRecord.State.ROLLED_BACK
+                                || rollout.getRolledBackCohortIdsCount() > 0);
     }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * A decision that took a rollout's model from cohorts that had received it.
@@ -23,10 +24,7 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
 
     /** Returns the withdrawals of {@code rollout}, oldest first. */
     public static List<Withdrawal> listWithdrawals(ControllerState state, RolloutRecord rollout) {
-        List<DecisionRecord> decisions = state.getDecisionsList().stream()
-                .filter(decision ->
-                        state.getRollouts(decision.getRolloutIndex()).getId() == rollout.getId())
-                .toList();
+        List<DecisionRecord> decisions = listDecisions(state, rollout);
         List<Withdrawal> withdrawals = new ArrayList<>();
         BitSet assignedCohorts = new BitSet();
         boolean leased = true;
@@ -35,21 +33,30 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
             // A recovery may have lost a promotion.
             leased &= decision.getStamp().getGeneration()
                     == decisions.get(0).getStamp().getGeneration();
-            switch (decision.getKind()) {
-                case START, ADVANCE, DRAW -> assignedCohorts.or(cohortIds);
-                case PROMOTE -> {
-                    leased = false;
-                    // Any cohort of a later import can inherit the promotion.
-                    assignedCohorts.set(0, state.getInventory().getTable().getCohortsCount());
-                }
-                default -> {
-                    if (KINDS.contains(decision.getKind())) {
-                        cohortIds.and(assignedCohorts);
-                        withdrawals.add(new Withdrawal(decision.getStamp(), cohortIds, leased));
-                    }
-                }
+            leased &= decision.getKind() != DecisionRecord.Kind.PROMOTE;
+            assignedCohorts.or(getAssignedCohorts(state, decision));
+            if (KINDS.contains(decision.getKind())) {
+                withdrawals.add(
+                        new Withdrawal(decision.getStamp(), Cohorts.intersect(cohortIds, assignedCohorts), leased));
             }
         }
         return withdrawals;
+    }
+
+    static List<DecisionRecord> listDecisions(ControllerState state, RolloutRecord rollout) {
+        return state.getDecisionsList().stream()
+                .filter(decision ->
+                        state.getRollouts(decision.getRolloutIndex()).getId() == rollout.getId())
+                .toList();
+    }
+
+    /** Returns the cohorts that may receive the model through {@code decision}. Any cohort can inherit a promotion. */
+    static BitSet getAssignedCohorts(ControllerState state, DecisionRecord decision) {
+        return switch (decision.getKind()) {
+            case START, ADVANCE, DRAW -> Cohorts.toSet(decision.getCohortIdsList());
+            case PROMOTE ->
+                Cohorts.toSet(IntStream.range(0, state.getInventory().getTable().getCohortsCount()));
+            default -> new BitSet();
+        };
     }
 }

@@ -1,10 +1,10 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.api.ActionRequest;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.Selector;
+import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RollbackRequest;
@@ -40,7 +40,7 @@ final class VirtualOperator {
     private final RolloutSuspender suspender;
     private final List<History.ProgressRead> progressReads = new ArrayList<>();
     private final Map<String, Long> revocationMillis = new HashMap<>();
-    private final Set<String> movedRobots = new HashSet<>();
+
     private int modelCount;
     private int remainingNodeChanges;
 
@@ -69,14 +69,13 @@ final class VirtualOperator {
             suspender.suspend(cluster.listGatewayAddresses(), new VirtualModel(modelCount).getName(), REASON);
         } else if (choice == 1) {
             InventoryImport move = fleet.drawMove();
-            move.robots().forEach(row -> movedRobots.add(row.robotId()));
 
             client.mutate((api, context) -> api.fleet().importInventory(context, move));
         } else if (choice == 2 && remainingNodeChanges-- > 0) {
             changeNodes();
         } else if (choice == 3 && modelCount > 1) {
             String model = new VirtualModel(modelCount - simulation.getRandom().nextInt(2)).getName();
-            client.mutate((api, context) -> api.models().recallModel(context, model, new ActionRequest(REASON)));
+            client.mutate((api, context) -> api.models().recallModel(context, model, new RecallRequest(REASON, true)));
         } else {
             findActiveRollout()
                     .ifPresentOrElse(
@@ -139,9 +138,8 @@ final class VirtualOperator {
                         api.rollouts().rollBack(context, rollout.name(), new RollbackRequest(List.of(), REASON)));
     }
 
-    /** The progress covers the current robots of the rollout's cohorts, so it says nothing about one that was moved. */
     private void readProgress(String rolloutId) {
-        Set<String> unconfirmedRobots = new HashSet<>(movedRobots);
+        Set<String> unconfirmedRobots = new HashSet<>();
         client.call(api -> api.rollouts().getProgress(rolloutId))
                 .divergentRobots()
                 .forEach(robot -> unconfirmedRobots.add(robot.robotId()));

@@ -1,0 +1,55 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Departures;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.Stamp;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A robot that an import took out of a cohort after the cohort had received a model that is now withdrawn from it.
+ *
+ * @param formerCohortId the cohort that it left
+ * @param stamp the robot may have the model until it confirms a directive with this stamp
+ */
+public record DepartedRobot(int robotId, int formerCohortId, Stamp stamp) {
+    /** Returns the robots by id. {@code withdrawals} are those of {@code rollout}. */
+    public static Map<Integer, DepartedRobot> findRobots(
+            ControllerState state, RolloutRecord rollout, List<Withdrawal> withdrawals) {
+        Map<Integer, DepartedRobot> robots = new TreeMap<>();
+        if (withdrawals.isEmpty() || state.getInventory().getDeparturesCount() == 0) {
+            return robots;
+        }
+        Map<Integer, Stamp> withdrawalStamps = new HashMap<>();
+        withdrawals.forEach(withdrawal -> withdrawal.cohortIds().stream()
+                .forEach(cohortId -> withdrawalStamps.put(cohortId, withdrawal.stamp())));
+        Map<Integer, Stamp> assignmentStamps = new HashMap<>();
+        Withdrawal.listDecisions(state, rollout)
+                .forEach(decision -> Withdrawal.getAssignedCohorts(state, decision).stream()
+                        .forEach(cohortId -> assignmentStamps.putIfAbsent(cohortId, decision.getStamp())));
+
+        for (Departures departures : state.getInventory().getDeparturesList()) {
+            for (int index = 0; index < departures.getRobotIdsCount(); index++) {
+                Stamp assigned = assignmentStamps.get(departures.getCohortIds(index));
+                Stamp withdrawn = withdrawalStamps.get(departures.getCohortIds(index));
+                if (assigned != null && withdrawn != null && !Stamps.isOlder(departures.getStamp(), assigned)) {
+                    int robotId = departures.getRobotIds(index);
+                    Stamp left = Stamps.isOlder(withdrawn, departures.getStamp()) ? withdrawn : departures.getStamp();
+                    Stamp current = withdrawalStamps.getOrDefault(
+                            state.getInventory().getTable().getRobotCohortIds(robotId), left);
+                    robots.put(
+                            robotId,
+                            new DepartedRobot(
+                                    robotId,
+                                    departures.getCohortIds(index),
+                                    Stamps.isOlder(left, current) ? current : left));
+                }
+            }
+        }
+        return robots;
+    }
+}

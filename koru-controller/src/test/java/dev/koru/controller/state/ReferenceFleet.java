@@ -1,0 +1,458 @@
+package dev.koru.controller.state;
+
+import dev.koru.api.rollout.RolloutState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules of docs/controller.md, with one plain object per cohort and no shared code with the state machine. An operation
+ * returns false, and changes nothing, if the manual refuses it.
+ */
+final class ReferenceFleet {
+    /** A known-good model, and the rollout that promoted it or null for a baseline. */
+    record Entry(String model, @Nullable Release release) {}
+
+    /** What a cohort's directive must contain. An empty name means no model. */
+    record Slots(String candidate, String knownGood, List<String> fallbacks, Set<String> revoked) {
+        String getRunningModel() {
+            return candidate.isEmpty() ? knownGood : candidate;
+        }
+    }
+
+    static final class Group {
+        final int site;
+        final int task;
+
+        /** Newest first. */
+        List<Entry> history = new ArrayList<>();
+
+        Set<String> revoked = new HashSet<>();
+
+        Group(int site, int task) {
+            this.site = site;
+            this.task = task;
+        }
+
+        List<String> listModels() {
+            return history.stream().map(Entry::model).distinct().toList();
+        }
+
+        String getKnownGood() {
+            return history.isEmpty() ? "" : history.get(0).model;
+        }
+
+        boolean canRevert(Release release) {
+            return listModels().size() > 1 && history.get(0).release == release;
+        }
+
+        void returnToFallback() {
+            String model = getKnownGood();
+            while (getKnownGood().equals(model)) {
+                history.remove(0);
+            }
+        }
+    }
+
+    static final class Release {
+        final String model;
+        final Set<Integer> targets;
+        final Set<Integer> members;
+        final Set<Integer> reached = new HashSet<>();
+        final Set<Integer> exposed = new HashSet<>();
+        final Set<Integer> rolledBack = new HashSet<>();
+
+        /** True for the candidate arm. */
+        final Map<Integer, Boolean> arms = new HashMap<>();
+
+        RolloutState state = RolloutState.RUNNING;
+        int stageIndex;
+        boolean watched;
+        boolean interrupted;
+
+        Release(String model, Set<Integer> targets) {
+            this.model = model;
+            this.targets = targets;
+            members = new HashSet<>(targets);
+        }
+
+        void reachCohorts(Set<Integer> cohortIds) {
+            cohortIds.stream().filter(members::contains).forEach(reached::add);
+            exposed.addAll(reached);
+        }
+
+        void removeCohorts(Set<Integer> cohortIds) {
+            members.removeAll(cohortIds);
+            arms.keySet().removeAll(cohortIds);
+        }
+
+        void excludeCohorts(Set<Integer> cohortIds) {
+            boolean hadMembers = !members.isEmpty();
+            removeCohorts(cohortIds);
+            if (hadMembers && members.isEmpty()) {
+                endWith(RolloutState.CANCELLED);
+            }
+        }
+
+        void endWith(RolloutState finalState) {
+            state = finalState;
+            watched = false;
+            arms.clear();
+        }
+    }
+
+    static final int STAGE_COUNT = 3;
+
+    final List<Group> cohorts = new ArrayList<>();
+    final List<Release> releases = new ArrayList<>();
+    final Set<String> recalled = new HashSet<>();
+    final Set<String> deleted = new HashSet<>();
+
+    /** By robot id, the present cohort or the last one of a retired robot. */
+    final List<Integer> robotCohorts = new ArrayList<>();
+
+    final Set<Integer> retiredRobots = new HashSet<>();
+
+    Slots getSlots(int cohortId) {
+        Group cohort = cohorts.get(cohortId);
+        List<String> models = new ArrayList<>(cohort.listModels());
+        String candidate = "";
+        Release promoter = models.isEmpty() ? null : cohort.history.get(0).release;
+        if (promoter != null && promoter.arms.containsKey(cohortId)) {
+            String suspect = models.get(0);
+            models = cohort.history.stream()
+                    .map(Entry::model)
+                    .dropWhile(suspect::equals)
+                    .distinct()
+                    .collect(Collectors.toCollection(ArrayList::new));
+            candidate = promoter.arms.get(cohortId) ? suspect : "";
+        }
+        String knownGood = models.isEmpty() ? "" : models.remove(0);
+        for (Release release : listActive()) {
+            if (release.members.contains(cohortId)
+                    && release.arms.getOrDefault(cohortId, release.reached.contains(cohortId))
+                    && !release.model.equals(knownGood)) {
+                candidate = release.model;
+            }
+        }
+        Set<String> revoked = new HashSet<>(cohort.revoked);
+        revoked.remove(knownGood);
+        return new Slots(candidate, knownGood, models.stream().limit(2).toList(), revoked);
+    }
+
+    boolean startRelease(String model, Set<Integer> targets, Set<Integer> canaries, boolean retry, boolean takeOver) {
+        boolean wasRolledBack = findLatest(model)
+                        .filter(latest -> latest.state == RolloutState.ROLLED_BACK)
+                        .isPresent()
+                || targets.stream()
+                        .anyMatch(cohortId -> cohorts.get(cohortId).revoked.contains(model));
+        boolean overlaps = listActive().stream().anyMatch(active -> !Collections.disjoint(active.members, targets));
+        if (!isUsable(model)
+                || (wasRolledBack && !retry)
+                || (overlaps && !takeOver)
+                || targets.stream()
+                        .anyMatch(cohortId -> cohorts.get(cohortId).history.isEmpty())) {
+            return false;
+        }
+        listActive().forEach(active -> active.excludeCohorts(targets));
+        Release release = new Release(model, targets);
+        release.reachCohorts(canaries);
+        return releases.add(release);
+    }
+
+    boolean advanceRelease(Release release, Set<Integer> drawn) {
+        if (!release.state.isActive()) {
+            return false;
+        }
+        if (release.stageIndex < STAGE_COUNT - 1) {
+            release.reachCohorts(++release.stageIndex == STAGE_COUNT - 1 ? release.members : drawn);
+            return true;
+        }
+        release.state = RolloutState.PROMOTED;
+        release.watched = true;
+        return changeCohorts(release.members, cohort -> {
+            cohort.history.add(0, new Entry(release.model, release));
+            cohort.history = new ArrayList<>(cohort.history.stream().limit(8).toList());
+        });
+    }
+
+    /** Clears the arms if {@code candidateArm} is null. */
+    boolean assignArms(Release release, Set<Integer> cohortIds, @Nullable Boolean candidateArm) {
+        if (candidateArm == null) {
+            release.arms.keySet().removeAll(cohortIds);
+        } else {
+            selectMonitored(release, cohortIds).forEach(cohortId -> release.arms.put(cohortId, candidateArm));
+        }
+        release.exposed.addAll(selectCohorts(cohortId -> release.arms.getOrDefault(cohortId, false)));
+        return release.state.isActive() || release.watched;
+    }
+
+    boolean leaveUndecided(Release release, Set<Integer> cohortIds) {
+        Set<Integer> selected = selectMonitored(release, cohortIds);
+        boolean promoted = release.watched;
+        release.excludeCohorts(selected);
+        return !promoted || changeCohorts(selected, Group::returnToFallback);
+    }
+
+    /** Empty {@code cohortIds} select the whole rollout. */
+    boolean rollBack(Release release, Set<Integer> cohortIds) {
+        Set<Integer> promoted = selectCohorts(
+                cohortId -> cohorts.get(cohortId).history.stream().anyMatch(entry -> entry.release == release));
+        Set<Integer> received = selectCohorts(cohortId -> promoted.contains(cohortId)
+                || (release.exposed.contains(cohortId) && !release.rolledBack.contains(cohortId))
+                || (release.interrupted
+                        && cohorts.get(cohortId).history.isEmpty()
+                        && !cohorts.get(cohortId).revoked.contains(release.model)));
+        if (!cohortIds.stream()
+                .allMatch(cohortId -> release.targets.contains(cohortId)
+                        || received.contains(cohortId)
+                        || release.rolledBack.contains(cohortId))) {
+            return false;
+        }
+        Set<Integer> requested = cohortIds.isEmpty()
+                ? received
+                : selectCohorts(cohortId -> cohortIds.contains(cohortId)
+                        && (received.contains(cohortId) || !release.rolledBack.contains(cohortId)));
+        if (release.state == RolloutState.ROLLED_BACK || (requested.isEmpty() && !cohortIds.isEmpty())) {
+            return true;
+        }
+        Set<Integer> reverted = selectCohorts(cohortId -> requested.contains(cohortId)
+                && !(promoted.contains(cohortId)
+                        && cohorts.get(cohortId).history.size() == 1
+                        && countRobots(cohortId) > 0));
+        if (reverted.isEmpty() && !requested.isEmpty()) {
+            return false;
+        }
+        Set<Integer> holders = selectCohorts(cohortId -> promoted.contains(cohortId)
+                || (release.reached.contains(cohortId) && release.members.contains(cohortId)));
+        boolean ends = reverted.equals(requested)
+                && (cohortIds.isEmpty() || reverted.containsAll(holders.isEmpty() ? release.members : holders));
+        if (ends) {
+            release.endWith(RolloutState.ROLLED_BACK);
+        } else {
+            release.rolledBack.addAll(reverted);
+            release.removeCohorts(reverted);
+        }
+        return changeCohorts(ends ? received : reverted, cohort -> {
+            if (cohort.canRevert(release)) {
+                cohort.returnToFallback();
+                cohort.revoked.add(release.model);
+            }
+            cohort.history.removeIf(entry -> entry.release == release);
+            if (!cohort.listModels().contains(release.model)) {
+                cohort.revoked.add(release.model);
+            }
+        });
+    }
+
+    boolean recallModel(String model, boolean confirmed) {
+        for (int cohortId : selectCohorts(
+                id -> countRobots(id) > 0 && cohorts.get(id).listModels().contains(model))) {
+            List<Entry> others = cohorts.get(cohortId).history.stream()
+                    .filter(entry -> !entry.model.equals(model))
+                    .toList();
+            if (!confirmed
+                    && (others.isEmpty()
+                            || (others.get(0).release != null
+                                    && cohorts.get(cohortId).listModels().size() == 2))) {
+                return false;
+            }
+        }
+        recalled.add(model);
+        releases.stream()
+                .filter(release -> release.model.equals(model))
+                .forEach(release -> release.endWith(RolloutState.ROLLED_BACK));
+        cohorts.forEach(cohort -> cohort.revoked.add(model));
+        return forgetModel(model);
+    }
+
+    void restoreBackup() {
+        for (Release release : releases) {
+            release.interrupted |= release.state.isActive() || release.state == RolloutState.PROMOTED;
+            release.endWith(release.state.isActive() ? RolloutState.ROLLED_BACK : release.state);
+        }
+        cohorts.forEach(cohort -> cohort.history.clear());
+    }
+
+    boolean deleteModel(String model) {
+        if (listActive().stream().anyMatch(release -> release.model.equals(model))
+                || !selectCohorts(cohortId -> countRobots(cohortId) > 0
+                                && cohorts.get(cohortId).listModels().stream()
+                                        .limit(2)
+                                        .anyMatch(model::equals))
+                        .isEmpty()) {
+            return false;
+        }
+        deleted.add(model);
+        return forgetModel(model);
+    }
+
+    boolean setBaseline(String model) {
+        Set<Integer> accepting =
+                selectCohorts(cohortId -> cohorts.get(cohortId).history.isEmpty()
+                        && !cohorts.get(cohortId).revoked.contains(model));
+        return !accepting.isEmpty()
+                && isUsable(model)
+                && findLatest(model)
+                        .filter(latest -> latest.state != RolloutState.PROMOTED && !latest.interrupted)
+                        .isEmpty()
+                && changeCohorts(accepting, cohort -> cohort.history.add(new Entry(model, null)));
+    }
+
+    /** Adds a robot or moves it. {@code destination} can be a cohort that is not in {@link #cohorts} yet. */
+    boolean placeRobot(int robotId, Group destination, boolean confirmed) {
+        int cohortId = cohorts.contains(destination) ? cohorts.indexOf(destination) : cohorts.size();
+        Integer source = robotId < robotCohorts.size() ? robotCohorts.get(robotId) : null;
+        String previousModel = source == null ? "" : getSlots(source).getRunningModel();
+        List<Group> previousCohorts = List.copyOf(cohorts);
+        boolean inRollout = releases.stream()
+                .anyMatch(release -> release.arms.containsKey(cohortId)
+                        || (release.state.isActive() && release.members.contains(cohortId)));
+        Group filled = countRobots(cohortId) > 0 || inRollout
+                ? destination
+                : inheritModels(destination, source == null ? null : cohorts.get(source));
+        if (cohortId == cohorts.size()) {
+            cohorts.add(filled);
+        } else {
+            cohorts.set(cohortId, filled);
+        }
+        boolean moves = source != null && (source != cohortId || retiredRobots.contains(robotId));
+        if (moves && !confirmed && !getSlots(cohortId).getRunningModel().equals(previousModel)) {
+            cohorts.clear();
+            cohorts.addAll(previousCohorts);
+            return false;
+        }
+        if (source == null) {
+            robotCohorts.add(cohortId);
+        } else {
+            robotCohorts.set(robotId, cohortId);
+        }
+        retiredRobots.remove(robotId);
+        return changeCohorts(Set.of(), cohort -> {});
+    }
+
+    int countRobots(int cohortId) {
+        return (int) IntStream.range(0, robotCohorts.size())
+                .filter(robotId -> robotCohorts.get(robotId) == cohortId && !retiredRobots.contains(robotId))
+                .count();
+    }
+
+    Set<Integer> selectCohorts(IntPredicate filter) {
+        return IntStream.range(0, cohorts.size()).filter(filter).boxed().collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private Group inheritModels(Group empty, @Nullable Group source) {
+        Optional<Group> origin = Optional.ofNullable(source).filter(cohort -> !cohort.history.isEmpty());
+        Group template = origin.filter(cohort -> cohort.task == empty.task)
+                .or(() -> findClassMajority(empty.task)
+                        .filter(largest -> selectCohorts(cohortId -> countRobots(cohortId) > 0
+                                        && cohorts.get(cohortId).site == empty.site
+                                        && cohorts.get(cohortId).revoked.contains(largest.getKnownGood()))
+                                .isEmpty()))
+                .or(() -> origin)
+                .filter(cohort -> !empty.revoked.contains(cohort.getKnownGood()))
+                .orElse(empty);
+        Group filled = new Group(empty.site, empty.task);
+        template.history.stream()
+                .filter(entry -> !empty.revoked.contains(entry.model)
+                        || empty.listModels().contains(entry.model))
+                .forEach(filled.history::add);
+        Stream.of(template.revoked, empty.revoked, recalled).forEach(filled.revoked::addAll);
+        return filled;
+    }
+
+    private Optional<Group> findClassMajority(int task) {
+        Set<Integer> members = selectCohorts(cohortId -> cohorts.get(cohortId).task == task);
+        ToIntFunction<Predicate<Group>> robotCounter = filter -> members.stream()
+                .filter(cohortId -> filter.test(cohorts.get(cohortId)))
+                .mapToInt(this::countRobots)
+                .sum();
+        return members.stream()
+                .filter(cohortId -> !cohorts.get(cohortId).history.isEmpty()
+                        && 2
+                                        * robotCounter.applyAsInt(other -> other.getKnownGood()
+                                                .equals(cohorts.get(cohortId).getKnownGood()))
+                                > robotCounter.applyAsInt(other -> true))
+                .max(Comparator.comparingInt(this::countRobots))
+                .map(cohorts::get);
+    }
+
+    private boolean forgetModel(String model) {
+        return changeCohorts(
+                selectCohorts(cohortId -> true), cohort -> cohort.history.removeIf(entry -> entry.model.equals(model)));
+    }
+
+    /** Applies {@code change} and its effects on other rollouts, and returns true. */
+    private boolean changeCohorts(Set<Integer> cohortIds, Consumer<Group> change) {
+        List<String> oldArmModels = IntStream.range(0, cohorts.size())
+                .mapToObj(cohortId -> cohorts.get(cohortId).listModels().stream()
+                        .skip(1)
+                        .findFirst()
+                        .orElse(""))
+                .toList();
+        Set<Release> promoters = cohorts.stream()
+                .flatMap(cohort -> cohort.history.stream())
+                .map(Entry::release)
+                .collect(Collectors.toSet());
+        cohortIds.stream()
+                .map(cohorts::get)
+                .forEach(change.andThen(cohort -> cohort.revoked.remove(cohort.getKnownGood())));
+        for (Release release : releases) {
+            if (release.state.isActive()) {
+                release.excludeCohorts(selectCohorts(cohortId -> List.of("", release.model)
+                        .contains(cohorts.get(cohortId).getKnownGood())));
+            } else if (release.watched) {
+                release.arms
+                        .keySet()
+                        .removeIf(cohortId -> !cohorts.get(cohortId).canRevert(release)
+                                || (promoters.contains(release)
+                                        && !cohorts.get(cohortId)
+                                                .listModels()
+                                                .get(1)
+                                                .equals(oldArmModels.get(cohortId))));
+                release.watched = release.members.stream()
+                        .anyMatch(cohortId -> cohorts.get(cohortId).canRevert(release));
+            }
+        }
+        return true;
+    }
+
+    private Set<Integer> selectMonitored(Release release, Set<Integer> cohortIds) {
+        return selectCohorts(cohortId -> cohortIds.contains(cohortId)
+                && release.members.contains(cohortId)
+                && (release.state.isActive()
+                        || (release.watched
+                                && cohorts.get(cohortId).canRevert(release)
+                                && listActive().stream()
+                                        .noneMatch(active -> active.members.contains(cohortId)
+                                                && (active.reached.contains(cohortId)
+                                                        || active.arms.containsKey(cohortId))))));
+    }
+
+    private boolean isUsable(String model) {
+        return !recalled.contains(model) && !deleted.contains(model);
+    }
+
+    private List<Release> listActive() {
+        return releases.stream().filter(release -> release.state.isActive()).toList();
+    }
+
+    private Optional<Release> findLatest(String model) {
+        return releases.stream().filter(release -> release.model.equals(model)).reduce((earlier, later) -> later);
+    }
+}

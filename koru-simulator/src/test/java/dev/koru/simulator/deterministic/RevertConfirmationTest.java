@@ -1,0 +1,199 @@
+package dev.koru.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.fleet.RobotRetirement;
+import dev.koru.api.fleet.Selector;
+import dev.koru.api.json.Json;
+import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.RecallRequest;
+import dev.koru.api.rollout.AdvanceRequest;
+import dev.koru.api.rollout.FreezeWindow;
+import dev.koru.api.rollout.RetryRequest;
+import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutProgress;
+import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.api.rollout.StageSpec;
+import dev.koru.testkit.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks what operators are told against what 12 or more production agents run. {@code robot-0} is at {@code site-0}. */
+class RevertConfirmationTest {
+    private static final VirtualModel MODEL = new VirtualModel(1);
+
+    private final Simulation simulation = new Simulation(1);
+    private VirtualClient client;
+    private VirtualOperator operator;
+    private VirtualRobot robot;
+
+    @BeforeEach
+    void startFleet() throws IOException {
+        VirtualCluster cluster = new VirtualCluster(simulation);
+        VirtualFleet fleet = new VirtualFleet(simulation);
+        client = new VirtualClient(simulation, cluster);
+        operator = new VirtualOperator(simulation, cluster, fleet, client);
+        runSeconds(5);
+        operator.loadFleet();
+        client.mutate((api, context) -> api.models()
+                .openUpload(MODEL.createRegistration())
+                .thenCompose(
+                        upload -> upload.write(MODEL.getContent()).thenCompose(written -> upload.commit(context))));
+        fleet.startRobots(cluster.listGatewayAddresses());
+        robot = fleet.listRobots().get(0);
+        runSeconds(10);
+    }
+
+    @Test
+    void retiredRobotRemainsUntilItIsRevoked() {
+        promoteModel("release", Selector.ALL, List.of());
+        client.mutate(
+                (api, context) -> api.fleet().retireRobots(context, new RobotRetirement(List.of("robot-0"), null)));
+        RolloutProgress progress = rollBackRelease();
+        assertThat(robot.isRunning(MODEL.getDigest())).isTrue();
+        assertThat(progress.remainingCount()).isOne();
+        assertThat(formatRobots(progress)).containsExactly("robot-0 retired");
+    }
+
+    @Test
+    void revokedRobotIsNamedButNotAwaited() {
+        promoteModel("release", Selector.ALL, List.of());
+        operator.revokeRobot("robot-0");
+        RolloutProgress progress = rollBackRelease();
+        assertThat(progress.countPendingReverts()).isZero();
+        assertThat(formatRobots(progress)).containsExactly("robot-0 revoked");
+    }
+
+    @Test
+    void offlineRobotStaysPendingAfterAMove() {
+        promoteModel("release", selectFirstSite(), List.of());
+        robot.crash(false);
+        client.mutate((api, context) -> api.fleet()
+                .importInventory(
+                        context,
+                        new InventoryImport(
+                                List.of(new InventoryRow("robot-0", "site-1", "r1", "pick")), false, true)));
+        assertThat(rollBackRelease().countPendingReverts()).isOne();
+
+        robot.start();
+        runSeconds(20);
+        assertThat(readProgress().divergentRobots()).isEmpty();
+    }
+
+    @Test
+    void robotsThatHadTheModelBeforeTheRolloutAreNamed() {
+        promoteModel("pilot", selectFirstSite(), List.of());
+        promoteModel("release", Selector.ALL, List.of());
+        RolloutProgress progress = rollBackRelease();
+        assertThat(formatRobots(progress))
+                .contains("robot-0 assigned_by_other_decision")
+                .hasSize(progress.remainingCount());
+    }
+
+    @Test
+    void rollbackUnderTheOldNameOfARetryReportsItsRobots() {
+        promoteModel("release", Selector.ALL, List.of());
+        assertThat(rollBackRelease().divergentRobots()).isEmpty();
+        RolloutStatus retry = client.mutate((api, context) ->
+                api.rollouts().retryRollout(context, "release", new RetryRequest("again", null, null)));
+        assertThat(rollBackRelease().remainingCount()).isPositive().isEqualTo(retry.canaryRobotCount());
+    }
+
+    @Test
+    void stoppedRobotsAreCounted() {
+        promoteModel("release", Selector.ALL, List.of());
+        for (VirtualModel model : List.of(VirtualModel.INSTALLED, MODEL)) {
+            client.mutate((api, context) ->
+                    api.models().recallModel(context, model.getName(), new RecallRequest(null, true)));
+        }
+        runSeconds(30);
+        assertThat(readProgress().outOfServiceCount()).isEqualTo(readProgress().robotCount());
+    }
+
+    @Test
+    void robotThatMissedAPromotionIsCountedAndDoesNotSwitchInAFreezeWindow() {
+        robot.crash(false);
+        LocalTime now = LocalTime.ofInstant(Simulation.START_TIME, ZoneOffset.UTC);
+        FreezeWindow window = Json.MAPPER.convertValue(
+                Map.of(
+                        "time_zone",
+                        "UTC",
+                        "start",
+                        now.plusMinutes(1).toString(),
+                        "end",
+                        now.plusMinutes(3).toString()),
+                FreezeWindow.class);
+        promoteModel("release", Selector.ALL, List.of(window));
+        runSeconds(40);
+        robot.start();
+        runSeconds(40);
+        assertThat(robot.isRunning(VirtualModel.INSTALLED.getDigest())).isTrue();
+        assertThat(readProgress().missingCandidateCount()).isOne();
+
+        runSeconds(120);
+        assertThat(robot.isRunning(MODEL.getDigest())).isTrue();
+    }
+
+    @Test
+    void baselineThatWouldSwitchRobotsNeedsConfirmation() {
+        promoteModel("pilot", selectFirstSite(), List.of());
+        List<InventoryRow> rows = List.of(
+                new InventoryRow("robot-0", "site-0", "r2", "pick"), new InventoryRow("new", "site-0", "r2", "pick"));
+        client.mutate((api, context) -> api.fleet().importInventory(context, new InventoryImport(rows, false, true)));
+        runSeconds(10);
+        BaselineRequest request = BaselineRequest.of(Selector.ALL, false);
+
+        assertThatThrownBy(() -> client.mutate((api, context) -> api.models().setBaseline(context, "model-0", request)))
+                .hasMessageContaining("switch 1 robots from model-1 to model-0");
+        assertThat(client.mutate((api, context) -> api.models().setBaseline(context, "model-1", request))
+                        .baseline())
+                .isTrue();
+    }
+
+    private void promoteModel(String name, Selector selector, List<FreezeWindow> freezeWindows) {
+        List<StageSpec> stages = List.of(StageSpec.of(50, false, 20L), StageSpec.of(100, false, 20L));
+        RolloutSpec spec =
+                new RolloutSpec(name, MODEL.getName(), selector, stages, List.of(), 1L, false, true, freezeWindows);
+        RolloutStatus status = client.mutate((api, context) -> api.rollouts().startRollout(context, spec));
+        while (status.state().isActive()) {
+            AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
+            status = client.mutate((api, context) -> api.rollouts().advanceRollout(context, name, request));
+        }
+        runSeconds(15);
+    }
+
+    private RolloutProgress rollBackRelease() {
+        client.mutate(
+                (api, context) -> api.rollouts().rollBack(context, "release", new RollbackRequest(List.of(), null)));
+        runSeconds(15);
+        return readProgress();
+    }
+
+    private RolloutProgress readProgress() {
+        return client.call(api -> api.rollouts().getProgress("release"));
+    }
+
+    private void runSeconds(int seconds) {
+        simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    private static Selector selectFirstSite() {
+        return new Selector(List.of("site-0"), List.of(), List.of());
+    }
+
+    private static List<String> formatRobots(RolloutProgress progress) {
+        return progress.divergentRobots().stream()
+                .map(divergent -> divergent.robotId() + " " + divergent.condition())
+                .toList();
+    }
+}

@@ -1,0 +1,99 @@
+package dev.koru.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Aims releases through the command line against server processes. Each test has its own site. */
+class ReleaseCommandsIT {
+    @RegisterExtension
+    static final ClusterExtension cluster = new ClusterExtension();
+
+    @Test
+    void selectorExcludesCohortsByImportedLabel() throws IOException {
+        writeFile(
+                "labels.csv",
+                "robot_id,site,hardware_revision,task,Cold Store\nbonn-pick,bonn,rev-a,pick,yes\nbonn-tote,bonn,rev-a,tote,\n");
+        cluster.runCommand("fleet import ./labels.csv", 0);
+        cluster.createRelease("bonn");
+        writeFile(
+                "aimed.yaml",
+                "{name: aimed, model: bonn, allow_unwatched: true, selector: {exclude: [{labels: [cold_store=yes]}, {sites: [oslo, riga]}]}}");
+        assertThat(cluster.runCommand("rollout plan ./aimed.yaml --json", 0)
+                        .parseJson()
+                        .path("target_cohort_count")
+                        .asInt())
+                .isEqualTo(5);
+
+        writeFile("aimed.yaml", "{name: aimed, model: bonn, selector: {exclude: [{labels: [cold_store=Yes]}]}}");
+        assertThat(cluster.runCommand("rollout plan ./aimed.yaml", 2).errors())
+                .contains("has no label 'cold_store=Yes'");
+    }
+
+    @Test
+    void truncatedInventoryIsPreviewedAndRefused() throws IOException {
+        writeFile("short.csv", "robot_id,site,hardware_revision,task\nrome-pick,rome,rev-a,pick\n");
+        assertThat(cluster.runCommand("fleet import ./short.csv --replace --dry-run", 0)
+                        .output())
+                .contains("retire 9", "needs --confirm");
+        assertThat(cluster.runCommand("fleet import ./short.csv --replace", 4).errors())
+                .contains("retire 9 of 10 robots");
+        assertThat(cluster.runCommand("fleet retire rome-pick", 0).output()).contains("has 9 robots");
+        assertThat(cluster.runCommand("fleet import ./short.csv", 0).output()).contains("has 10 robots");
+    }
+
+    @Test
+    void releaseHasFilesPerHardwareRevisionAndLabelsUntilItIsDeleted() throws IOException {
+        writeFile("common/picker.onnx", "graph");
+        writeFile("common/.DS_Store", "hidden");
+        writeFile("rev-b/weights/part-1", "w".repeat(600_000));
+        JsonNode model = cluster.runCommand(
+                        "model register ./common --name multi --label commit=1a2b --json --hardware rev-b="
+                                + cluster.resolvePath("rev-b"),
+                        0)
+                .parseJson();
+        assertThat(model.findValuesAsText("path")).containsExactly("picker.onnx", "weights/part-1");
+        assertThat(cluster.runCommand("model list --limit 1", 0).output())
+                .contains("commit=1a2b")
+                .doesNotContain("base");
+        writeFile("multi.yaml", "{name: multi, model: multi, selector: {sites: [rome]}}");
+        assertThat(cluster.runCommand("rollout start ./multi.yaml", 4).errors())
+                .contains("no files for the hardware revisions [rev-a]");
+
+        cluster.runCommand("model delete multi", 0);
+        assertThat(cluster.runCommand("rollout start ./multi.yaml", 4).errors()).contains("was deleted");
+        assertThat(cluster.runCommand("model delete base", 4).errors()).contains("known-good model or fallback");
+    }
+
+    @Test
+    void startReattachesAndRetryTakesANewSpec() throws IOException {
+        cluster.createRelease("lyon");
+        cluster.runCommand("rollout start ./lyon.yaml", 0);
+        assertThat(cluster.runCommand("rollout start ./lyon.yaml --timeout-seconds 0", 9)
+                        .errors())
+                .contains("already started");
+        cluster.runCommand("rollout pause lyon", 0);
+        cluster.runCommand("rollout resume lyon --expected-revision 1", 4);
+        assertThat(cluster.runCommand("rollout acknowledge lyon", 4).errors()).contains("no cohort rollback");
+        cluster.runCommand("rollout rollback lyon --wait", 0);
+        cluster.runCommand("rollout start ./lyon.yaml --wait", 8);
+
+        writeFile("lyon.yaml", Files.readString(cluster.resolvePath("lyon.yaml")) + "shadow: true\n");
+        cluster.runCommand("rollout start ./lyon.yaml --wait", 4);
+        assertThat(cluster.runCommand("rollout retry lyon --name lyon-2 --spec ./lyon.yaml", 0)
+                        .output())
+                .contains("shadow mode");
+        assertThat(cluster.runCommand("rollout rollback lyon --wait", 10).output())
+                .contains("assigned_by_other_decision");
+        cluster.runCommand("rollout rollback lyon-2 --wait", 0);
+    }
+
+    private static void writeFile(String name, String content) throws IOException {
+        Files.createDirectories(cluster.resolvePath(name).getParent());
+        Files.writeString(cluster.resolvePath(name), content);
+    }
+}
