@@ -30,6 +30,7 @@ final class ReplicaDriver<R> {
     private final Consumer<LogStatus> statusConsumer;
     private final Consumer<String> haltListener;
     private final RaftNode node;
+    private final StateMachine<R> stateMachine;
     private final Applier<R> applier;
     private final LogWriter logWriter;
     private final Snapshotter snapshotter;
@@ -60,6 +61,8 @@ final class ReplicaDriver<R> {
                 compaction,
                 transport.getAddresses()::attachAddresses,
                 context.environment().createRandom());
+        node.setReadyToVote(false);
+        this.stateMachine = stateMachine;
         this.applier = new Applier<>(node, stateMachine, this::publishStatus);
         this.logWriter = new LogWriter(context, this::executeTask, node, content.segments());
         this.snapshotter = new Snapshotter(
@@ -136,6 +139,7 @@ final class ReplicaDriver<R> {
             }
         }
         transport.checkTimeouts();
+        node.setReadyToVote(isLearnerReadyToVote());
         node.onTick();
         scheduleFlush();
     }
@@ -145,6 +149,13 @@ final class ReplicaDriver<R> {
         isClosed = true;
         applier.endLeadership();
         logWriter.close();
+    }
+
+    private boolean isLearnerReadyToVote() {
+        RaftLog log = node.getLog();
+        return log.getConfiguration().getLearnersList().contains(node.getMemberId())
+                && applier.getAppliedPosition().index() >= log.getConfigurationIndex()
+                && stateMachine.isReadyToVote();
     }
 
     private void executeTask(Runnable task) {

@@ -33,6 +33,11 @@ public interface StateMachine<R> {
      */
     Runnable readSnapshot(LogPosition position, InputStream input) throws IOException;
 
+    /** A learner becomes a voter only once this is true, which lets it fetch the data that a snapshot only refers to. */
+    default boolean isReadyToVote() {
+        return true;
+    }
+
     /** Runs when this replica leads {@code term} and has applied all entries of earlier terms. */
     default void onLeadershipGained(long term) {}
 

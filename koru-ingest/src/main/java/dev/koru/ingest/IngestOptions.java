@@ -1,6 +1,7 @@
 package dev.koru.ingest;
 
 import dev.koru.consensus.LogOptions;
+import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.runtime.Disk;
 import java.util.Optional;
@@ -10,9 +11,10 @@ import java.util.Optional;
  *
  * @param segmentBytes the uncompressed size at which a leader seals the open segment
  * @param reservedDiskBytes the bulk lane stops below this much free space, which is left to summaries and decisions
- * @param archive receives a copy of each sealed segment
+ * @param archive opens the directory that receives a copy of each sealed segment; it runs on a worker, and may fail
  */
-public record IngestOptions(int segmentBytes, long reservedDiskBytes, LogOptions logOptions, Optional<Disk> archive) {
+public record IngestOptions(
+        int segmentBytes, long reservedDiskBytes, LogOptions logOptions, Optional<BlockingWorker.Task<Disk>> archive) {
     public static final IngestOptions DEFAULT =
             new IngestOptions(15 << 20, 1L << 30, LogOptions.HIGH_THROUGHPUT, Optional.empty());
 
@@ -21,7 +23,7 @@ public record IngestOptions(int segmentBytes, long reservedDiskBytes, LogOptions
         HealthReport.checkRange("reservedDiskBytes", reservedDiskBytes, Long.MAX_VALUE);
     }
 
-    public IngestOptions withArchive(Disk archiveDisk) {
+    public IngestOptions withArchive(BlockingWorker.Task<Disk> archiveDisk) {
         return new IngestOptions(segmentBytes, reservedDiskBytes, logOptions, Optional.of(archiveDisk));
     }
 }

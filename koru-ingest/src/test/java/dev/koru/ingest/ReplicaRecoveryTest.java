@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.runtime.Disk;
 import dev.koru.testkit.SimulatedDisk;
@@ -47,6 +48,38 @@ class ReplicaRecoveryTest {
             cluster.startNode(name);
         }
         cluster.verifyStoredReports(reportCount);
+    }
+
+    @Test
+    void newDiskVotesOnlyAfterItHasCopiedTheSegments() throws IOException {
+        cluster.waitForFullReplication();
+        destroyNode("c");
+        cluster.getDisk("c").setFreeBytes(IngestCluster.OPTIONS.reservedDiskBytes() - 1);
+        cluster.startNode("c");
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.getNode("c").isReady()).isFalse();
+        assertThat(cluster.getStatus().getReplicas(2).getState()).isEqualTo(ReplicaStatus.State.STATE_JOINING);
+
+        cluster.getDisk("c").setFreeBytes(1L << 30);
+        for (String name : List.of("a", "b")) {
+            cluster.waitForStatus(
+                    status -> INITIAL_NODES.stream().map(cluster::getNode).allMatch(IngestNode::isReady));
+            destroyNode(name);
+            cluster.startNode(name);
+        }
+
+        cluster.verifyStoredReports(reportCount);
+    }
+
+    @Test
+    void startsAndReportsAnArchiveDirectoryThatCannotBeOpened() throws IOException {
+        cluster.getMachine("a").kill();
+        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(() -> {
+            throw new IOException("stale file handle");
+        }));
+
+        cluster.waitForStatus(status -> status.getFullyReplicated()
+                && status.getReplicas(0).getArchiveProblem().contains("stale file handle"));
     }
 
     @Test
@@ -135,7 +168,7 @@ class ReplicaRecoveryTest {
         SimulatedDisk archive = new SimulatedDisk(cluster.simulation.getRandom());
         archive.setFreeBytes(0);
         cluster.getMachine("a").kill();
-        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(archive.getRoot()));
+        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(() -> archive.getRoot()));
         cluster.assignNodes(List.of("b", "c", "d"));
         cluster.waitForFullReplication();
         cluster.simulation.runFor(Duration.ofSeconds(60));

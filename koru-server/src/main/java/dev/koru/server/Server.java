@@ -73,7 +73,7 @@ public final class Server {
                     archive == null
                             ? IngestOptions.DEFAULT
                             : IngestOptions.DEFAULT.withArchive(
-                                    LocalDisk.open(layout.root().resolve(archive))));
+                                    () -> LocalDisk.open(layout.root().resolve(archive))));
         }
         if (roles.contains(NodeRole.GATEWAY)) {
             node.startGateway(Math.min(MAX_GATEWAY_THREADS, Runtime.getRuntime().availableProcessors()));

@@ -43,7 +43,9 @@ final class Follower {
         }
         if (heartbeat.getRound() != 0) {
             sendToLeader(RaftMessage.newBuilder()
-                    .setHeartbeatResponse(HeartbeatResponse.newBuilder().setRound(heartbeat.getRound())));
+                    .setHeartbeatResponse(HeartbeatResponse.newBuilder()
+                            .setRound(heartbeat.getRound())
+                            .setReadyToVote(state.isReadyToVote)));
         }
     }
 

@@ -81,6 +81,7 @@ final class MembershipPlanner {
 
     private boolean hasCaughtUp(Replicator replicator) {
         return replicator.isHealthy()
+                && replicator.isReadyToVote()
                 && replicator.getMatchIndex() >= log.getConfigurationIndex()
                 && log.countBytes(replicator.getMatchIndex(), log.getCommitIndex()) <= Replicator.WINDOW_BYTES;
     }

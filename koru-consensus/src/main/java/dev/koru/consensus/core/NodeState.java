@@ -21,6 +21,7 @@ final class NodeState {
     long durableTerm;
     long tick;
     boolean isRecovering;
+    boolean isReadyToVote = true;
 
     @Nullable
     MemberId leaderId;

@@ -116,7 +116,7 @@ public final class RaftLog {
         return new EntryId(getTerm(getLastIndex()), getLastIndex());
     }
 
-    long getConfigurationIndex() {
+    public long getConfigurationIndex() {
         return configurations.isEmpty() ? 0 : configurations.lastKey();
     }
 

@@ -127,6 +127,10 @@ public final class RaftNode {
         }
     }
 
+    public void setReadyToVote(boolean ready) {
+        state.isReadyToVote = ready;
+    }
+
     public void onPeerDisconnected(String nodeName) {
         if (leader == null && getLeaderName().equals(Optional.of(nodeName))) {
             election.onLeaderDisconnected();

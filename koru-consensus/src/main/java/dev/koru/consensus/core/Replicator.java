@@ -26,6 +26,7 @@ final class Replicator {
     private long recoveryIndex;
 
     private boolean isDiskReplaced;
+    private boolean isReadyToVote;
     private boolean isProbing = true;
     private long sentIndex;
     private long matchIndex;
@@ -71,6 +72,10 @@ final class Replicator {
         return isReachable() && !isRecovering();
     }
 
+    boolean isReadyToVote() {
+        return isReadyToVote;
+    }
+
     void markDiskReplaced() {
         isDiskReplaced = true;
     }
@@ -89,6 +94,7 @@ final class Replicator {
             onAppendRejection(message.getAppendRejection());
         } else {
             responseRequestTick = state.tick + Ticks.RESPONSE_REQUEST;
+            isReadyToVote = message.getHeartbeatResponse().getReadyToVote();
             acknowledgedRound =
                     Math.max(acknowledgedRound, message.getHeartbeatResponse().getRound());
         }
@@ -135,6 +141,7 @@ final class Replicator {
         }
         bootId = message.getSenderBootId();
         matchIndex = 0;
+        isReadyToVote = false;
         recoveryIndex = message.getRecovering()
                 ? log.appendEntry(Entry.newBuilder().setTerm(state.term).build())
                 : 0;

@@ -171,6 +171,12 @@ record ClusterDescriber(
                 .filter(problem -> !problem.isEmpty())
                 .findFirst()
                 .ifPresent(problem -> warnings.add("Node " + name + " cannot store reports: " + problem));
+        replicas.streamReplicas()
+                .map(ReplicaStatus::getArchiveProblem)
+                .filter(problem -> !problem.isEmpty())
+                .findFirst()
+                .ifPresent(problem -> warnings.add("Node " + name
+                        + " cannot use its archive_directory, and keeps all segments until it can: " + problem));
     }
 
     private void addPartitionWarnings(int partitionId, List<String> warnings) {

@@ -36,7 +36,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
                         store, context.services().controllers().getPlans(), this));
         configuration = new ConfigurationProposer(context, log);
         publisher = new ScorePublisher(context, log);
-        statuses = new ReplicaStatuses(context, log, store);
+        statuses = new ReplicaStatuses(context, log, store, archiver);
         placement = new ReplicaPlacement(context, log, statuses);
         fetcher = new SegmentFetcher(context, store, statuses);
         ReportExporter exporter =
@@ -69,6 +69,11 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     @Override
     public void onLeadershipLost() {
         log.setLeader(false);
+    }
+
+    @Override
+    public boolean hasCopiedSegments() {
+        return statuses.hasCopiedSegments();
     }
 
     RequestHandler getRequestHandler() {

@@ -1,7 +1,10 @@
 package dev.koru.ingest.replica;
 
 import dev.koru.consensus.LogStatus;
+import dev.koru.ingest.encoding.RangeSet;
+import dev.koru.ingest.segment.SegmentArchiver;
 import dev.koru.ingest.segment.SegmentCoverage;
+import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
@@ -9,6 +12,7 @@ import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.ReplicaStatusQuery;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,11 +28,13 @@ final class ReplicaStatuses {
     private final ReplicaContext context;
     private final PartitionLog log;
     private final SegmentStore store;
+    private final Optional<SegmentArchiver> archiver;
     private final PeerClient client;
     private final Map<String, ReplicaStatus> peerStatuses = new TreeMap<>();
     private final Set<String> pendingPolls = new HashSet<>();
 
-    ReplicaStatuses(ReplicaContext context, PartitionLog log, SegmentStore store) {
+    ReplicaStatuses(ReplicaContext context, PartitionLog log, SegmentStore store, Optional<SegmentArchiver> archiver) {
+        this.archiver = archiver;
         this.context = context;
         this.log = log;
         this.store = store;
@@ -103,8 +109,28 @@ final class ReplicaStatuses {
                 .addAllStoredSegmentRanges(coverage.storedNumbers().toBounds())
                 .setFirstSegmentNumber(store.getCatalog().getFirstSegmentNumber())
                 .setStorageProblem(store.getStorageProblem())
+                .setArchiveProblem(archiver.map(SegmentArchiver::getProblem).orElse(""))
+                .setListingSegments(!store.isListed())
                 .setControllerReachable(context.services().controllers().isLeaderReachable())
                 .build();
+    }
+
+    /** Returns false while this replica lacks a segment, unless the leader and the reachable peers lack it too. */
+    boolean hasCopiedSegments() {
+        LogStatus status = log.getGroup().getStatus();
+        List<SegmentId> missing = store.getCoverage(status.generation()).missingSegments();
+        if (missing.isEmpty()) {
+            return true;
+        }
+        return hasPolledAllPeers()
+                && status.leaderName()
+                        .filter(name -> getStatus(name).getState() == ReplicaStatus.State.STATE_ACTIVE)
+                        .isPresent()
+                && peerStatuses.values().stream().noneMatch(peer -> {
+                    RangeSet stored = RangeSet.fromBounds(peer.getStoredSegmentRangesList());
+                    return peer.getListingSegments()
+                            || missing.stream().anyMatch(id -> stored.overlapsRange(id.number(), id.number()));
+                });
     }
 
     /** Returns the storage problem of any reachable replica, since every replica must store what the leader admits. */

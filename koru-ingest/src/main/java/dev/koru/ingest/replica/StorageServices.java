@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 
 /** The disks and worker threads on which a node stores, archives and exports segments. Thread-safe. */
 public final class StorageServices {
-    private record Archive(Disk disk, Executor worker) {}
+    private record Archive(BlockingWorker.Task<Disk> disk, Executor worker) {}
 
     private final String nodeName;
     private final Disk segmentDisk;
@@ -26,7 +26,7 @@ public final class StorageServices {
             String nodeName,
             Disk segmentDisk,
             long reservedBytes,
-            Optional<Disk> archiveDisk) {
+            Optional<BlockingWorker.Task<Disk>> archiveDisk) {
         this.nodeName = nodeName;
         this.segmentDisk = segmentDisk;
         this.reservedBytes = reservedBytes;
@@ -37,7 +37,7 @@ public final class StorageServices {
 
     SegmentStore createStore(String groupName, EventLoop eventLoop, SegmentStore.PeerSource peerSource) {
         return new SegmentStore(
-                new SegmentFiles(segmentDisk, groupName, nodeName),
+                new SegmentFiles(() -> segmentDisk, groupName, nodeName),
                 new BlockingWorker(segmentWorker, eventLoop),
                 reservedBytes,
                 peerSource);

@@ -29,7 +29,7 @@ public final class ArchiveReader {
         for (String partitionName : archive.listNames().stream()
                 .filter(name -> name.matches("partition-\\d+"))
                 .toList()) {
-            SegmentFiles files = new SegmentFiles(archive, partitionName, "");
+            SegmentFiles files = new SegmentFiles(() -> archive, partitionName, "");
             for (SegmentId id : files.listAllSegments()) {
                 readSegment(
                         new SegmentScanner.Position(id, ReportFilter.fromQuery(query), 0),

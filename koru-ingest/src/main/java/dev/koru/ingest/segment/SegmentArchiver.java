@@ -1,5 +1,6 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.runtime.Futures;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -19,6 +20,7 @@ public final class SegmentArchiver {
     private final BlockingWorker worker;
     private final Set<SegmentId> unarchivedIds = new LinkedHashSet<>();
     private long nextRunMillis = Long.MIN_VALUE;
+    private String problem = "";
 
     /** {@code store} must be unused so far. {@code worker} must not be its worker, so that a stalled archive delays no local write. */
     public SegmentArchiver(SegmentStore store, SegmentFiles archive, BlockingWorker worker) {
@@ -32,6 +34,11 @@ public final class SegmentArchiver {
         return !unarchivedIds.contains(id);
     }
 
+    /** Returns why the last attempt failed, or the empty string. */
+    public String getProblem() {
+        return problem;
+    }
+
     public boolean hasArchivedAll() {
         return unarchivedIds.isEmpty();
     }
@@ -40,7 +47,10 @@ public final class SegmentArchiver {
     public void archiveSegments() {
         if (worker.eventLoop().getTimeMillis() >= nextRunMillis) {
             nextRunMillis = Long.MAX_VALUE;
-            archiveNextSegment(List.copyOf(unarchivedIds).iterator());
+            worker.submitTask(archive::getFreeBytes).whenComplete((freeBytes, failure) -> {
+                problem = failure == null ? "" : failure.toString();
+                archiveNextSegment(List.copyOf(unarchivedIds).iterator());
+            });
         }
     }
 
@@ -54,6 +64,7 @@ public final class SegmentArchiver {
                 .thenCompose(exists -> exists ? CompletableFuture.completedFuture(true) : copySegment(id))
                 .whenComplete((archived, failure) -> {
                     if (failure != null) {
+                        problem = Futures.unwrapFailure(failure).toString();
                         LOG.warn(
                                 "Segment {} of {} cannot be archived, and is retained until it is: {}",
                                 id,

@@ -12,19 +12,22 @@ import java.util.OptionalLong;
 
 /** The segment files of one partition on one disk. Methods block and are thread-safe. A write is durable on return. */
 public final class SegmentFiles {
-    private final Disk parent;
+    private final BlockingWorker.Task<Disk> parent;
     private final String partitionName;
     private final String nodeName;
 
-    /** Uses the subdirectory {@code partitionName}. {@code nodeName} keeps temporary files apart in a shared archive. */
-    public SegmentFiles(Disk parent, String partitionName, String nodeName) {
+    /**
+     * Uses the subdirectory {@code partitionName} of the directory that {@code parent} opens for each call. {@code nodeName}
+     * keeps temporary files apart in a shared archive.
+     */
+    public SegmentFiles(BlockingWorker.Task<Disk> parent, String partitionName, String nodeName) {
         this.parent = parent;
         this.partitionName = partitionName;
         this.nodeName = nodeName;
     }
 
     synchronized List<String> listDirectories() throws IOException {
-        return parent.openDirectory(partitionName).listNames().stream()
+        return parent.call().openDirectory(partitionName).listNames().stream()
                 .filter(SegmentId::isSegmentDirectory)
                 .toList();
     }
@@ -32,7 +35,7 @@ public final class SegmentFiles {
     /** Returns the size of each file in {@code directoryName}, which is empty if the file cannot be opened. */
     synchronized Map<SegmentId, OptionalLong> listSegments(String directoryName) throws IOException {
         Map<SegmentId, OptionalLong> sizes = new LinkedHashMap<>();
-        Disk directory = parent.openDirectory(partitionName).openDirectory(directoryName);
+        Disk directory = parent.call().openDirectory(partitionName).openDirectory(directoryName);
         for (String fileName : directory.listNames()) {
             Optional<SegmentId> id = SegmentId.parsePath(directoryName, fileName);
             if (id.isPresent()) {
@@ -77,7 +80,7 @@ public final class SegmentFiles {
     }
 
     synchronized void deleteDirectory(String directoryName) throws IOException {
-        parent.openDirectory(partitionName).delete(directoryName);
+        parent.call().openDirectory(partitionName).delete(directoryName);
     }
 
     synchronized void deleteSegments(List<SegmentId> ids) throws IOException {
@@ -87,12 +90,12 @@ public final class SegmentFiles {
     }
 
     synchronized void deleteAll() throws IOException {
-        parent.delete(partitionName);
-        parent.sync();
+        parent.call().delete(partitionName);
+        parent.call().sync();
     }
 
     long getFreeBytes() throws IOException {
-        return parent.getFreeBytes();
+        return parent.call().getFreeBytes();
     }
 
     String getPartitionName() {
@@ -100,6 +103,6 @@ public final class SegmentFiles {
     }
 
     private Disk openDirectory(SegmentId id) throws IOException {
-        return parent.openDirectory(partitionName).openDirectory(id.directoryName());
+        return parent.call().openDirectory(partitionName).openDirectory(id.directoryName());
     }
 }

@@ -28,6 +28,10 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         default void onLeadershipGained() {}
 
         default void onLeadershipLost() {}
+
+        default boolean hasCopiedSegments() {
+            return true;
+        }
     }
 
     private final SegmentSink segments;
@@ -92,6 +96,12 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
             segments.setCatalog(state.catalog);
             listener.onStateChanged();
         };
+    }
+
+    /** A snapshot only lists the sealed segments. */
+    @Override
+    public boolean isReadyToVote() {
+        return listener.hasCopiedSegments();
     }
 
     @Override

@@ -49,7 +49,8 @@ class ArchiveReaderTest {
         SegmentRows rows = SegmentEncoderTest.createJitteredRows(2, 300);
         SegmentId id =
                 SegmentCatalog.EMPTY.withSegment(rows, 1, 0).findSegment(0).orElseThrow();
-        new SegmentFiles(archive.getRoot(), partitionName, "a").writeSegment(id, SegmentEncoder.encodeSegment(rows));
+        new SegmentFiles(() -> archive.getRoot(), partitionName, "a")
+                .writeSegment(id, SegmentEncoder.encodeSegment(rows));
         return rows.getRowCount();
     }
 }

@@ -29,11 +29,11 @@ class SegmentStoreTest {
     private final Environment environment = machine.start();
     private final BlockingWorker worker =
             new BlockingWorker(environment.createWorker("disk"), environment.createEventLoop("partition"));
-    private final SegmentFiles files = new SegmentFiles(environment.getDisk(), "partition-0", "a");
+    private final SegmentFiles files = new SegmentFiles(() -> environment.getDisk(), "partition-0", "a");
     private CompletableFuture<Optional<byte[]>> peerCopy = CompletableFuture.completedFuture(Optional.empty());
     private final SegmentStore store = new SegmentStore(files, worker, 0, id -> peerCopy);
     private final SimulatedDisk archiveDisk = new SimulatedDisk(simulation.getRandom());
-    private final SegmentFiles archive = new SegmentFiles(archiveDisk.getRoot(), "partition-0", "a");
+    private final SegmentFiles archive = new SegmentFiles(() -> archiveDisk.getRoot(), "partition-0", "a");
 
     @Test
     void storesPeerCopyInsteadOfEncoding() throws IOException {
@@ -74,7 +74,7 @@ class SegmentStoreTest {
         store.capturePendingWrites().flush();
         machine.losePower();
 
-        assertThat(new SegmentFiles(machine.getDisk().getRoot(), "partition-0", "a").readSegment(id))
+        assertThat(new SegmentFiles(() -> machine.getDisk().getRoot(), "partition-0", "a").readSegment(id))
                 .isEqualTo(SegmentEncoder.encodeSegment(ROWS));
     }
 
@@ -171,7 +171,7 @@ class SegmentStoreTest {
     @Test
     void listsTheOtherFilesIfOneCannotBeOpened(@TempDir Path directory) throws IOException {
         List<SegmentId> ids = Stream.of(0, 0).map(this::sealSegment).toList();
-        SegmentFiles localFiles = new SegmentFiles(LocalDisk.open(directory), "partition-0", "a");
+        SegmentFiles localFiles = new SegmentFiles(() -> LocalDisk.open(directory), "partition-0", "a");
         Files.createDirectories(directory.resolve("partition-0/" + ids.get(0)));
         localFiles.writeSegment(ids.get(1), SegmentEncoder.encodeSegment(ROWS));
         SegmentStore restarted = new SegmentStore(localFiles, worker, 0, id -> peerCopy);
