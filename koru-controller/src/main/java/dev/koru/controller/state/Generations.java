@@ -74,6 +74,14 @@ public final class Generations {
                 .filter(rollout -> Rollouts.isActive(rollout) || rollout.getState() == RolloutRecord.State.PROMOTED)
                 .forEach(rollout -> state.addInterruptedRolloutIds(rollout.getId()));
         state.setLineages(lastKnownState.getLineages());
+        for (RolloutRecord rollout : Rollouts.listActive(lastKnownState)) {
+            Lineages.changeCohorts(
+                    state,
+                    Rollouts.getExposedCohorts(rollout)::get,
+                    lineage -> lineage.toBuilder()
+                            .setWithdrawnRolloutId(rollout.getId())
+                            .build());
+        }
         Lineages.changeAllCohorts(
                 state, lineage -> lineage.toBuilder().clearPromotions().build());
         RolloutReconciler.reconcileRollouts(transaction);

@@ -1,0 +1,68 @@
+# What a rollback undoes, and what an import may change
+
+## Problem
+
+The first release treated a rollback as "revoke this digest in these cohorts, in every rollout". Reproduced results:
+
+- Promote v2, start a downgrade to v1, roll both back: no cohort had a model, and every command refused v1. A rollback left
+  some cohort without a model in 38 of 300 random histories.
+- A late rollback ended a later rollout of the same model.
+- Directives kept 32 revocations, so a recall was forgotten. A retry removed its model from the list, so a robot that had
+  missed the rollback ran it without a lease.
+- A new cohort got the most common *lineage* of its class, or else the first baseline. After 310 one-site promotions, every
+  site had its own lineage, so a two-site experiment won.
+- `rollback --wait` looked only at the present robots of the rollout's own cohorts.
+
+## Options for the rollback
+
+| Option | Result |
+|---|---|
+| Revoke everywhere, but never a cohort's oldest model | Fixes the sample. With v0, v1, v2 the same two rollbacks land on v0, which no robot has: the fleet stands still for a download |
+| Undo only this rollout's promotion (chosen) | Two rollbacks give the state before both rollouts. Robots have that model |
+
+The price: a model that was rolled back as a downgrade can return as the fallback from its earlier promotion. The property
+"a rolled-back model returns only through a retry" was therefore dropped. Recall is the command that removes a model
+from every decision.
+
+A promoted downgrade must be revoked, or robots would need a grant to leave it. It is then both revoked and a fallback, and the
+directive says both. A downgrade that was only a candidate is not revoked, because agents of the first release delete revoked files.
+
+## Options when a cohort has no fallback
+
+| Option | Why not |
+|---|---|
+| Stop the robots | The gate, with a false rollback rate of up to 1%, could stop a fleet |
+| Refuse the whole rollback | One small cohort would delay the revert of all others |
+| Revert the others, omit it and page (chosen) | The saved decision lists only the reverted cohorts, so the bound on reverts holds for it |
+
+## Retries
+
+The agent of the first release applies revocations to its two stored slots only. Keeping a retried candidate in
+`revoked_digests` thus demotes it on robots that missed the rollback, with no change to any agent.
+
+## The gate's command
+
+The first schema had probes with ids and one action per event. It was replaced before use by the gate's own step message,
+which has only arms. Offline trials and the state machine then apply the same message, with no conversion in which they
+could differ. Probe starts and ends are notices. Since canaries are drawn at each advance, all targets prefetch from the start.
+
+## Old entries
+
+Branching on the level inside each rule would have spread the old behaviour over five classes. `FirstLevelRules` keeps the
+three replaced commands as they were. `UpgradesTest` replays about 500 commands that the first release wrote, and compares
+the whole state with the snapshot that it reached. The upgrade restores forgotten revocations from the decisions.
+
+## What the reference model found
+
+| Finding | Fix |
+|---|---|
+| A probed cohort that became a canary of the next rollout had the promoted model nowhere in its directive. Revoking the old model then sent robots to a file that they could have deleted | It becomes the prefetch |
+| Writing the rule down showed that a cohort which had copied a promotion could be given its rolled-back model without a retry | The check uses the cohort's revocations |
+| "The most common lineage" could not be stated in the manual, because lineages differ in invisible fields | Copy the largest cohort |
+
+The reference was written after the state machine, so it checks the manual and the combinations, not the choice of rules.
+
+## Labels
+
+"A label is a value that all robots of a cohort share" lets one odd row drop a label, and an exclusion then silently misses
+that cohort. A cohort therefore has the values of all its robots, and exclusions err toward excluding.
