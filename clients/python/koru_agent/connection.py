@@ -3,19 +3,33 @@
 import contextlib
 import json
 import logging
+import os
 import select
 import socket
 import time
-from dataclasses import asdict
+import weakref
 from pathlib import Path
 
 from koru_agent.messages import HealthReport, Message
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
+# The agent listens here while its directory is read-only.
+FALLBACK_SUFFIX = ".fallback"
+MAX_SOCKET_PATH_BYTES = 107
 RECONNECT_DELAY_SECONDS = 0.5
-MAX_UNSENT_BYTES = 4 * 1024 * 1024
+MAX_UNSENT_BYTES = 2 * 1024 * 1024
 
 logger = logging.getLogger(__name__)
+
+
+def _try_connect(client: socket.socket, path: Path) -> bool:
+    if len(os.fsencode(path)) <= MAX_SOCKET_PATH_BYTES:
+        return client.connect_ex(str(path)) == 0
+    with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
+        directory_descriptor = os.open(path.parent, os.O_PATH)
+        cleanup.callback(os.close, directory_descriptor)
+        return client.connect_ex(f"/proc/self/fd/{directory_descriptor}/{path.name}") == 0
+    return False
 
 
 class AgentConnection:
@@ -31,6 +45,7 @@ class AgentConnection:
         self._attach_refused = False
         self._unconfirmed_report_count = 0
         self._saved_report_count = 0
+        _connections.add(self)
 
     def is_open(self) -> bool:
         return self._socket is not None
@@ -60,7 +75,7 @@ class AgentConnection:
 
     def send_report(self, report: HealthReport) -> bool:
         self._unconfirmed_report_count += 1
-        return self.send_message({"type": "report", "confirm": True, **asdict(report)})
+        return self.send_message(report.create_message())
 
     def receive_messages(self, timeout_seconds: float) -> list[Message]:
         """Return all complete messages, waiting up to timeout_seconds for the first."""
@@ -81,12 +96,13 @@ class AgentConnection:
             self._socket = None
 
     def _open_socket(self) -> None:
-        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
-        self._socket.setblocking(False)
+        self._socket = client = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        client.setblocking(False)
         self._received.clear()
         self._unsent.clear()
         self._saved_report_count = 0
-        if self._socket.connect_ex(str(self._socket_path)) != 0:
+        paths = (f"{self._socket_path}{suffix}" for suffix in ("", FALLBACK_SUFFIX))
+        if not any(_try_connect(client, Path(path)) for path in paths):
             self.close()
         elif self._unconfirmed_report_count > 0:
             self.send_message({"type": "gap", "report_count": self._unconfirmed_report_count})
@@ -99,6 +115,7 @@ class AgentConnection:
             self._attach_refused = True
         elif message["type"] == "assignment":
             self._attached = True
+            self._attach_refused = False
 
     def _transfer_bytes(self) -> None:
         if self._socket is None:
@@ -116,3 +133,13 @@ class AgentConnection:
         except OSError as error:
             logger.warning("The connection to %s failed: %s", self._socket_path, error)
             self.close()
+
+
+def _close_inherited_connections() -> None:
+    """A forked worker that kept the socket would hide its parent's crash from the agent."""
+    for connection in _connections:
+        connection.close()
+
+
+_connections = weakref.WeakSet[AgentConnection]()
+os.register_at_fork(after_in_child=_close_inherited_connections)

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import math
 import time
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -15,9 +17,17 @@ def get_boot_time_millis() -> int:
     return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000
 
 
+def create_safe_point(digest: str | None) -> Message:
+    """Include this process's clock, so that the agent can state the permit's deadlines on it."""
+    return {"type": "safe_point", "digest": digest, "clock_millis": get_boot_time_millis()}
+
+
 @dataclass(frozen=True)
 class HealthReport:
-    """What happened during the interval that ends now."""
+    """What happened during the interval that ends now.
+
+    counters and values hold the fleet's own metrics by name: event counts, and measurements.
+    """
 
     interval_millis: int
     working: bool
@@ -26,6 +36,19 @@ class HealthReport:
     takeover_count: int = 0
     pick_failure_count: int = 0
     pick_attempt_count: int = 0
+    counters: Mapping[str, int] = field(default_factory=dict, hash=False)
+    values: Mapping[str, Sequence[float]] = field(default_factory=dict, hash=False)
+
+    def create_message(self) -> Message:
+        """Omit defaults, and replace the non-finite values that JSON lacks with null."""
+        values = {
+            name: [float(value) if math.isfinite(value) else None for value in measurements]
+            for name, measurements in self.values.items()
+        }
+        fields = {**vars(self), "counters": dict(self.counters), "values": values}
+        required = {"interval_millis": self.interval_millis, "working": self.working}
+        optional = {name: value for name, value in fields.items() if value}
+        return {"type": "report", "confirm": True, **required, **optional}
 
 
 @dataclass(frozen=True)
@@ -42,6 +65,7 @@ class Assignment:
     preload_digest: str | None = None
     permit: Permit | None = None
     revert_sequence: int = 0
+    retained_digest: str | None = None
 
     @staticmethod
     def parse_message(message: Message) -> Assignment:
@@ -51,6 +75,7 @@ class Assignment:
             message["preload_digest"],
             Permit(**message["permit"]) if message["permit"] else None,
             message["revert_sequence"],
+            message.get("retained_digest"),
         )
 
     def select_digest(self, running_digest: str | None) -> str | None:

@@ -1,23 +1,19 @@
 """Loads models and enforces the agent's deadlines inside the control process."""
 
 import logging
-import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
 from dataclasses import replace
 from pathlib import Path
-from typing import Generic, TypeVar
+from typing import Generic
 
 from koru_agent.connection import AgentConnection
-from koru_agent.messages import Assignment, HealthReport
-
-Model = TypeVar("Model")
+from koru_agent.loader import Model, ModelLoader
+from koru_agent.messages import Assignment, HealthReport, create_safe_point
 
 GRANT_WAIT_SECONDS = 0.5
 GRANT_WAIT_PERIOD_SECONDS = 10.0
 SAFE_POINT_PERIOD_SECONDS = 0.1
-RELOAD_DELAY_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -36,11 +32,9 @@ class ModelRunner(Generic[Model]):
         stop_robot: Callable[[str], None],
     ) -> None:
         self._connection = AgentConnection(socket_path)
-        self._load_model = load_model
+        self._loader = ModelLoader(load_model, self._connection.send_message)
         self._stop_robot = stop_robot
         self._assignment = Assignment()
-        self._loads: dict[str, Future[Model]] = {}
-        self._reload_times: dict[str, float] = {}
         self._running_digest: str | None = None
         self._confirmed_revert_sequence: int | None = None
         self._next_safe_point_time = 0.0
@@ -54,7 +48,8 @@ class ModelRunner(Generic[Model]):
         self._process_messages()
         self._switch_model()
         self._request_grant()
-        return None if self._running_digest is None else self._loads[self._running_digest].result()
+        digest = self._running_digest
+        return None if digest is None else self._loader.get_model(digest)
 
     def is_revert_due(self) -> bool:
         """Return True if the running model is no longer allowed. Call it between safe points."""
@@ -72,7 +67,7 @@ class ModelRunner(Generic[Model]):
     def report_failure(self) -> None:
         """Unload the running model after it raised an error, and tell the agent."""
         if self._running_digest is not None:
-            self._discard_failed_model(self._running_digest)
+            self._loader.discard_failed_model(self._running_digest)
             self._running_digest = None
 
     def close(self) -> None:
@@ -93,48 +88,14 @@ class ModelRunner(Generic[Model]):
         if not self._connection.is_open():
             self._assignment = replace(self._assignment, preload_digest=None, permit=None)
         if self._connection.try_attach():
+            self._loader.reset_announcements()
             self._announce_running_model()
-        self._update_loads()
-
-    def _update_loads(self) -> None:
-        assigned_digests = {self._assignment.fallback_digest, self._assignment.preload_digest}
-        for digest, load in list(self._loads.items()):
-            if digest not in assigned_digests and digest != self._running_digest:
-                del self._loads[digest]
-            elif load.done() and load.exception() is not None:
-                logger.error("Cannot load model %s: %r", digest, load.exception())
-                self._discard_failed_model(digest)
-        for missing_digest in assigned_digests - self._loads.keys():
-            if missing_digest is not None:
-                self._start_load(missing_digest)
-
-    def _start_load(self, digest: str) -> None:
-        if time.monotonic() < self._reload_times.get(digest, 0):
-            return
-        path = self._assignment.model_directory / digest if digest else None
-        load = self._loads[digest] = Future[Model]()
-
-        def run_load() -> None:
-            try:
-                load.set_result(self._load_model(path))
-            except Exception as error:
-                load.set_exception(error)
-
-        threading.Thread(target=run_load, name="koru-model-load", daemon=True).start()
-
-    def _discard_failed_model(self, digest: str) -> None:
-        del self._loads[digest]
-        self._reload_times[digest] = time.monotonic() + RELOAD_DELAY_SECONDS
-        self._connection.send_message({"type": "failed", "digest": digest})
-
-    def _is_loaded(self, digest: str | None) -> bool:
-        load = None if digest is None else self._loads.get(digest)
-        return load is not None and load.done() and load.exception() is None
+        self._loader.update_loads(self._assignment, self._running_digest)
 
     def _switch_model(self) -> None:
         selected_digest = self._assignment.select_digest(self._running_digest)
         allowed_digests = (selected_digest, self._assignment.fallback_digest)
-        digest = next(filter(self._is_loaded, allowed_digests), None)
+        digest = next(filter(self._loader.is_loaded, allowed_digests), None)
         if digest != self._running_digest:
             self._running_digest = digest
             self._announce_running_model()
@@ -147,16 +108,14 @@ class ModelRunner(Generic[Model]):
 
     def _is_grant_needed(self) -> bool:
         digest = self._assignment.preload_digest
-        return digest != self._running_digest and self._is_loaded(digest)
+        return digest != self._running_digest and self._loader.is_loaded(digest)
 
     def _request_grant(self) -> None:
         now = time.monotonic()
         if not self._is_grant_needed() or now < self._next_safe_point_time:
             return
         self._next_safe_point_time = now + SAFE_POINT_PERIOD_SECONDS
-        self._connection.send_message(
-            {"type": "safe_point", "digest": self._assignment.preload_digest}
-        )
+        self._connection.send_message(create_safe_point(self._assignment.preload_digest))
         if now >= self._next_grant_wait_time:
             self._next_grant_wait_time = now + GRANT_WAIT_PERIOD_SECONDS
             self._wait_for_grant(now + GRANT_WAIT_SECONDS)

@@ -1,7 +1,9 @@
 import contextlib
 import json
 import logging
+import os
 import select
+import signal
 import socket
 import tempfile
 import time
@@ -74,7 +76,7 @@ class ModelRunnerTest(unittest.TestCase):
 
     def grant_new_model(self) -> None:
         self.send_assignment(preload_digest="new")
-        self.wait_for_message({"type": "safe_point", "digest": "new"})
+        self.wait_for_message({"type": "safe_point", "digest": "new", "clock_millis": 0})
         self.assertEqual(self.runner.select_model(), "old model")
         permit = {"digest": "new", "grant_deadline_millis": 1000, "lease_deadline_millis": 5000}
         self.send_assignment(preload_digest="new", permit=permit)
@@ -121,7 +123,7 @@ class ModelRunnerTest(unittest.TestCase):
         self.accept_connection()
         self.agent.recv(65536)
         self.agent.sendall(b'{"type": "error", "message": "already attached"}\n')
-        self.wait_for_message({"type": "attach", "version": 1})
+        self.wait_for_message({"type": "attach", "version": 2})
 
     def test_failed_load_is_reported(self) -> None:
         self.send_assignment(preload_digest="missing")
@@ -144,3 +146,21 @@ class ModelRunnerTest(unittest.TestCase):
     def test_frozen_agent_does_not_block_reports(self) -> None:
         results = [self.runner.send_report(HealthReport(1, working=True)) for _ in range(40_000)]
         self.assertEqual((results[0], results[-1]), (True, False))
+
+    def test_forked_worker_does_not_keep_the_socket_open(self) -> None:
+        worker_id = os.fork()
+        if worker_id == 0:
+            signal.pause()
+        self.addCleanup(os.waitpid, worker_id, 0)
+        self.addCleanup(os.kill, worker_id, signal.SIGKILL)
+        self.runner.close()
+        self.agent.settimeout(TIMEOUT_SECONDS)
+        with self.agent.makefile() as stream:
+            self.assertEqual(json.loads(stream.readlines()[-1]), {"type": "detach"})
+
+    def test_sends_named_metrics_as_valid_json(self) -> None:
+        values = {"cycle_time_seconds": [4.5, float("nan")]}
+        self.runner.send_report(HealthReport(10, False, counters={"drop_count": 0}, values=values))
+        header = {"type": "report", "confirm": True, "interval_millis": 10, "working": False}
+        metrics = {"counters": {"drop_count": 0}, "values": {"cycle_time_seconds": [4.5, None]}}
+        self.wait_for_message({**header, **metrics})

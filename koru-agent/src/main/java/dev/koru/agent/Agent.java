@@ -2,6 +2,7 @@ package dev.koru.agent;
 
 import dev.koru.agent.fencing.ModelSupervisor;
 import dev.koru.agent.link.GatewayLink;
+import dev.koru.agent.link.GatewaySource;
 import dev.koru.agent.report.FrameSender;
 import dev.koru.agent.report.ReportCollector;
 import dev.koru.agent.report.ReportSpool;
@@ -12,12 +13,13 @@ import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.protocol.wire.Hello;
-import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,6 +31,10 @@ import java.util.random.RandomGenerator;
  * same logic. Construct and call it on its event loop.
  */
 public final class Agent {
+    private static final long STATUS_PERIOD_MILLIS = 5000;
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(1);
+
+    private final EventLoop eventLoop;
     private final long bootId;
     private final GatewayLink link;
     private final ReportSpool spool;
@@ -36,15 +42,28 @@ public final class Agent {
     private final ReportCollector collector;
     private final ModelSupervisor supervisor;
     private LongConsumer saveListener = sequence -> {};
+    private long statusRefreshMillis = Long.MIN_VALUE;
 
     /** Creates an agent whose {@code network} authenticates as the robot. */
     public Agent(EventLoop eventLoop, Network network, RandomGenerator random, AgentConfig config, AgentPorts ports) {
+        this(eventLoop, network, random, config, ports, config::gateways);
+    }
+
+    /** Creates an agent that takes its addresses from {@code gateways}. */
+    public Agent(
+            EventLoop eventLoop,
+            Network network,
+            RandomGenerator random,
+            AgentConfig config,
+            AgentPorts ports,
+            GatewaySource gateways) {
+        this.eventLoop = eventLoop;
         bootId = random.nextLong();
-        link = new GatewayLink(eventLoop, network, random, config, new LinkListener());
+        link = new GatewayLink(eventLoop, network, random, gateways, new LinkListener());
         spool = new ReportSpool(
                 ports.storage(), config.spoolCapacityBytes(), sequence -> saveListener.accept(sequence));
-        sender = new FrameSender(eventLoop, random, spool, link::send);
-        collector = new ReportCollector(eventLoop, bootId, spool, sender);
+        sender = new FrameSender(eventLoop, random, spool, link::sendFrame);
+        collector = new ReportCollector(eventLoop, random, bootId, spool, sender);
         supervisor = new ModelSupervisor(eventLoop, random, config, ports, new SupervisorListener());
         collector.setModel(
                 ModelDigests.toModelId(supervisor.getState().getKnownGood().getDigest()));
@@ -57,24 +76,38 @@ public final class Agent {
         link.start();
     }
 
-    /** Disconnects, and runs {@code onDurable} once every submitted report is saved. No other call may follow. */
+    /** Tells the gate of the stop, disconnects, and runs {@code onDurable} once all is saved. No other call may follow. */
     public void stop(Runnable onDurable) {
-        link.stop();
-        sender.onDisconnected();
-        collector.closeSummary();
-        AtomicInteger pendingSaveCount = new AtomicInteger(2);
-        Runnable onSaved = () -> {
-            if (pendingSaveCount.decrementAndGet() == 0) {
+        AtomicInteger pendingStepCount = new AtomicInteger(2);
+        Runnable onStepDone = () -> {
+            if (pendingStepCount.decrementAndGet() == 0) {
+                link.stop();
+                sender.onDisconnected();
                 onDurable.run();
             }
         };
-        spool.saveBlocks(onSaved);
-        supervisor.stop(onSaved);
+        supervisor.stop(onStepDone);
+        sender.awaitSummaries(STOP_TIMEOUT, () -> spool.saveBlocks(onStepDone));
+    }
+
+    /** Sets the fields of the status that describe the installation, such as the agent's version. */
+    public void setInstallation(RobotStatus installation) {
+        sender.setInstallation(installation);
+    }
+
+    /** Returns why the robot has no working connection. */
+    public Optional<String> findLinkFailure() {
+        return link.findFailure();
     }
 
     /** Records a report that ends now, under the running model. Reports are numbered from 1 in submission order. */
     public void submitReport(HealthReport report) {
-        collector.addReport(report);
+        submitReport(report, eventLoop.getTimeMillis());
+    }
+
+    /** Records a report that ended at {@code endMillis}, and has waited for the agent since. */
+    public void submitReport(HealthReport report, long endMillis) {
+        collector.addReport(report, endMillis);
     }
 
     /** Records adjacent past reports, the last of which ends now. They are stored, and the gate does not read them. */
@@ -102,6 +135,7 @@ public final class Agent {
     }
 
     public RobotStatus getStatus() {
+        supervisor.refreshStatus();
         return supervisor.getStatus();
     }
 
@@ -129,6 +163,11 @@ public final class Agent {
         }
 
         @Override
+        public List<RevertOrder> listHeldOrders() {
+            return supervisor.getState().getHeldOrdersList();
+        }
+
+        @Override
         public void onDirectiveUpdate(DirectiveUpdate update) {
             supervisor.onDirectiveUpdate(update);
             updateSite();
@@ -148,6 +187,10 @@ public final class Agent {
         public void onMessage(GatewayMessage message, boolean current) {
             if (message.hasAcknowledgement()) {
                 Acknowledgement acknowledgement = message.getAcknowledgement();
+                if (eventLoop.getTimeMillis() >= statusRefreshMillis) {
+                    statusRefreshMillis = eventLoop.getTimeMillis() + STATUS_PERIOD_MILLIS;
+                    supervisor.refreshStatus();
+                }
                 sender.onAcknowledgement(acknowledgement);
                 if (current) {
                     sender.findSendTime(acknowledgement.getLeaseNonce())
@@ -165,7 +208,7 @@ public final class Agent {
     private final class SupervisorListener implements ModelSupervisor.Listener {
         @Override
         public void onGrantRequest(GrantRequest request) {
-            link.send(RobotMessage.newBuilder().setGrantRequest(request).build());
+            link.sendGrantRequest(request);
         }
 
         @Override
@@ -179,8 +222,8 @@ public final class Agent {
         }
 
         @Override
-        public void onFailure(Summary.Builder failure) {
-            collector.addFailure(failure);
+        public void onSignal(Summary.Builder signal) {
+            collector.addSignal(signal);
         }
     }
 }

@@ -1,11 +1,13 @@
 package dev.koru.agent;
 
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.SuspendOrder;
@@ -15,6 +17,7 @@ import dev.koru.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Gateways that serve a desired state that the test sets, and record what robots send. */
@@ -30,6 +33,9 @@ public final class FakeCluster {
     public final List<FakeGateway> gateways = new ArrayList<>();
     public final List<ReportFrame> frames = new ArrayList<>();
     public final List<SuspendOrder> suspendOrders = new ArrayList<>();
+    public final List<RevertOrder> revertOrders = new ArrayList<>();
+    public final List<Long> settledOrderIds = new ArrayList<>();
+    public final ClusterAddresses.Builder addresses = ClusterAddresses.newBuilder();
     public Directive directive = Directive.newBuilder()
             .setClusterId(CLUSTER_ID)
             .setStamp(Stamp.newBuilder().setGeneration(1).setEpoch(2))
@@ -44,6 +50,8 @@ public final class FakeCluster {
     public boolean acknowledging = true;
     public int helloCount;
     public int handshakeCount;
+    public int acknowledgementCount;
+    public Supplier<Duration> acknowledgementDelay = () -> Duration.ZERO;
 
     public FakeCluster(long seed) {
         simulation = new Simulation(seed);

@@ -1,6 +1,7 @@
 package dev.koru.agent;
 
 import dev.koru.protocol.Services;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
@@ -9,6 +10,7 @@ import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
@@ -21,10 +23,11 @@ import java.util.List;
 
 /** One gateway of a {@link FakeCluster}. */
 public final class FakeGateway {
-    private static final int HEARTBEAT_MILLIS = 1500;
+    private static final int HEARTBEAT_MILLIS = 2500;
     private static final int STANDBY_HEARTBEAT_MILLIS = 30_000;
 
     public final SimulatedMachine machine;
+    public final List<RevertOrder> carriedOrders = new ArrayList<>();
     public boolean degraded;
 
     private final FakeCluster cluster;
@@ -69,6 +72,9 @@ public final class FakeGateway {
         return GatewayMessage.newBuilder()
                 .setDirectiveUpdate(DirectiveUpdate.newBuilder()
                         .setDirective(directive)
+                        .setAddresses(cluster.addresses)
+                        .addAllRevertOrders(cluster.revertOrders)
+                        .addAllSettledOrderIds(cluster.settledOrderIds)
                         .addAllSuspendOrders(cluster.suspendOrders)
                         .setDegraded(degraded))
                 .build();
@@ -98,6 +104,7 @@ public final class FakeGateway {
     private final class Session implements ConnectionListener<RobotMessage> {
         private final Connection<GatewayMessage> connection;
 
+        private final List<ReportFrame> pendingFrames = new ArrayList<>();
         private boolean standby;
         private final DeadlineTimer heartbeatTimer =
                 new DeadlineTimer(eventLoop, () -> sendAcknowledgement(ReportFrame.getDefaultInstance()));
@@ -121,6 +128,7 @@ public final class FakeGateway {
         }
 
         private void sendAcknowledgement(ReportFrame frame) {
+            cluster.acknowledgementCount++;
             connection.send(GatewayMessage.newBuilder()
                     .setAcknowledgement(acknowledgeFrame(frame))
                     .build());
@@ -133,9 +141,14 @@ public final class FakeGateway {
 
         @Override
         public void onMessage(RobotMessage message) {
-            if (message.hasHello() && standby) {
-                standby = false;
+            carriedOrders.addAll(message.getHello().getHeldOrdersList());
+            carriedOrders.addAll(message.getFrame().getHeldOrdersList());
+            if (message.hasHello() && connections.contains(connection)) {
+                standby = message.getHello().getStandby();
                 standbyConnections.remove(connection);
+                if (standby) {
+                    standbyConnections.add(connection);
+                }
                 scheduleHeartbeat();
                 connection.send(createUpdate(cluster.directive));
             } else if (standby) {
@@ -146,7 +159,18 @@ public final class FakeGateway {
                 eventLoop.schedule(cluster.helloDelay, this::admitRobot);
             } else if (message.hasFrame()) {
                 cluster.frames.add(message.getFrame());
-                sendAcknowledgement(message.getFrame());
+                pendingFrames.add(message.getFrame());
+                int blockCost = pendingFrames.stream()
+                        .flatMap(frame -> frame.getBlocksList().stream())
+                        .mapToInt(RobotLimits::getBlockCost)
+                        .sum();
+                if (message.getFrame().getAcknowledgementRequested()
+                        || blockCost >= RobotLimits.BULK_WINDOW_BYTES / 4) {
+                    ReportFrame.Builder merged = ReportFrame.newBuilder();
+                    pendingFrames.forEach(merged::mergeFrom);
+                    pendingFrames.clear();
+                    eventLoop.schedule(cluster.acknowledgementDelay.get(), () -> sendAcknowledgement(merged.build()));
+                }
             } else if (cluster.granting && !degraded) {
                 GrantRequest request = message.getGrantRequest();
                 Grant grant = Grant.newBuilder()

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.control.MemoryControlProcess;
 import dev.koru.agent.fencing.SignatureVerifier;
-import dev.koru.agent.storage.AgentStorage;
+import dev.koru.agent.link.GatewaySource;
 import dev.koru.agent.storage.DiskStorage;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.ModelManifest;
@@ -28,6 +28,11 @@ public final class SimulatedRobot {
 
     private static final SignatureVerifier VERIFIER = new SignatureVerifier(FakeCluster.AUTHORITY.getTrustRoots());
 
+    /** Replaces the fixed list of gateways. */
+    public interface GatewaySourceFactory {
+        GatewaySource createSource(EventLoop eventLoop, DiskStorage storage) throws IOException;
+    }
+
     public final SimulatedMachine machine;
     public final List<String> switchedDigests = new ArrayList<>();
     public Consumer<String> switchObserver = digest -> {};
@@ -40,6 +45,7 @@ public final class SimulatedRobot {
     public final List<String> fetchedDigests = new ArrayList<>();
 
     public Function<ModelManifest, Duration> fetchTime = manifest -> Duration.ofMillis(200);
+    public GatewaySourceFactory gatewaySourceFactory;
     public Agent agent;
     public MemoryControlProcess control;
 
@@ -65,7 +71,7 @@ public final class SimulatedRobot {
         AgentConfig config = new AgentConfig(
                 gateways, FakeCluster.MODEL_A.getDigest(), spoolCapacityBytes, AgentConfig.DEFAULT_REVERT_TIMEOUT);
         try {
-            AgentStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("storage"));
+            DiskStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("storage"));
             agent = new Agent(
                     eventLoop,
                     environment.getNetwork(),
@@ -78,7 +84,10 @@ public final class SimulatedRobot {
                                 return eventLoop.schedule(fetchTime.apply(manifest), listener::onStored);
                             },
                             control,
-                            VERIFIER));
+                            VERIFIER),
+                    gatewaySourceFactory == null
+                            ? config::gateways
+                            : gatewaySourceFactory.createSource(eventLoop, storage));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,6 +9,7 @@ import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.PeerKind;
 import dev.koru.runtime.Port;
+import dev.koru.runtime.ProxySettings;
 import dev.koru.runtime.Service;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -20,7 +21,11 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
@@ -32,9 +37,15 @@ final class NettyNetwork implements Network {
     private final TlsContexts tlsContexts;
     private final String bindHost;
     private final int basePort;
+    private final ProxySettings proxies;
     private final AtomicInteger robotSocketCount = new AtomicInteger();
 
     NettyNetwork(TlsContexts tlsContexts, String bindHost, int basePort) {
+        this(tlsContexts, bindHost, basePort, new ProxySettings(Map.of()));
+    }
+
+    NettyNetwork(TlsContexts tlsContexts, String bindHost, int basePort, ProxySettings proxies) {
+        this.proxies = proxies;
         this.tlsContexts = tlsContexts;
         this.bindHost = bindHost;
         this.basePort = basePort;
@@ -82,7 +93,14 @@ final class NettyNetwork implements Network {
             Service<Q, R> service, NodeAddress address, EventLoop eventLoop, ConnectionListener<R> listener) {
         NettyConnection<R, Q> connection =
                 NettyConnection.createOutgoing(eventLoop, service.responseParser(), address.name(), listener);
-        new Bootstrap()
+        Optional<ProxySettings.HttpProxy> proxy;
+        try {
+            proxy = proxies.findProxy("https", address.host(), address.getPort(service.port()));
+        } catch (IllegalArgumentException malformedVariable) {
+            connection.closeWithReason(String.valueOf(malformedVariable.getMessage()));
+            return connection;
+        }
+        Bootstrap bootstrap = new Bootstrap()
                 .group(((NettyEventLoop) eventLoop).getGroup())
                 .channel(NettyEventLoop.getClientChannelType())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
@@ -92,13 +110,16 @@ final class NettyNetwork implements Network {
                 .option(ChannelOption.SO_LINGER, service.port() == Port.ROBOT ? 0 : -1)
                 .resolver(BackgroundResolver.GROUP)
                 .handler(createInitializer(
-                        service.port(), tlsContexts.getClientContext(), service.maxResponseBytes(), connection))
-                .connect(address.host(), address.getPort(service.port()))
-                .addListener(result -> {
-                    if (!result.isSuccess()) {
-                        connection.closeWithReason(result.cause().toString());
-                    }
-                });
+                        service.port(), tlsContexts.getClientContext(), service.maxResponseBytes(), connection));
+        InetSocketAddress target = InetSocketAddress.createUnresolved(address.host(), address.getPort(service.port()));
+        Future<?> attempt =
+                proxy.isEmpty() ? bootstrap.connect(target) : ProxyTunnels.openTunnel(bootstrap, proxy.get(), target);
+        attempt.addListener(result -> {
+            if (!result.isSuccess()) {
+                connection.closeWithReason(
+                        proxy.map(used -> "proxy " + used + ": ").orElse("") + result.cause());
+            }
+        });
         return connection;
     }
 

@@ -5,6 +5,7 @@ import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.Network;
+import dev.koru.runtime.ProxySettings;
 import dev.koru.security.Credentials;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.SelectStrategyFactory;
@@ -50,12 +51,18 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     public SystemEnvironment(Path dataDirectory, Credentials credentials, String bindHost, int basePort)
             throws IOException {
         this.disk = LocalDisk.open(dataDirectory);
+        NativeLibraries.selectDirectory(dataDirectory);
         this.network = new NettyNetwork(new TlsContexts(credentials), bindHost, basePort);
     }
 
     /** Creates a network for outgoing connections under another identity, on the event loops of this environment. */
     public Network createNetwork(Credentials credentials) {
         return new NettyNetwork(new TlsContexts(credentials), LOOPBACK_HOST, 0);
+    }
+
+    /** Like {@link #createNetwork(Credentials)}, through the HTTP proxy that {@code proxies} selects for each address. */
+    public Network createNetwork(Credentials credentials, ProxySettings proxies) {
+        return new NettyNetwork(new TlsContexts(credentials), LOOPBACK_HOST, 0, proxies);
     }
 
     @Override

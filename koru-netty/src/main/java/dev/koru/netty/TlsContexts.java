@@ -5,6 +5,7 @@ import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -53,7 +54,7 @@ final class TlsContexts {
 
     private SslContext buildContext(SslContextBuilder builder, PeerKind peerKind, List<String> wireProtocols) {
         try {
-            return builder.sslProvider(SslProvider.OPENSSL)
+            return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                     .protocols("TLSv1.3")
                     .option(OpenSslContextOption.GROUPS, new String[] {"X25519", "P-256"})
                     .trustManager(new RootTrustManager(credentials.trustRoots().getRoot(peerKind), peerKind))

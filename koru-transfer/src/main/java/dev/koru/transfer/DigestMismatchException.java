@@ -7,6 +7,6 @@ public final class DigestMismatchException extends IOException {
     private static final long serialVersionUID = 1;
 
     DigestMismatchException(String expectedDigest, String finding) {
-        super("the model content has " + finding + ", expected digest " + expectedDigest);
+        super("the model content has " + finding + ", expected " + expectedDigest);
     }
 }

@@ -2,15 +2,20 @@ package dev.koru.agent.command;
 
 import dev.koru.agent.daemon.AgentDirectory;
 import dev.koru.agent.daemon.DaemonConfig;
+import dev.koru.agent.local.SocketFiles;
+import dev.koru.agent.storage.SpoolOwner;
 import dev.koru.api.Validation;
 import dev.koru.api.access.Enrollment;
 import dev.koru.api.access.EnrollmentRequest;
 import dev.koru.api.client.ClientProfile;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.client.ServerTrust;
 import dev.koru.api.json.Yaml;
+import dev.koru.runtime.LocalDisk;
 import dev.koru.security.Credentials;
 import dev.koru.security.Identity;
 import dev.koru.security.Pem;
+import dev.koru.security.SecretFiles;
 import dev.koru.security.TrustRoots;
 import java.io.IOException;
 import java.net.URI;
@@ -19,7 +24,9 @@ import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
@@ -32,7 +39,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "enroll",
-        description = "Generate the robot's key, have the cluster certify it, and create agent.yaml unless it exists.")
+        description = "Have the cluster certify the robot's key, and create agent.yaml unless it exists.")
 final class EnrollCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
@@ -90,23 +97,39 @@ final class EnrollCommand implements Callable<Integer> {
         ClientProfile profile = remoteCluster == null
                 ? ClientProfile.read(clusterDirectory)
                 : new ClientProfile(remoteCluster.endpoints, remoteCluster.caCertificateFile, remoteCluster.tokenFile);
-        checkSameCluster(directory, profile);
-        KeyPair keys = Identity.generateKeyPair();
-        Enrollment enrollment = KoruClient.connect(profile)
-                .access()
-                .enrollRobot(new EnrollmentRequest(robotId, Pem.formatPublicKey(keys.getPublic())));
+        ServerTrust trust =
+                ServerTrust.read(Path.of(profile.caCertificateFile())).ignoringDates();
+        KoruClient client =
+                KoruClient.connect(profile.endpoints(), trust, ClientProfile.readToken(Path.of(profile.tokenFile())));
+        LocalDisk.createDirectories(directory.getModelDirectory());
+        EnrollmentKeys keyFiles = new EnrollmentKeys(directory.getCredentialsDirectory(), robotId);
+        String formerId = keyFiles.findCertificate(Credentials.IDENTITY_FILE_NAME)
+                .map(Identity::getSubjectName)
+                .orElse(robotId);
+        if (!formerId.equals(robotId)) {
+            // A running agent would send its reports under both ids.
+            LocalDisk.open(directory.root()).lock().close();
+        }
+        SpoolOwner.recordFormerOwner(LocalDisk.open(directory.getDataDirectory()), formerId);
+        KeyPair keys = keyFiles.selectKeyPair(formerId.equals(robotId));
+        Enrollment enrollment =
+                client.access().enrollRobot(new EnrollmentRequest(robotId, Pem.formatPublicKey(keys.getPublic())));
         TrustRoots trustRoots = new TrustRoots(
                 Pem.parseCertificate(enrollment.nodeCaPem()),
                 Pem.parseCertificate(enrollment.robotCaPem()),
                 Pem.parseCertificate(enrollment.operatorCertificatePem()));
-        Files.createDirectories(directory.root());
+        checkSameCluster(directory, keyFiles.findCertificate(TrustRoots.NODE_FILE_NAME), trustRoots.node());
         new Credentials(new Identity(keys.getPrivate(), Pem.parseCertificate(enrollment.certificatePem())), trustRoots)
                 .save(directory.getCredentialsDirectory());
-        if (!Files.exists(directory.getConfigFile())) {
-            Yaml.write(
-                    directory.getConfigFile(),
-                    new DaemonConfig(
-                            enrollment.gateways(), profile.endpoints(), installedModelFile, null, null, null, null));
+        SecretFiles.write(
+                directory.getApiAuthorityFile(),
+                trust.authorities().stream().map(Pem::formatCertificate).collect(Collectors.joining()));
+        keyFiles.deletePendingKey();
+        if (!LocalDisk.pathExists(directory.getConfigFile()) || Files.size(directory.getConfigFile()) == 0) {
+            SocketFiles.prepareFallbackLink(directory.getSocketFile());
+            writeConfig(
+                    directory,
+                    DaemonConfig.createDefault(enrollment.gateways(), profile.endpoints(), installedModelFile));
         }
         command.commandLine()
                 .getOut()
@@ -115,13 +138,17 @@ final class EnrollCommand implements Callable<Integer> {
     }
 
     /** The saved state pins the cluster, so an agent that keeps it would reject every directive of another one. */
-    private static void checkSameCluster(AgentDirectory directory, ClientProfile profile) throws IOException {
-        if (Files.exists(directory.getCredentialsDirectory())) {
-            X509Certificate enrolledRoot =
-                    TrustRoots.load(directory.getCredentialsDirectory()).node();
-            Validation.require(
-                    enrolledRoot.equals(ClientProfile.readCertificate(Path.of(profile.caCertificateFile()))),
-                    directory.root() + " belongs to another cluster; use an empty directory");
-        }
+    private static void checkSameCluster(
+            AgentDirectory directory, Optional<X509Certificate> formerRoot, X509Certificate root) {
+        Validation.require(
+                formerRoot.orElse(root).getPublicKey().equals(root.getPublicKey()),
+                directory.root() + " belongs to another cluster; use an empty directory");
+    }
+
+    private static void writeConfig(AgentDirectory directory, DaemonConfig config) throws IOException {
+        Path draftFile = directory.root().resolve("agent.yaml.tmp");
+        Yaml.write(draftFile, config);
+        LocalDisk.open(directory.root())
+                .replaceFile(directory.getConfigFile().getFileName().toString(), Files.readAllBytes(draftFile));
     }
 }

@@ -35,6 +35,9 @@ final class StatusCommand implements Callable<Integer> {
         } else {
             out.println("Gateway:                " + Objects.requireNonNullElse(status.gateway(), "not connected"));
             out.println("Condition:              " + status.condition());
+            Objects.requireNonNullElse(status.cause(), "")
+                    .lines()
+                    .forEach(cause -> out.println("Cause:                  " + cause));
             out.println("Running model:          " + status.runningModelId());
             out.println("Known-good model:       " + status.knownGoodModelId());
             out.println("Unacknowledged reports: " + status.unacknowledgedReportCount());

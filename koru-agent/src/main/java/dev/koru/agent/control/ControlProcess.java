@@ -1,5 +1,6 @@
 package dev.koru.agent.control;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The program that runs the model. All calls in both directions are on the agent's event loop, and never nested. */
@@ -15,6 +16,12 @@ public interface ControlProcess {
         /** The model failed to load, or the process crashed while running it. */
         void onModelFailed(String digest);
 
+        /** The model's file is damaged or missing, so the process was not given it. */
+        default void onModelDamaged(String digest) {}
+
+        /** The process exits in an orderly way. */
+        default void onDetached() {}
+
         /** {@link #isSwitchPending} may have become false although the running model is unchanged. */
         void onAssignmentConfirmed();
     }
@@ -29,4 +36,9 @@ public interface ControlProcess {
 
     /** Stops the robot, because a revert is overdue or no valid model can run. */
     void stopSafely(String reason);
+
+    /** Returns what keeps the process from running a model or from reaching a safe point. */
+    default Optional<Diagnosis> findProblem() {
+        return Optional.empty();
+    }
 }

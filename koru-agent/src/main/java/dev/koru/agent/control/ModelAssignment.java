@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fallbackDigest the known-good model, which needs no permit, or null if the robot must leave service
  * @param preloadDigest a verified model to load, and to request a grant for at the next safe point
+ * @param retainedDigest a model to keep loaded without running it, because the robot may return to it
  */
 public record ModelAssignment(
         @Nullable String fallbackDigest,
         @Nullable String preloadDigest,
-        @Nullable Permit permit) {
-    public static final ModelAssignment NONE = new ModelAssignment(null, null, null);
+        @Nullable Permit permit,
+        @Nullable String retainedDigest) {
+    public static final ModelAssignment NONE = new ModelAssignment(null, null, null, null);
 
     /**
      * A grant and its lease, as exclusive deadlines on the agent's clock.
@@ -20,7 +22,11 @@ public record ModelAssignment(
      * @param grantDeadlineMillis the switch must start before it
      * @param leaseDeadlineMillis the revert starts at it
      */
-    public record Permit(String digest, long grantDeadlineMillis, long leaseDeadlineMillis) {}
+    public record Permit(String digest, long grantDeadlineMillis, long leaseDeadlineMillis) {
+        public Permit shiftDeadlines(long offsetMillis) {
+            return new Permit(digest, grantDeadlineMillis + offsetMillis, leaseDeadlineMillis + offsetMillis);
+        }
+    }
 
     /** Returns the model to run now, or null for none. {@code selectedDigest} is the result of the previous call. */
     public @Nullable String selectModel(@Nullable String selectedDigest, long nowMillis) {

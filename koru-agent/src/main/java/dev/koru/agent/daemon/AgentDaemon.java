@@ -9,33 +9,32 @@ import dev.koru.agent.local.HookControlProcess;
 import dev.koru.agent.local.HookRunner;
 import dev.koru.agent.local.Hooks;
 import dev.koru.agent.local.LocalControlProcess;
+import dev.koru.agent.local.ModelChecker;
+import dev.koru.agent.local.RequestDispatcher;
 import dev.koru.agent.local.SocketControlProcess;
-import dev.koru.agent.model.DownloadingModelSource;
-import dev.koru.agent.model.ModelSource;
+import dev.koru.agent.model.ModelDirectory;
 import dev.koru.agent.storage.DiskStorage;
+import dev.koru.agent.storage.SpoolOwner;
 import dev.koru.netty.SystemEnvironment;
-import dev.koru.protocol.ModelDigests;
+import dev.koru.netty.SystemdWatchdog;
+import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.runtime.BlockingCall;
+import dev.koru.runtime.Disk;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.LocalDisk;
-import dev.koru.runtime.Network;
-import dev.koru.runtime.NodeAddress;
 import dev.koru.security.Credentials;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServices;
 import dev.koru.transfer.ModelStore;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,11 +42,13 @@ import org.slf4j.LoggerFactory;
 public final class AgentDaemon implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(AgentDaemon.class);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+    private static final Pattern TLS_FAILURE = Pattern.compile("(?i)certificate|alert");
 
     private final Closeable directoryLock;
     private final SystemEnvironment environment;
     private final EventLoop eventLoop;
     private final Agent agent;
+    private final LocalControlProcess control;
     private final ControlSocket socket;
 
     /** Starts the agent of {@code directory}. */
@@ -57,43 +58,66 @@ public final class AgentDaemon implements Closeable {
         Credentials credentials = Credentials.load(directory.getCredentialsDirectory());
         environment = new SystemEnvironment(directory.getDataDirectory(), credentials);
         eventLoop = new BootTimeEventLoop(environment.createEventLoop("agent"));
+        SystemdWatchdog.startNotifying(System.getenv(), eventLoop);
         RobotNetwork network = new RobotNetwork(environment, credentials);
-        // The previous agent may have died between the rename of its state file and the sync of the directory.
-        environment.getDisk().sync();
+        prepareDataDirectory(environment.getDisk(), credentials.identity().getName());
         DiskStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("storage"));
+        AddressBook addresses =
+                new AddressBook(config, eventLoop, environment.createWorker("addresses"), AddressBook::resolveHost);
+        addresses.useStorage(storage);
         // LocalDisk would create a private directory, and the control process may run as another user.
-        ModelStore store = ModelStore.open(LocalDisk.open(Files.createDirectories(directory.getModelDirectory())));
-        String installedModel = config.installedModel();
-        AgentConfig agentConfig = config.toAgentConfig(
-                installedModel == null || !storage.needsInstalledModel()
-                        ? ""
-                        : importModel(store, directory.root().resolve(installedModel)));
-        LocalControlProcess control = createControlProcess(eventLoop, directory, config);
-        List<NodeAddress> modelServers = listModelServers(config);
-        ModelSource modelSource = new DownloadingModelSource(new ModelDownloader.Context(
-                store,
-                network,
-                ModelServices.ROBOT_MODELS,
-                () -> modelServers,
+        ModelStore store = ModelStore.open(LocalDisk.open(LocalDisk.createDirectories(directory.getModelDirectory())));
+        ModelDirectory models = new ModelDirectory(
+                directory.getModelDirectory(),
+                new ModelDownloader.Context(
+                        store,
+                        network,
+                        ModelServices.ROBOT_MODELS,
+                        addresses::listModelServers,
+                        eventLoop,
+                        environment.createWorker("models"),
+                        environment.createRandom()));
+        InstalledModel installedModel = new InstalledModel(
+                store, Optional.ofNullable(config.installedModel()).map(directory.root()::resolve));
+        AgentConfig agentConfig =
+                config.toAgentConfig(storage.needsInstalledModel() ? installedModel.importModel() : "");
+        control = createControlProcess(directory, config, createChecker(models, installedModel));
+        AgentPorts ports = new AgentPorts(storage, models, control, new SignatureVerifier(credentials.trustRoots()));
+        agent = CompletableFuture.supplyAsync(
+                        () -> new Agent(eventLoop, network, environment.createRandom(), agentConfig, ports, addresses),
+                        eventLoop)
+                .join();
+        describeInstallation(credentials);
+        eventLoop.execute(agent::start);
+
+        CertificateRenewer renewer = CertificateRenewer.create(directory, credentials, addresses, changed -> {
+            network.setCredentials(changed);
+            describeInstallation(changed);
+        });
+        socket = ControlSocket.listen(
+                directory.getSocketFile(), eventLoop, new RequestDispatcher(agent, control, renewer::findFailure));
+        renewer.start(
+                environment,
                 eventLoop,
-                environment.createWorker("models"),
-                environment.createRandom()));
-        AgentPorts ports =
-                new AgentPorts(storage, modelSource, control, new SignatureVerifier(credentials.trustRoots()));
-        agent = startAgent(eventLoop, network, environment.createRandom(), agentConfig, ports);
-        socket = ControlSocket.listen(directory.getSocketFile(), eventLoop, agent, control);
-        CertificateRenewer.start(environment, eventLoop, directory, config.apiEndpoints(), network);
+                () -> agent.findLinkFailure().filter(TLS_FAILURE.asPredicate()).isPresent());
         LOG.info("The agent of robot {} listens on {}", credentials.identity().getName(), directory.getSocketFile());
     }
 
-    /** Saves the spool and stops all threads. The control process reverts when this process exits. */
+    /** Saves the spool and stops all threads. Hooks revert before it returns, and a client when the process exits. */
     @Override
     public void close() throws IOException {
         try (directoryLock;
                 environment) {
             socket.close();
             CompletableFuture<Boolean> saved = new CompletableFuture<>();
-            eventLoop.execute(() -> agent.stop(() -> saved.complete(true)));
+            CompletableFuture.supplyAsync(
+                            () -> {
+                                agent.stop(() -> saved.complete(true));
+                                return control.prepareExit();
+                            },
+                            eventLoop)
+                    .join()
+                    .join();
             if (!saved.completeOnTimeout(false, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join()) {
                 throw new IOException("the spool was not saved within " + STOP_TIMEOUT.toSeconds() + " s");
@@ -101,37 +125,51 @@ public final class AgentDaemon implements Closeable {
         }
     }
 
-    private static Agent startAgent(
-            EventLoop eventLoop, Network network, RandomGenerator random, AgentConfig config, AgentPorts ports) {
-        Supplier<Agent> factory = () -> {
-            Agent agent = new Agent(eventLoop, network, random, config, ports);
-            agent.start();
-            return agent;
-        };
-        return CompletableFuture.supplyAsync(factory, eventLoop).join();
+    /** A failure must not keep the agent from assigning its known-good model and from reverting. */
+    private static void prepareDataDirectory(Disk disk, String robotId) {
+        try {
+            // The previous agent may have died between the rename of its state file and the sync of the directory.
+            disk.sync();
+            SpoolOwner.claimSpool(disk, robotId);
+        } catch (IOException e) {
+            LOG.error("Cannot write to the data directory: {}", e.toString());
+        }
     }
 
-    private static LocalControlProcess createControlProcess(
-            EventLoop eventLoop, AgentDirectory directory, DaemonConfig config) {
+    private ModelChecker createChecker(ModelDirectory models, InstalledModel installedModel) {
+        Executor worker = environment.createWorker("model-checks");
+        return (digest, onResult) -> BlockingCall.submit(
+                worker,
+                eventLoop,
+                () -> models.verifyModel(digest) || installedModel.tryRestoreModel(digest),
+                onResult,
+                failure -> {
+                    LOG.warn("Cannot read model {}: {}", digest, failure.toString());
+                    onResult.accept(false);
+                });
+    }
+
+    private LocalControlProcess createControlProcess(
+            AgentDirectory directory, DaemonConfig config, ModelChecker checker) {
         Hooks hooks = Objects.requireNonNullElse(config.hooks(), Hooks.NONE);
         HookRunner hookRunner = new HookRunner(eventLoop, hooks, directory.root(), directory.getModelDirectory());
         return hooks.activate().isEmpty()
-                ? new SocketControlProcess(eventLoop, directory.getModelDirectory(), hookRunner)
-                : new HookControlProcess(eventLoop, hookRunner);
+                ? new SocketControlProcess(
+                        eventLoop, config.toSocketOptions(directory.getModelDirectory()), hookRunner, checker)
+                : new HookControlProcess(eventLoop, hookRunner, checker);
     }
 
-    private static List<NodeAddress> listModelServers(DaemonConfig config) {
-        Stream<NodeAddress> caches = Stream.ofNullable(config.siteCache())
-                .map(cache -> DaemonConfig.parseAddress(cache.robotId(), cache.address()));
-        return Stream.concat(caches, config.shuffleGateways().stream()).toList();
-    }
-
-    private static String importModel(ModelStore store, Path file) throws IOException {
-        try (InputStream hashedContent = Files.newInputStream(file);
-                InputStream storedContent = Files.newInputStream(file)) {
-            String digest = ModelDigests.computeDigest(hashedContent);
-            store.importModel(digest, storedContent);
-            return digest;
-        }
+    private void describeInstallation(Credentials credentials) {
+        RobotStatus installation = RobotStatus.newBuilder()
+                .setAgentVersion(
+                        Objects.requireNonNullElse(Agent.class.getPackage().getImplementationVersion(), "development"))
+                .setCertificateExpiryEpochSeconds(credentials
+                        .identity()
+                        .certificate()
+                        .getNotAfter()
+                        .toInstant()
+                        .getEpochSecond())
+                .build();
+        eventLoop.execute(() -> agent.setInstallation(installation));
     }
 }

@@ -2,8 +2,8 @@ package dev.koru.agent.daemon;
 
 import dev.koru.api.Validation;
 import dev.koru.api.json.Yaml;
+import dev.koru.runtime.LocalDisk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The layout of the directory that holds one agent's configuration, credentials and data. */
@@ -16,6 +16,11 @@ public record AgentDirectory(Path root) {
         return root.resolve("credentials");
     }
 
+    /** The authorities of the API at enrollment, which differ from the node root behind a load balancer. */
+    public Path getApiAuthorityFile() {
+        return getCredentialsDirectory().resolve("api-ca.crt");
+    }
+
     public Path getSocketFile() {
         return root.resolve("control.sock");
     }
@@ -24,13 +29,13 @@ public record AgentDirectory(Path root) {
         return root.resolve("data");
     }
 
-    Path getModelDirectory() {
+    public Path getModelDirectory() {
         return root.resolve("models");
     }
 
     DaemonConfig readConfig() throws IOException {
         Validation.require(
-                Files.exists(getConfigFile()),
+                LocalDisk.pathExists(getConfigFile()),
                 getConfigFile() + " does not exist; run the enroll command first, or pass --directory");
         return Yaml.read(getConfigFile(), DaemonConfig.class);
     }

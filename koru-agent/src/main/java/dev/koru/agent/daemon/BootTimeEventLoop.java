@@ -7,6 +7,10 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * An event loop whose clock is Linux's {@code CLOCK_BOOTTIME}, which other processes can read and which continues
@@ -17,14 +21,26 @@ final class BootTimeEventLoop implements EventLoop {
     private static final RandomAccessFile UPTIME_FILE = openUptimeFile();
     private static final long UPTIME_RESOLUTION_NANOS = 10_000_000;
 
+    private static final Duration SUSPEND_CHECK_PERIOD = Duration.ofSeconds(1);
+
     private final EventLoop delegate;
+    private final LongSupplier bootClock;
+    private final Set<Timer> timers = ConcurrentHashMap.newKeySet();
     private long offsetNanos;
     private long calibrationNanos;
 
     BootTimeEventLoop(EventLoop delegate) {
+        this(delegate, BootTimeEventLoop::readUptimeNanos);
+    }
+
+    BootTimeEventLoop(EventLoop delegate, LongSupplier bootClock) {
+        this.bootClock = bootClock;
         this.delegate = delegate;
-        offsetNanos = readUptimeNanos() - delegate.getNanoTime();
+        offsetNanos = bootClock.getAsLong() - delegate.getNanoTime();
         calibrationNanos = delegate.getNanoTime();
+        // The delegate's timers stop during a suspend.
+        delegate.scheduleRepeating(
+                SUSPEND_CHECK_PERIOD, () -> List.copyOf(timers).forEach(Timer::runIfDue));
     }
 
     EventLoop getDelegate() {
@@ -34,7 +50,7 @@ final class BootTimeEventLoop implements EventLoop {
     @Override
     public synchronized long getNanoTime() {
         if (delegate.getNanoTime() - calibrationNanos >= UPTIME_RESOLUTION_NANOS) {
-            long uptimeNanos = readUptimeNanos();
+            long uptimeNanos = bootClock.getAsLong();
             calibrationNanos = delegate.getNanoTime();
             offsetNanos = Math.max(offsetNanos, uptimeNanos - calibrationNanos);
         }
@@ -43,7 +59,13 @@ final class BootTimeEventLoop implements EventLoop {
 
     @Override
     public Cancellable schedule(Duration delay, Runnable task) {
-        return delegate.schedule(delay, task);
+        Timer timer = new Timer(getNanoTime() + delay.toNanos(), task);
+        timers.add(timer);
+        Cancellable wakeup = delegate.schedule(delay, timer::runOnce);
+        return () -> {
+            timers.remove(timer);
+            wakeup.cancel();
+        };
     }
 
     @Override
@@ -73,6 +95,28 @@ final class BootTimeEventLoop implements EventLoop {
                     * UPTIME_RESOLUTION_NANOS;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private final class Timer {
+        private final long deadlineNanos;
+        private final Runnable task;
+
+        Timer(long deadlineNanos, Runnable task) {
+            this.deadlineNanos = deadlineNanos;
+            this.task = task;
+        }
+
+        void runIfDue() {
+            if (getNanoTime() >= deadlineNanos) {
+                runOnce();
+            }
+        }
+
+        void runOnce() {
+            if (timers.remove(this)) {
+                task.run();
+            }
         }
     }
 }

@@ -3,14 +3,15 @@ package dev.koru.agent.daemon;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.koru.agent.AgentConfig;
 import dev.koru.agent.local.Hooks;
+import dev.koru.agent.local.SocketControlProcess;
 import dev.koru.api.Validation;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Port;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +28,14 @@ public record DaemonConfig(
         @Nullable String installedModel,
         @Nullable Integer spoolCapacityMib,
         @Nullable Integer revertTimeoutSeconds,
+        @Nullable Integer loadTimeoutSeconds,
+        @Nullable Boolean keepPreviousModelLoaded,
+        @Nullable Boolean discoverNodes,
 
         @Nullable SiteCacheAddress siteCache,
         @Nullable Hooks hooks) {
+    private static final int DEFAULT_LOAD_TIMEOUT_SECONDS = 600;
+
     /** Where the site's cache listens, and the robot id in its certificate. */
     public record SiteCacheAddress(String robotId, String address) {
         public SiteCacheAddress {
@@ -48,9 +54,16 @@ public record DaemonConfig(
                 1,
                 (Runtime.getRuntime().maxMemory() / 3) >> 20);
         Validation.requireRange("revert_timeout_seconds", revertTimeoutSeconds, 1, 3600);
+        Validation.requireRange("load_timeout_seconds", loadTimeoutSeconds, 1, 86_400);
         Validation.require(
                 hooks == null || hooks.activate().isEmpty() || installedModel != null,
                 "the activate hook requires installed_model, which is the first revert target");
+    }
+
+    /** Creates a configuration whose other fields have their defaults. */
+    public static DaemonConfig createDefault(
+            List<String> gateways, List<URI> apiEndpoints, @Nullable String installedModel) {
+        return new DaemonConfig(gateways, apiEndpoints, installedModel, null, null, null, null, null, null, null);
     }
 
     /** Parses {@code HOST:BASE_PORT}. {@code name} is the required certificate name, or empty for any. */
@@ -68,11 +81,15 @@ public record DaemonConfig(
         return gateways.stream().map(gateway -> parseAddress("", gateway)).toList();
     }
 
-    /** Returns the gateways in a random order, which spreads downloads over them. */
-    List<NodeAddress> shuffleGateways() {
-        List<NodeAddress> addresses = new ArrayList<>(parseGateways());
-        Collections.shuffle(addresses);
-        return addresses;
+    boolean discoversNodes() {
+        return Objects.requireNonNullElse(discoverNodes, true);
+    }
+
+    SocketControlProcess.Options toSocketOptions(Path modelDirectory) {
+        return new SocketControlProcess.Options(
+                modelDirectory,
+                Duration.ofSeconds(Objects.requireNonNullElse(loadTimeoutSeconds, DEFAULT_LOAD_TIMEOUT_SECONDS)),
+                Objects.requireNonNullElse(keepPreviousModelLoaded, true));
     }
 
     AgentConfig toAgentConfig(String installedDigest) {

@@ -8,6 +8,7 @@ import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
+import dev.koru.runtime.ProxySettings;
 import dev.koru.runtime.Service;
 import dev.koru.security.Credentials;
 import dev.koru.security.TrustRoots;
@@ -16,7 +17,7 @@ import java.util.function.Function;
 
 /**
  * The daemon's network. New connections use the latest certificate. An address with a name is a site cache, which must
- * present that robot's certificate; any other is a gateway.
+ * present that robot's certificate; any other is a gateway, which is reached through the proxy in the environment.
  */
 final class RobotNetwork implements Network {
     private final SystemEnvironment environment;
@@ -56,7 +57,7 @@ final class RobotNetwork implements Network {
         TrustRoots roots = credentials.trustRoots();
         TrustRoots cacheRoots = new TrustRoots(roots.robot(), roots.robot(), roots.operator());
         return new Networks(
-                environment.createNetwork(credentials),
+                environment.createNetwork(credentials, ProxySettings.readEnvironment()),
                 environment.createNetwork(new Credentials(credentials.identity(), cacheRoots)));
     }
 }

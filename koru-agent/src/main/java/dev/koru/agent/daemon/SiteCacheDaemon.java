@@ -13,7 +13,6 @@ import dev.koru.transfer.ModelServices;
 import dev.koru.transfer.ModelStore;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,17 +35,22 @@ public final class SiteCacheDaemon implements Closeable {
         Executor worker = environment.createWorker("models");
         RobotNetwork network = new RobotNetwork(environment, credentials);
         ModelStore store = ModelStore.open(environment.getDisk());
-        List<NodeAddress> gateways = config.shuffleGateways();
+        AddressBook addresses =
+                new AddressBook(config, eventLoop, environment.createWorker("addresses"), AddressBook::resolveHost);
+        addresses.start(() -> {});
         SiteCache cache = new SiteCache(new ModelDownloader.Context(
                 store,
                 network,
                 ModelServices.ROBOT_MODELS,
-                () -> gateways,
+                () -> addresses.listModelServers().stream()
+                        .filter(server -> server.name().isEmpty())
+                        .toList(),
                 eventLoop,
                 worker,
                 environment.createRandom()));
         new ModelServer(store, eventLoop, worker, cache).listen(network, ModelServices.ROBOT_MODELS);
-        CertificateRenewer.start(environment, eventLoop, directory, config.apiEndpoints(), network);
+        CertificateRenewer.create(directory, credentials, addresses, network::setCredentials)
+                .start(environment, eventLoop, () -> false);
         LOG.info("The site cache listens on {}:{}", listenAddress.host(), listenAddress.getPort(Port.ROBOT_MODELS));
     }
 

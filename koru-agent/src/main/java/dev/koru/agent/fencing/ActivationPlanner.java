@@ -1,12 +1,21 @@
 package dev.koru.agent.fencing;
 
+import dev.koru.agent.AgentPorts;
+import dev.koru.agent.control.Diagnosis;
+import dev.koru.agent.model.ModelSource;
 import dev.koru.agent.storage.Activation;
+import dev.koru.agent.storage.ModelSlot;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.DirectiveUpdate;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RobotStatus.Condition;
 import dev.koru.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from the latest directive which model the robot must enter next, and what still prevents that. */
@@ -15,14 +24,20 @@ final class ActivationPlanner {
     private final FencingState state;
     private final RetryPolicy retryPolicy;
     private final ModelStager stager;
+    private final FallbackStager fallbackStager;
+    private final ModelSource modelSource;
     private final KnownGoodVerification knownGoodVerification;
+    private List<String> retainedDigests = List.of();
     private Directive directive = Directive.getDefaultInstance();
 
-    ActivationPlanner(EventLoop eventLoop, FencingState state, RetryPolicy retryPolicy, ModelStager stager) {
+    ActivationPlanner(
+            EventLoop eventLoop, FencingState state, RetryPolicy retryPolicy, AgentPorts ports, Runnable onChange) {
         this.eventLoop = eventLoop;
         this.state = state;
         this.retryPolicy = retryPolicy;
-        this.stager = stager;
+        stager = new ModelStager(eventLoop, ports, onChange);
+        fallbackStager = new FallbackStager(state, new ModelStager(eventLoop, ports, onChange));
+        modelSource = ports.modelSource();
         knownGoodVerification = new KnownGoodVerification(eventLoop, state);
     }
 
@@ -34,10 +49,33 @@ final class ActivationPlanner {
         return directive;
     }
 
-    boolean acceptDirective(Directive received) {
-        boolean accepted = state.acceptDirective(received);
+    void onModelDamaged(String digest) {
+        if (digest.equals(stager.getStagedDigest())) {
+            stager.cancelStaging();
+        }
+        if (digest.equals(state.getKnownGoodDigest())) {
+            knownGoodVerification.recordDamage();
+        }
+        fallbackStager.recordDamage(digest);
+    }
+
+    void stop() {
+        stager.cancelStaging();
+        fallbackStager.stageFallbacks(Directive.getDefaultInstance());
+    }
+
+    String getStagedDigest() {
+        return stager.getStagedDigest();
+    }
+
+    /** Returns true if the update's directive is accepted. */
+    boolean acceptUpdate(DirectiveUpdate update) {
+        List<Activation> activations = Stream.of(directive, update.getDirective())
+                .flatMap(known -> listActivations(known.getDesired()).stream())
+                .toList();
+        boolean accepted = state.acceptUpdate(update, activations);
         if (accepted) {
-            directive = received;
+            directive = update.getDirective();
         }
         return accepted;
     }
@@ -45,17 +83,29 @@ final class ActivationPlanner {
     /** Returns the next model to enter. The cohort's known-good model comes first, because it is the revert target. */
     @Nullable
     Activation findTarget() {
-        DesiredState desired = directive.getDesired();
-        Activation.Builder target = Activation.newBuilder().setRolloutId(desired.getRolloutId());
-        if (desired.hasKnownGood() && !desired.getKnownGood().getDigest().equals(state.getKnownGoodDigest())) {
-            return target.setDigest(desired.getKnownGood().getDigest()).build();
-        }
-        if (desired.hasCandidate() && !state.isSuspended(desired.getRolloutId())) {
-            return target.setDigest(desired.getCandidate().getDigest())
-                    .setCandidate(true)
-                    .build();
+        for (Activation activation : listActivations(directive.getDesired())) {
+            if (!state.isForbidden(activation)
+                    && (activation.getCandidate() || !activation.getDigest().equals(state.getKnownGoodDigest()))) {
+                return activation;
+            }
         }
         return null;
+    }
+
+    /** Returns the model that a probe or a rollback of a watched model would make the robot enter next. */
+    @Nullable
+    String findRetainedDigest() {
+        DesiredState desired = directive.getDesired();
+        if (!desired.getWatched()) {
+            return null;
+        }
+        String previousDigest = state.getState().getPrevious().getDigest();
+        ModelManifest next = desired.hasCandidate() ? desired.getCandidate() : desired.getPrefetch();
+        return !previousDigest.isEmpty() && next.getDigest().equals(previousDigest)
+                ? previousDigest
+                : ModelSlots.findReplacement(state.getState())
+                        .map(ModelSlot::getDigest)
+                        .orElse(null);
     }
 
     /** Returns why the control process may not preload {@code target} yet, or null if it may. */
@@ -68,47 +118,84 @@ final class ActivationPlanner {
                 || (target.getCandidate() && retryPolicy.isAwaitingContact())) {
             return Condition.CONDITION_BACKING_OFF;
         }
-        boolean staged = stager.getStagedDigest().equals(target.getDigest())
-                && !knownGoodVerification.isDue(directive.getDesired());
-        return staged ? null : Condition.CONDITION_DOWNLOADING;
+        if (!stager.getStagedDigest().equals(target.getDigest())
+                || knownGoodVerification.isDue(directive.getDesired())) {
+            return Condition.CONDITION_DOWNLOADING;
+        }
+        return directive.getDesired().getFrozen() && state.getKnownGoodDigest() != null
+                ? Condition.CONDITION_FROZEN
+                : null;
     }
 
     void stageModels(@Nullable Activation target, @Nullable String runningDigest) {
         DesiredState desired = directive.getDesired();
-        if (directive.hasStamp() && state.isDurable()) {
-            stager.retainModels(List.of(
-                    state.getState().getKnownGood().getDigest(),
-                    state.getState().getPrevious().getDigest(),
-                    Objects.requireNonNullElse(runningDigest, ""),
-                    desired.getKnownGood().getDigest(),
-                    desired.getCandidate().getDigest(),
-                    desired.getPrefetch().getDigest()));
-        }
+
         knownGoodVerification.recordStagedModel(stager.getStagedDigest(), desired);
-        if (knownGoodVerification.isDue(desired)) {
-            stager.stageModel(desired.getKnownGood());
-        } else if (target == null) {
-            stager.stageModel(desired.getPrefetch());
-        } else {
-            stager.stageModel(target.getCandidate() ? desired.getCandidate() : desired.getKnownGood());
+        ModelManifest next = desired.getKnownGood();
+        if (!knownGoodVerification.isDue(desired) && (target == null || target.getCandidate())) {
+            next = target == null ? desired.getPrefetch() : desired.getCandidate();
+        }
+        stager.stageModel(next, directive.getHardwareRevision());
+        fallbackStager.stageFallbacks(directive);
+        if (directive.hasStamp() && state.isDurable()) {
+            deleteUnusedModels(desired, runningDigest);
         }
     }
 
-    Condition getCondition(@Nullable Activation target, boolean targetRunning, boolean missingGrants) {
-        if (state.getKnownGoodDigest() == null) {
-            return Condition.CONDITION_OUT_OF_SERVICE;
+    /** Returns why the robot does not follow its directive, or is not ready for the next one. */
+    Optional<Diagnosis> findProblem(@Nullable Activation target, boolean targetRunning) {
+        Condition condition = target == null || targetRunning ? null : findBlockingCondition(target);
+        if (target == null && listActivations(directive.getDesired()).stream().anyMatch(state::isForbidden)) {
+            condition = Condition.CONDITION_SUSPENDED;
         }
-        if (stager.isRejected()) {
-            return Condition.CONDITION_MODEL_REJECTED;
+        Optional<Diagnosis> blocked = Optional.ofNullable(condition).map(ActivationPlanner::describeCondition);
+        return stager.findProblem().or(() -> blocked).or(fallbackStager::findProblem);
+    }
+
+    private static Diagnosis describeCondition(Condition condition) {
+        return new Diagnosis(
+                condition,
+                switch (condition) {
+                    case CONDITION_RETRIES_EXHAUSTED ->
+                        "the candidate failed twice, by a crash, a failed load or a restart of the robot";
+                    case CONDITION_BACKING_OFF ->
+                        "the model failed or its lease expired, and the next attempt is not due yet";
+                    case CONDITION_SUSPENDED -> "a revert order forbids the assigned model";
+                    case CONDITION_FROZEN -> "a freeze window is active";
+                    default -> "";
+                });
+    }
+
+    private void deleteUnusedModels(DesiredState desired, @Nullable String runningDigest) {
+        List<String> digests = new ArrayList<>(List.of(
+                state.getState().getKnownGood().getDigest(),
+                Objects.requireNonNullElse(runningDigest, ""),
+                desired.getKnownGood().getDigest(),
+                desired.getCandidate().getDigest(),
+                desired.getPrefetch().getDigest()));
+        ModelSlots.streamSpareSlots(state.getState()).forEach(slot -> digests.add(slot.getDigest()));
+        digests.addAll(ModelSlots.listFallbackDigests(desired));
+        if (!digests.equals(retainedDigests)) {
+            retainedDigests = digests;
+            modelSource.retainModels(digests);
         }
-        if (target == null) {
-            return directive.getDesired().hasCandidate() ? Condition.CONDITION_SUSPENDED : Condition.CONDITION_NORMAL;
+    }
+
+    private static List<Activation> listActivations(DesiredState desired) {
+        List<Activation> activations = new ArrayList<>(2);
+        if (desired.hasKnownGood()) {
+            activations.add(Activation.newBuilder()
+                    .setDigest(desired.getKnownGood().getDigest())
+                    .setRolloutId(ModelSlots.getPromotingRolloutId(desired))
+                    .build());
         }
-        if (missingGrants) {
-            return Condition.CONDITION_MISSING_GRANTS;
+        if (desired.hasCandidate()) {
+            activations.add(Activation.newBuilder()
+                    .setDigest(desired.getCandidate().getDigest())
+                    .setRolloutId(desired.getRolloutId())
+                    .setCandidate(true)
+                    .build());
         }
-        return targetRunning
-                ? Condition.CONDITION_NORMAL
-                : Objects.requireNonNullElse(findBlockingCondition(target), Condition.CONDITION_AWAITING_GRANT);
+        return activations;
     }
 }

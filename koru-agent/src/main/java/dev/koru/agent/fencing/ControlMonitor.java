@@ -1,21 +1,30 @@
 package dev.koru.agent.fencing;
 
 import dev.koru.agent.control.ControlProcess;
+import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers assignments to the control process, and stops the robot if it does not follow them in time. */
 final class ControlMonitor {
+    private final EventLoop eventLoop;
     private final ControlProcess control;
     private final long revertTimeoutMillis;
     private final DeadlineTimer revertTimer;
     private @Nullable ModelAssignment assignment;
     private @Nullable String runningDigest;
+    private @Nullable String assignedDigest;
+    private long assignedMillis;
+    private int switchMillis;
 
     ControlMonitor(EventLoop eventLoop, ControlProcess control, Duration revertTimeout) {
+        this.eventLoop = eventLoop;
         this.control = control;
         revertTimeoutMillis = revertTimeout.toMillis();
         revertTimer = new DeadlineTimer(
@@ -28,11 +37,35 @@ final class ControlMonitor {
     }
 
     void setRunningDigest(@Nullable String digest) {
+        if (digest != null && runningDigest != null && !digest.equals(runningDigest) && digest.equals(assignedDigest)) {
+            switchMillis = (int) Math.max(1, eventLoop.getTimeMillis() - assignedMillis);
+        }
         runningDigest = digest;
+    }
+
+    /** Returns the duration of the last switch from one model to another, or 0. */
+    int getSwitchMillis() {
+        return switchMillis;
+    }
+
+    Optional<Diagnosis> findProblem() {
+        return assignment != null
+                        && !assignment.allowsModel(runningDigest)
+                        && eventLoop.getTimeMillis() - assignedMillis >= revertTimeoutMillis
+                ? Optional.of(new Diagnosis(
+                        RobotStatus.Condition.CONDITION_REVERT_OVERDUE,
+                        "the control process has not left a withdrawn model, and was ordered to stop"))
+                : control.findProblem();
     }
 
     void applyAssignment(ModelAssignment next) {
         boolean wasInService = assignment == null || assignment.fallbackDigest() != null || assignment.permit() != null;
+        String nextDigest =
+                next.permit() == null ? next.fallbackDigest() : next.permit().digest();
+        if (!Objects.equals(nextDigest, assignedDigest)) {
+            assignedDigest = nextDigest;
+            assignedMillis = eventLoop.getTimeMillis();
+        }
         if (!next.equals(assignment)) {
             assignment = next;
             control.applyAssignment(next);
@@ -50,7 +83,7 @@ final class ControlMonitor {
 
     /** Returns true if the control process has left every model that its assignment does not allow. */
     boolean hasCompletedReverts() {
-        return !revertTimer.isPending() && !control.isSwitchPending();
+        return assignment != null && assignment.allowsModel(runningDigest) && !control.isSwitchPending();
     }
 
     void stop() {

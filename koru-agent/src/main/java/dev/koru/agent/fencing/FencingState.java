@@ -2,14 +2,24 @@ package dev.koru.agent.fencing;
 
 import dev.koru.agent.storage.Activation;
 import dev.koru.agent.storage.AgentState;
+import dev.koru.agent.storage.AgentStateOrBuilder;
 import dev.koru.agent.storage.AgentStorage;
 import dev.koru.agent.storage.ModelSlot;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
-import java.util.ArrayList;
+import dev.koru.protocol.wire.DirectiveUpdate;
+import dev.koru.protocol.wire.RevertOrder;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class FencingState {
     private static final int MAX_SUSPENDED_ROLLOUTS = 1024;
     private static final int MAX_FAILURES = 32;
+    private static final int MAX_HELD_ORDERS = 64;
 
     private final AgentStorage storage;
     private final Runnable onDurable;
@@ -35,6 +46,13 @@ final class FencingState {
         AgentState.Builder initialState = storage.loadState().orElse(AgentState.getDefaultInstance()).toBuilder();
         if (storage.needsInstalledModel()) {
             initialState.getKnownGoodBuilder().setDigest(installedDigest);
+            if (initialState.getRevokedModelIdsList().contains(ModelDigests.toModelId(installedDigest))) {
+                initialState.clearKnownGood();
+            }
+        }
+        // An earlier release stored the cohort in the slots only.
+        if (!initialState.hasCohortId()) {
+            initialState.setCohortId(initialState.getKnownGood().getCohortId());
         }
         state = initialState.build();
     }
@@ -61,30 +79,66 @@ final class FencingState {
         return state.getClusterId().isEmpty() || state.getClusterId().equals(clusterId);
     }
 
-    /** Records the directive's stamp and revocations. Returns false, and changes nothing, if it is stale or foreign. */
-    boolean acceptDirective(Directive directive) {
-        if (!isOwnCluster(directive.getClusterId())) {
-            return false;
+    /**
+     * Applies the directive, and then every unsettled order. Returns false if the directive is absent, stale or foreign.
+     * Orders apply even then, because they can only take a model away.
+     *
+     * @param activations those of the known directives, for which the robot keeps orders as it does for its slots
+     */
+    boolean acceptUpdate(DirectiveUpdate update, List<Activation> activations) {
+        Directive directive = update.getDirective();
+        AgentState.Builder next = state.toBuilder();
+        boolean accepted = update.hasDirective() && isAcceptable(directive);
+        if (accepted) {
+            next.setClusterId(directive.getClusterId())
+                    .setHighestStamp(directive.getStamp())
+                    .setSiteId(directive.getSiteId())
+                    .setCohortId(directive.getCohortId());
+            recordRevocations(next, directive.getDesired());
+            ModelSlots.applyDirective(next, directive);
         }
-        if (Stamps.isOlder(directive.getStamp(), state.getHighestStamp())) {
-            return false;
+        Map<Long, RevertOrder> orders = new LinkedHashMap<>();
+        state.getHeldOrdersList().forEach(order -> orders.put(order.getOrderId(), order));
+        update.getRevertOrdersList().stream()
+                .filter(order -> isRelevant(order, next, activations))
+                .forEach(order -> orders.put(order.getOrderId(), order));
+        if (accepted) {
+            update.getSettledOrderIdsList().forEach(orders::remove);
         }
-        AgentState.Builder next = state.toBuilder()
-                .setClusterId(directive.getClusterId())
-                .setHighestStamp(directive.getStamp())
-                .setSiteId(directive.getSiteId());
-        updateSlots(next, directive);
+        next.clearHeldOrders().addAllHeldOrders(keepNewest(orders.values(), MAX_HELD_ORDERS));
+        ModelSlots.applyHeldOrders(next);
         updateState(next);
-        return true;
+        return accepted;
     }
 
-    /** Makes {@code digest} the known-good model. The caller holds a grant for it. */
-    void acceptKnownGood(String digest, int cohortId) {
+    /** Makes the directive's known-good model the robot's. The caller holds a grant for it. */
+    void acceptKnownGood(Directive directive) {
         AgentState.Builder next = state.toBuilder();
         if (state.hasKnownGood()) {
             next.setPrevious(state.getKnownGood());
         }
-        updateState(next.setKnownGood(ModelSlot.newBuilder().setDigest(digest).setCohortId(cohortId)));
+        next.setKnownGood(ModelSlot.newBuilder()
+                .setDigest(directive.getDesired().getKnownGood().getDigest()));
+        ModelSlots.applyDirective(next, directive);
+        updateState(next);
+    }
+
+    void recordStoredFallback(Directive directive, String digest) {
+        AgentState.Builder next = state.toBuilder();
+        ModelSlots.updateFallbacks(next, directive, digest);
+        updateState(next);
+    }
+
+    void recordRunningModel(@Nullable String digest) {
+        updateState(
+                digest == null
+                        ? state.toBuilder().clearRunningModelId()
+                        : state.toBuilder().setRunningModelId(ModelDigests.toModelId(digest)));
+    }
+
+    boolean isForbidden(Activation activation) {
+        return ModelSlots.isForbidden(state, activation.getDigest(), activation.getRolloutId())
+                || (activation.getCandidate() && isSuspended(activation.getRolloutId()));
     }
 
     boolean isSuspended(long rolloutId) {
@@ -117,39 +171,36 @@ final class FencingState {
         updateState(state.toBuilder().clearUnprovenActivation());
     }
 
-    private static void updateSlots(AgentState.Builder slots, Directive directive) {
-        DesiredState desired = directive.getDesired();
-        List<String> revokedDigests = desired.getRevokedDigestsList();
-        if (revokedDigests.contains(slots.getPrevious().getDigest())) {
-            slots.clearPrevious();
+    private boolean isAcceptable(Directive directive) {
+        if (Stamps.isOlder(directive.getStamp(), state.getHighestStamp())) {
+            return false;
         }
-        if (revokedDigests.contains(slots.getKnownGood().getDigest())) {
-            ModelSlot previous = slots.getPrevious();
-            // Another cohort's known-good model can be newer than anything that this cohort allows.
-            boolean allowed = !previous.hasCohortId()
-                    || previous.getCohortId() == directive.getCohortId()
-                    || isKnownGood(previous, desired);
-            if (slots.hasPrevious() && allowed) {
-                slots.setKnownGood(previous);
-            } else {
-                slots.clearKnownGood();
-            }
-            slots.clearPrevious();
-        }
-        if (isKnownGood(slots.getKnownGood(), desired)) {
-            slots.getKnownGoodBuilder().setCohortId(directive.getCohortId());
-        }
+        return isOwnCluster(directive.getClusterId());
     }
 
-    private static boolean isKnownGood(ModelSlot slot, DesiredState desired) {
-        return desired.hasKnownGood()
-                && slot.getDigest().equals(desired.getKnownGood().getDigest());
+    private static boolean isRelevant(RevertOrder order, AgentStateOrBuilder state, List<Activation> activations) {
+        boolean matches = Stream.concat(Stream.of(state.getKnownGood()), ModelSlots.streamSpareSlots(state))
+                        .anyMatch(slot -> slot.getDigest().equals(order.getDigest()))
+                || activations.stream()
+                        .anyMatch(activation -> activation.getDigest().equals(order.getDigest()));
+        return matches
+                && order.getClusterId().equals(state.getClusterId())
+                && RevertOrders.coversCohort(order, state.getCohortId());
+    }
+
+    private static void recordRevocations(AgentState.Builder state, DesiredState desired) {
+        Set<Long> modelIds = new LinkedHashSet<>(state.getRevokedModelIdsList());
+        desired.getRevokedDigestsList().forEach(digest -> modelIds.add(ModelDigests.toModelId(digest)));
+        modelIds.remove(ModelDigests.toModelId(desired.getKnownGood().getDigest()));
+        state.clearRevokedModelIds().addAllRevokedModelIds(modelIds);
     }
 
     private static <T> List<T> appendBounded(List<T> elements, T element, int maxSize) {
-        List<T> result = new ArrayList<>(elements);
-        result.add(element);
-        return result.subList(Math.max(0, result.size() - maxSize), result.size());
+        return keepNewest(Stream.concat(elements.stream(), Stream.of(element)).toList(), maxSize);
+    }
+
+    private static <T> List<T> keepNewest(Collection<T> elements, int maxSize) {
+        return elements.stream().skip(Math.max(0, elements.size() - maxSize)).toList();
     }
 
     private void updateState(AgentState.Builder builder) {

@@ -1,8 +1,10 @@
 package dev.koru.agent.fencing;
 
+import dev.koru.agent.control.Diagnosis;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.util.OptionalLong;
@@ -25,6 +27,7 @@ final class GrantRequester {
     private final DeadlineTimer retryTimer;
     private @Nullable Request request;
     private int missedGrantCount;
+    private String refusalCause = "";
 
     GrantRequester(EventLoop eventLoop, RandomGenerator random, Consumer<GrantRequest> output, Runnable onRetry) {
         this.eventLoop = eventLoop;
@@ -69,16 +72,27 @@ final class GrantRequester {
         if (request != null && request.nonce() == refusal.getNonce()) {
             long delayMillis = Math.max(MIN_RETRY_MILLIS, Math.min(refusal.getRetryAfterMillis(), MAX_RETRY_MILLIS));
             completeRequest(delayMillis + random.nextLong(delayMillis));
+            refusalCause = switch (refusal.getReason()) {
+                case REASON_NO_MAJORITY -> "the controllers have no majority";
+                case REASON_NOT_MONITORED -> "the robot's reports do not reach the gate";
+                case REASON_RATE_LIMITED -> "the site has reached site_activations_per_second";
+                default -> "the gateway refuses the grant: " + refusal.getReason();
+            };
         }
     }
 
-    boolean isMissingGrants() {
-        return missedGrantCount >= MISSING_GRANTS_THRESHOLD;
+    Diagnosis getDiagnosis() {
+        return missedGrantCount >= MISSING_GRANTS_THRESHOLD
+                ? new Diagnosis(
+                        RobotStatus.Condition.CONDITION_MISSING_GRANTS,
+                        "no grant arrives within grant_ttl of its request")
+                : new Diagnosis(RobotStatus.Condition.CONDITION_AWAITING_GRANT, refusalCause);
     }
 
     void cancelRequest() {
         request = null;
         missedGrantCount = 0;
+        refusalCause = "";
     }
 
     private void completeRequest(long retryDelayMillis) {

@@ -40,9 +40,13 @@ final class KnownGoodVerification {
         }
     }
 
+    void recordDamage() {
+        verifiedDigest = "";
+    }
+
     void recordFailure() {
         if (failureLimit.tryAcquire(1, eventLoop.getTimeMillis())) {
-            verifiedDigest = "";
+            recordDamage();
         }
     }
 }

@@ -1,71 +1,78 @@
 package dev.koru.agent.fencing;
 
-import dev.koru.agent.model.ModelSource;
+import dev.koru.agent.AgentPorts;
+import dev.koru.agent.control.Diagnosis;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.ReleaseFile;
+import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.EventLoop;
 import dev.koru.transfer.ModelDownloader;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Verifies the signature of the next model that the robot needs, and has it downloaded. */
-final class ModelStager {
+/** Verifies the signature of one model that the robot needs, and has it downloaded. */
+final class ModelStager implements ModelDownloader.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(ModelStager.class);
 
-    private final ModelSource source;
-    private final SignatureVerifier verifier;
+    /** Shorter failures are routine: a gateway fetches a model on the first request for it. */
+    private static final long STALL_TIMEOUT_MILLIS = 5000;
+
+    private final EventLoop eventLoop;
+    private final AgentPorts ports;
     private final Runnable onChange;
     private ModelManifest manifest = ModelManifest.getDefaultInstance();
+    private String hardwareRevision = "";
     private Cancellable download = () -> {};
-    private List<String> retainedDigests = List.of();
     private boolean staged;
-    private boolean rejected;
+    private String rejection = "";
+    private String lastFailure = "";
+    private long progressMillis;
 
-    ModelStager(ModelSource source, SignatureVerifier verifier, Runnable onChange) {
-        this.source = source;
-        this.verifier = verifier;
+    ModelStager(EventLoop eventLoop, AgentPorts ports, Runnable onChange) {
+        this.eventLoop = eventLoop;
+        this.ports = ports;
         this.onChange = onChange;
     }
 
     /** Replaces the model to stage. The default instance stages nothing. */
-    void stageModel(ModelManifest nextManifest) {
-        if (nextManifest.equals(manifest)) {
+    void stageModel(ModelManifest nextManifest, String nextHardwareRevision) {
+        if (nextManifest.equals(manifest)
+                && (manifest.getFilesCount() == 0 || nextHardwareRevision.equals(hardwareRevision))) {
             return;
         }
-        download.cancel();
+        cancelStaging();
         manifest = nextManifest;
-        staged = false;
-        rejected = false;
+        hardwareRevision = nextHardwareRevision;
         if (manifest.getDigest().isEmpty()) {
             return;
         }
-        rejected = !ModelDigests.isValid(manifest.getDigest()) || !verifier.isAuthentic(manifest);
-        if (rejected) {
+        List<ReleaseFile> files = Releases.selectFiles(manifest, hardwareRevision);
+        if (!ModelDigests.isValid(manifest.getDigest())
+                || !Releases.hasValidListing(manifest)
+                || !ports.verifier().isAuthentic(manifest)) {
+            rejection = "it does not have a valid signature of the operator";
             LOG.warn("Model {} does not have a valid signature of the operator", manifest.getDigest());
-            return;
+        } else if (files.isEmpty() && manifest.getFilesCount() > 0) {
+            rejection = "it has no file for hardware revision " + hardwareRevision;
+        } else {
+            download = ports.modelSource()
+                    .fetchModel(
+                            manifest.toBuilder().clearFiles().addAllFiles(files).build(), this);
         }
-        download = source.fetchModel(manifest, new ModelDownloader.Listener() {
-            @Override
-            public void onStored() {
-                staged = true;
-                rejected = false;
-                onChange.run();
-            }
-
-            @Override
-            public void onRejected() {
-                rejected = true;
-                onChange.run();
-            }
-        });
     }
 
-    void retainModels(List<String> digests) {
-        if (!digests.equals(retainedDigests)) {
-            retainedDigests = digests;
-            source.retainModels(digests);
-        }
+    void cancelStaging() {
+        download.cancel();
+        download = () -> {};
+        manifest = ModelManifest.getDefaultInstance();
+        staged = false;
+        rejection = "";
+        onProgress(0, 0);
     }
 
     /** Returns the empty string until the model is stored and verified. */
@@ -73,7 +80,41 @@ final class ModelStager {
         return staged ? manifest.getDigest() : "";
     }
 
-    boolean isRejected() {
-        return rejected;
+    Optional<Diagnosis> findProblem() {
+        if (!staged && !rejection.isEmpty()) {
+            return Optional.of(new Diagnosis(
+                    RobotStatus.Condition.CONDITION_MODEL_REJECTED,
+                    "model " + manifest.getName() + " is rejected: " + rejection));
+        }
+        if (!staged && !lastFailure.isEmpty() && eventLoop.getTimeMillis() - progressMillis >= STALL_TIMEOUT_MILLIS) {
+            return Optional.of(new Diagnosis(
+                    RobotStatus.Condition.CONDITION_DOWNLOAD_STALLED,
+                    "cannot download model " + manifest.getName() + ": " + lastFailure));
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public void onStored() {
+        staged = true;
+        download = () -> {};
+        onChange.run();
+    }
+
+    @Override
+    public void onProgress(long receivedBytes, long sizeBytes) {
+        lastFailure = "";
+        progressMillis = eventLoop.getTimeMillis();
+    }
+
+    @Override
+    public void onAttemptFailed(String cause) {
+        lastFailure = cause;
+    }
+
+    @Override
+    public void onRejected() {
+        rejection = "the downloaded file has the wrong digest or size";
+        onChange.run();
     }
 }

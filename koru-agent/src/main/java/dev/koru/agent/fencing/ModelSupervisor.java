@@ -3,16 +3,15 @@ package dev.koru.agent.fencing;
 import dev.koru.agent.AgentConfig;
 import dev.koru.agent.AgentPorts;
 import dev.koru.agent.control.ControlProcess;
+import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
 import dev.koru.agent.storage.Activation;
 import dev.koru.agent.storage.AgentState;
-import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.GrantRequest;
-import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.SuspendOrder;
@@ -37,7 +36,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
         void onModelChanged(long modelId);
 
-        void onFailure(Summary.Builder failure);
+        /** {@code signal} has only a model and one flag. */
+        void onSignal(Summary.Builder signal);
     }
 
     private final EventLoop eventLoop;
@@ -46,13 +46,12 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private final FencingState state;
     private final RetryPolicy retryPolicy;
     private final GrantRequester grantRequester;
-    private final ModelStager stager;
+    private final StatusPublisher publisher;
     private final ControlMonitor monitor;
     private final DeadlineTimer reconcileTimer;
     private final ActivationPlanner planner;
     private @Nullable Lease lease;
     private @Nullable String safePointDigest;
-    private RobotStatus status = RobotStatus.getDefaultInstance();
     private boolean stopped;
 
     public ModelSupervisor(
@@ -63,13 +62,19 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         state = new FencingState(ports.storage(), config.installedDigest(), this::reconcile);
         retryPolicy = new RetryPolicy(eventLoop, state);
         grantRequester = new GrantRequester(eventLoop, random, listener::onGrantRequest, this::reconcile);
-        stager = new ModelStager(ports.modelSource(), ports.verifier(), this::reconcile);
-        planner = new ActivationPlanner(eventLoop, state, retryPolicy, stager);
+        planner = new ActivationPlanner(eventLoop, state, retryPolicy, ports, this::reconcile);
         monitor = new ControlMonitor(eventLoop, ports.controlProcess(), config.revertTimeout());
+        publisher = new StatusPublisher(state, monitor, ports.storage(), listener::onStatus);
         reconcileTimer = new DeadlineTimer(eventLoop, this::reconcile);
     }
 
     public void start() {
+        if (getState().hasRunningModelId()) {
+            listener.onSignal(Summary.newBuilder()
+                    .setModelId(getState().getRunningModelId())
+                    .setUncleanRestart(true));
+            state.recordRunningModel(null);
+        }
         retryPolicy.start();
         ports.controlProcess().start(this);
         reconcile();
@@ -78,7 +83,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     public void stop(Runnable onDurable) {
         stopped = true;
         endLease();
-        stager.stageModel(ModelManifest.getDefaultInstance());
+        planner.stop();
+        onDetached();
         monitor.stop();
         reconcileTimer.cancel();
         ports.storage().saveState(state.getState(), onDurable);
@@ -89,13 +95,11 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     public RobotStatus getStatus() {
-        return status;
+        return publisher.getStatus();
     }
 
     public void onDirectiveUpdate(DirectiveUpdate update) {
-        if (update.hasDirective()) {
-            planner.acceptDirective(update.getDirective());
-        }
+        planner.acceptUpdate(update);
         for (SuspendOrder order : update.getSuspendOrdersList()) {
             if (!state.isSuspended(order.getRolloutId())
                     && state.isOwnCluster(order.getClusterId())
@@ -107,7 +111,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     public void onGrant(Grant grant) {
-        if (!planner.acceptDirective(grant.getDirective())) {
+        if (!planner.acceptUpdate(
+                DirectiveUpdate.newBuilder().setDirective(grant.getDirective()).build())) {
             return;
         }
         Activation target = planner.findTarget();
@@ -121,7 +126,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 lease = new Lease(target, planner.getDirective(), sendTimeMillis.getAsLong());
                 safePointDigest = null;
             } else {
-                acceptKnownGood(target);
+                acceptKnownGood();
             }
         }
         reconcile();
@@ -163,14 +168,14 @@ public final class ModelSupervisor implements ControlProcess.Listener {
             Activation activation = lease.getActivation();
             boolean leased = activation.getDigest().equals(digest);
             if (leased && !activation.getCandidate()) {
-                acceptKnownGood(activation);
+                acceptKnownGood();
             } else if (leased && !lease.isUsed()) {
                 lease.markUsed();
                 retryPolicy.onCandidateStarted(activation);
             } else if (digest == null) {
                 endLease();
             } else if (!leased && lease.isUsed()) {
-                listener.onFailure(createSummary(activation.getDigest()).setSelfReverted(true));
+                listener.onSignal(createSummary(activation.getDigest()).setSelfReverted(true));
                 failActivation(activation);
             }
         }
@@ -182,7 +187,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         if (stopped) {
             return;
         }
-        listener.onFailure(createSummary(digest).setCrashed(true));
+        listener.onSignal(createSummary(digest).setCrashed(true));
         if (digest.equals(monitor.getRunningDigest())) {
             setRunningDigest(null);
         }
@@ -201,6 +206,29 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         reconcile();
     }
 
+    @Override
+    public void onModelDamaged(String digest) {
+        planner.onModelDamaged(digest);
+        reconcile();
+    }
+
+    @Override
+    public void onDetached() {
+        listener.onSignal(createSummary(monitor.getRunningDigest()).setStopped(true));
+        state.recordRunningModel(null);
+    }
+
+    /** Updates the status, whose causes also depend on the time and on the ports. */
+    public void refreshStatus() {
+        Activation target = planner.findTarget();
+        boolean targetRunning = lease != null && lease.isUsed();
+        boolean settled = target == null || (targetRunning && target.getCandidate());
+        publisher.publishStatus(
+                planner.getStagedDigest(),
+                planner.findProblem(target, targetRunning)
+                        .orElse(settled ? Diagnosis.NORMAL : grantRequester.getDiagnosis()));
+    }
+
     private void reconcile() {
         if (stopped) {
             return;
@@ -214,7 +242,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
             safePointDigest = null;
         }
         monitor.applyAssignment(new ModelAssignment(
-                state.getKnownGoodDigest(), preloadDigest, lease == null ? null : lease.toPermit()));
+                state.getKnownGoodDigest(),
+                preloadDigest,
+                lease == null ? null : lease.toPermit(),
+                lease == null && !preload ? planner.findRetainedDigest() : null));
         planner.stageModels(target, monitor.getRunningDigest());
         if (target == null || !isReadyForGrant(target)) {
             grantRequester.cancelRequest();
@@ -227,7 +258,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         } else if (target != null && retryPolicy.getRetryTimeMillis(target) > eventLoop.getTimeMillis()) {
             reconcileTimer.setDeadline(retryPolicy.getRetryTimeMillis(target));
         }
-        publishStatus(target);
+        refreshStatus();
     }
 
     /** Under a lease, the only grant that the robot needs is the one for the promotion of the running candidate. */
@@ -245,7 +276,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         boolean promoted = target != null
                 && !target.getCandidate()
                 && target.getDigest().equals(activation.getDigest())
-                && !state.isSuspended(activation.getRolloutId());
+                && !state.isForbidden(activation);
         if (!Objects.equals(activation, target) && !promoted) {
             endLease();
         } else if (eventLoop.getTimeMillis() >= lease.getDeadlineMillis()) {
@@ -259,8 +290,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         retryPolicy.onCandidateEnded();
     }
 
-    private void acceptKnownGood(Activation activation) {
-        state.acceptKnownGood(activation.getDigest(), planner.getDirective().getCohortId());
+    private void acceptKnownGood() {
+        state.acceptKnownGood(planner.getDirective());
         endLease();
     }
 
@@ -271,30 +302,11 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     private void setRunningDigest(@Nullable String digest) {
         monitor.setRunningDigest(digest);
-        listener.onModelChanged(toModelId(digest));
+        listener.onModelChanged(StatusPublisher.toModelId(digest));
+        state.recordRunningModel(stopped ? null : digest);
     }
 
-    private void publishStatus(@Nullable Activation target) {
-        status = RobotStatus.newBuilder()
-                .setConfirmedStamp(
-                        monitor.hasCompletedReverts() ? state.getState().getHighestStamp() : status.getConfirmedStamp())
-                .setRunningModelId(toModelId(monitor.getRunningDigest()))
-                .setKnownGoodModelId(toModelId(state.getKnownGoodDigest()))
-                .setStagedModelId(toModelId(stager.getStagedDigest()))
-                .setCondition(
-                        planner.getCondition(target, lease != null && lease.isUsed(), grantRequester.isMissingGrants()))
-                .build();
-        // The robot confirms a recall only once a power loss can no longer undo it.
-        if (state.isKnownGoodDurable()) {
-            listener.onStatus(status);
-        }
-    }
-
-    private static Summary.Builder createSummary(String digest) {
-        return Summary.newBuilder().setModelId(toModelId(digest));
-    }
-
-    private static long toModelId(@Nullable String digest) {
-        return digest == null ? 0 : ModelDigests.toModelId(digest);
+    private static Summary.Builder createSummary(@Nullable String digest) {
+        return Summary.newBuilder().setModelId(StatusPublisher.toModelId(digest));
     }
 }

@@ -3,6 +3,7 @@ package dev.koru.agent.fencing;
 import dev.koru.agent.storage.Activation;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ final class RetryPolicy {
     private static final long MIN_BACKOFF_MILLIS = 10_000;
     private static final int MAX_BACKOFF_DOUBLINGS = 6;
     private static final long UNPROVEN_MILLIS = 60_000;
+    private static final long STABLE_RUN_MILLIS = 600_000;
     private static final long ATTRIBUTION_WINDOW_MILLIS = 30_000;
 
     private final EventLoop eventLoop;
@@ -22,6 +24,9 @@ final class RetryPolicy {
     private long lastFailureMillis;
     private @Nullable Activation expiredActivation;
     private long expiryMillis;
+    private long candidateStartMillis;
+    private @Nullable Activation suspectedActivation;
+    private int suspectedExpiryCount;
 
     RetryPolicy(EventLoop eventLoop, FencingState state) {
         this.eventLoop = eventLoop;
@@ -43,7 +48,8 @@ final class RetryPolicy {
 
     /** Returns the earliest time of the next attempt. */
     long getRetryTimeMillis(Activation activation) {
-        int failureCount = state.countFailures(activation);
+        int failureCount = state.countFailures(activation)
+                + (Objects.equals(activation, suspectedActivation) ? suspectedExpiryCount : 0);
         return failureCount == 0
                 ? Long.MIN_VALUE
                 : lastFailureMillis + (MIN_BACKOFF_MILLIS << Math.min(failureCount - 1, MAX_BACKOFF_DOUBLINGS));
@@ -55,6 +61,7 @@ final class RetryPolicy {
     }
 
     void onCandidateStarted(Activation activation) {
+        candidateStartMillis = eventLoop.getTimeMillis();
         state.setUnprovenActivation(activation);
         provenTimer.setDelay(UNPROVEN_MILLIS);
     }
@@ -70,15 +77,20 @@ final class RetryPolicy {
     }
 
     /**
-     * Attributes the last lease expiry. It is a failure of the model only if contact returned soon after the revert,
-     * through a gateway that had been healthy well before it. An outage of the cluster therefore uses up no retry.
+     * Attributes the last lease expiry. The model may have cut the link if contact returned soon after the revert,
+     * through a gateway that had been healthy well before it. A Wi-Fi outage looks the same, so this only delays the next
+     * attempt. The gate, which has controls, decides whether the model is at fault.
      */
     void onContact(long gatewayHealthyMillis) {
         long elapsedMillis = eventLoop.getTimeMillis() - expiryMillis;
         if (expiredActivation != null
                 && elapsedMillis <= ATTRIBUTION_WINDOW_MILLIS
                 && gatewayHealthyMillis >= elapsedMillis + ATTRIBUTION_WINDOW_MILLIS) {
-            recordFailure(expiredActivation);
+            boolean repeated = Objects.equals(expiredActivation, suspectedActivation)
+                    && expiryMillis - candidateStartMillis < STABLE_RUN_MILLIS;
+            suspectedExpiryCount = repeated ? suspectedExpiryCount + 1 : 1;
+            suspectedActivation = expiredActivation;
+            lastFailureMillis = eventLoop.getTimeMillis();
         }
         expiredActivation = null;
     }

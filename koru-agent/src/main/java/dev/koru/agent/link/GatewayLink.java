@@ -2,17 +2,12 @@ package dev.koru.agent.link;
 
 import static dev.koru.protocol.report.RobotLimits.SILENCE_TIMEOUT_MILLIS;
 
-import dev.koru.agent.AgentConfig;
-import dev.koru.protocol.Services;
-import dev.koru.protocol.Stamps;
-import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
+import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ReportFrame;
-import dev.koru.protocol.wire.RobotMessage;
-import dev.koru.runtime.Connection;
-import dev.koru.runtime.ConnectionListener;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
@@ -21,22 +16,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps an active connection to one gateway and a standby connection to another. Both deliver directives, so the failure
- * of one gateway does not delay a rollback. It knows nothing about models, so canaries and controls behave identically.
+ * Keeps an active connection to one gateway and a standby connection to another. Both deliver directives and orders, so
+ * the failure of one gateway does not delay a rollback. Canaries and controls behave identically.
  *
- * <p>Each robot tries the gateways in its own random order. The standby replaces a closed or silent connection at once. A
- * degraded gateway still delivers suspend orders, so the robot stays on it until the standby answers that it is healthy,
- * and meanwhile tries the other gateways at increasing intervals. Confined to the agent's event loop.
+ * <p>The standby replaces a closed connection at once, and a late or degraded one if it answers that it is healthy. A late
+ * gateway becomes the standby, so a false suspicion costs no handshake. A robot without a healthy gateway overlaps its
+ * connection attempts, as in RFC 8305. Confined to the agent's event loop.
  */
 public final class GatewayLink {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLink.class);
-
-    private static final long MAX_CONNECT_TIMEOUT_MILLIS = 9000;
+    private static final int MAX_CONCURRENT_ATTEMPTS = 3;
+    private static final long ATTEMPT_DELAY_MILLIS = 500;
     private static final long FAILOVER_JITTER_MILLIS = 50;
     private static final long RETRY_JITTER_MILLIS = 500;
     private static final long MAX_RETRY_JITTER_MILLIS = 3000;
@@ -45,7 +41,6 @@ public final class GatewayLink {
     private static final long MAX_PROBE_BACKOFF_MILLIS = 10_000;
     private static final long REBALANCE_DELAY_MILLIS = 600_000;
     private static final long STANDBY_DELAY_MILLIS = 2000;
-    private static final long STANDBY_SILENCE_TIMEOUT_MILLIS = 45_000;
 
     /** A slow handshake means that other robots are waiting for their first connection, so the standby waits longer. */
     private static final int STANDBY_DELAY_PER_CONNECT_TIME = 5;
@@ -53,6 +48,9 @@ public final class GatewayLink {
     /** Receives the link's events. */
     public interface Listener {
         Hello.Builder createHello();
+
+        /** Returns the orders that every gateway must learn of. */
+        List<RevertOrder> listHeldOrders();
 
         /** Runs for the updates of every connection, including the standby. */
         void onDirectiveUpdate(DirectiveUpdate update);
@@ -69,98 +67,136 @@ public final class GatewayLink {
     private final EventLoop eventLoop;
     private final Network network;
     private final RandomGenerator random;
-    private final List<NodeAddress> gateways = new ArrayList<>();
+    private final GatewaySource source;
     private final Listener listener;
+    private final GatewayRotation rotation;
     private final DeadlineTimer connectTimer;
-    private @Nullable Session activeSession;
-    private @Nullable Session pendingSession;
-    private @Nullable Session standbySession;
-    private int nextGatewayIndex;
+    private final ResponseTimeout responseTimeout = new ResponseTimeout();
+    private final SessionOwner sessionOwner = new SessionOwner();
+    private final List<GatewaySession> attempts = new ArrayList<>(1);
+    private @Nullable GatewaySession active;
+    private @Nullable GatewaySession standby;
     private int failedAttemptCount;
 
-    /** The consecutive attempts that reached the active gateway under another address. */
+    /** The consecutive attempts that reached a connected gateway under another address. */
     private int aliasAttemptCount;
 
-    private long connectTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
     private long standbyDelayMillis;
+    private boolean rebalancing;
+    private long addressListId;
     private String lastRejection = "";
+    private String lastFailure = "";
 
     public GatewayLink(
-            EventLoop eventLoop, Network network, RandomGenerator random, AgentConfig config, Listener listener) {
+            EventLoop eventLoop, Network network, RandomGenerator random, GatewaySource source, Listener listener) {
         this.eventLoop = eventLoop;
         this.network = network;
         this.random = random;
+        this.source = source;
         this.listener = listener;
-        config.gateways().forEach(address -> gateways.add(random.nextInt(gateways.size() + 1), address));
-        connectTimer = new DeadlineTimer(eventLoop, this::connectToNextGateway);
+        rotation = new GatewayRotation(random.nextLong());
+        connectTimer = new DeadlineTimer(eventLoop, this::startAttempt);
     }
 
     public void start() {
-        connectToNextGateway();
+        source.start(() -> {
+            rotation.updateAddresses(source);
+            standbyDelayMillis = STANDBY_DELAY_MILLIS;
+            scheduleNextAttempt();
+        });
+        rotation.updateAddresses(source);
+        startAttempt();
     }
 
     public void stop() {
         connectTimer.cancel();
-        closeSession(activeSession);
-        closeSession(pendingSession);
-        closeSession(standbySession);
-        standbySession = null;
-        activeSession = null;
-        pendingSession = null;
+        streamSessions().forEach(GatewaySession::close);
+        attempts.clear();
+        standby = null;
+        active = null;
     }
 
-    /** Discards {@code message} if no gateway is connected. */
-    public void send(RobotMessage message) {
-        if (activeSession != null) {
-            activeSession.connection.send(message);
+    /** Discards {@code frame} if no gateway is connected. */
+    public void sendFrame(ReportFrame.Builder frame) {
+        if (active != null) {
+            active.sendFrame(frame, listener.listHeldOrders());
+        }
+    }
+
+    /** Discards {@code request} if no gateway is connected. */
+    public void sendGrantRequest(GrantRequest request) {
+        if (active != null) {
+            active.sendGrantRequest(request);
         }
     }
 
     public Optional<NodeAddress> findGateway() {
-        return Optional.ofNullable(activeSession).map(session -> gateways.get(session.gatewayIndex));
+        return Optional.ofNullable(active).map(GatewaySession::getAddress);
     }
 
-    private void connectToNextGateway() {
-        while (isAttemptRedundant(nextGatewayIndex)) {
-            nextGatewayIndex = (nextGatewayIndex + 1) % gateways.size();
+    /** Returns why the robot has no working connection. */
+    public Optional<String> findFailure() {
+        if (active == null) {
+            return Optional.of(
+                    lastRejection.isEmpty()
+                            ? "no gateway is reachable" + lastFailure
+                            : "the gateway refuses the robot: " + lastRejection);
         }
-        int gatewayIndex = nextGatewayIndex;
-        nextGatewayIndex = (nextGatewayIndex + 1) % gateways.size();
-        if (standbySession != null && standbySession.gatewayIndex == gatewayIndex) {
-            standbySession.requestHealth();
-            scheduleNextAttempt();
-        } else {
-            pendingSession = new Session(gatewayIndex);
-        }
+        return active.isHealthy()
+                ? Optional.empty()
+                : Optional.of("the gateway answers late, or does not reach the controllers or the gate");
     }
 
-    /** Each message of a degraded gateway already requests the standby's health, so attempts go to a third gateway. */
-    private boolean isAttemptRedundant(int gatewayIndex) {
-        if (activeSession == null) {
-            return false;
+    private Stream<GatewaySession> streamSessions() {
+        return Stream.concat(attempts.stream(), Stream.concat(Stream.ofNullable(active), Stream.ofNullable(standby)));
+    }
+
+    private void startAttempt() {
+        rotation.takeNextAddress(this::isWorthAnAttempt).ifPresent(address -> {
+            if (standby != null && standby.getAddress().equals(address)) {
+                rebalancing = true;
+                standby.requestHealth();
+            } else {
+                attempts.add(new GatewaySession(eventLoop, network, address, responseTimeout, sessionOwner));
+            }
+        });
+        scheduleNextAttempt();
+    }
+
+    /** The only address can be a load balancer, which leads to another gateway when the active one has failed. */
+    private boolean isWorthAnAttempt(NodeAddress address) {
+        if (rotation.getAddressCount() == 1) {
+            return standby == null;
         }
-        boolean hasStandby = standbySession != null && standbySession.gatewayIndex == gatewayIndex;
-        return activeSession.gatewayIndex == gatewayIndex
-                || (hasStandby && !activeSession.isHealthy() && gateways.size() > 2);
+        return streamSessions()
+                .noneMatch(session ->
+                        session.getAddress().equals(address) && (session != standby || !hasHealthyGateway()));
+    }
+
+    private boolean hasHealthyGateway() {
+        return active != null && active.isHealthy();
     }
 
     private void scheduleNextAttempt() {
         connectTimer.cancel();
-        if (pendingSession != null) {
-            return;
-        }
-        if (activeSession == null) {
-            long jitterMillis = FAILOVER_JITTER_MILLIS + RETRY_JITTER_MILLIS * (failedAttemptCount / gateways.size());
+        if (!attempts.isEmpty()) {
+            if (attempts.size() < MAX_CONCURRENT_ATTEMPTS && (active == null || active.isOverdue())) {
+                connectTimer.setDelay(ATTEMPT_DELAY_MILLIS * attempts.size());
+            }
+        } else if (active == null) {
+            long jitterMillis =
+                    FAILOVER_JITTER_MILLIS + RETRY_JITTER_MILLIS * (failedAttemptCount / rotation.getAddressCount());
             connectTimer.setDelay(random.nextLong(Math.min(jitterMillis, MAX_RETRY_JITTER_MILLIS)));
-        } else if (gateways.size() == 1) {
-            return;
-        } else if (!activeSession.isHealthy()) {
-            scheduleWithJitter(getBackoffMillis(standbySession == null ? failedAttemptCount : failedAttemptCount + 1));
-        } else if (standbySession == null) {
+        } else if (active.isOverdue()) {
+            // A standby that is going to answer has done so by then, and so has a gateway that lost one packet.
+            scheduleWithJitter(Math.max(responseTimeout.getTimeoutMillis(), getBackoffMillis(failedAttemptCount - 1)));
+        } else if (!active.isHealthy()) {
+            scheduleWithJitter(getBackoffMillis(standby == null ? failedAttemptCount : failedAttemptCount + 1));
+        } else if (standby == null) {
             scheduleWithJitter(Math.max(standbyDelayMillis, getBackoffMillis(failedAttemptCount)));
-        } else if (activeSession.gatewayIndex != 0) {
+        } else if (!isPreferred(active)) {
             // Returning to the first choice spreads the fleet evenly again after a gateway restart.
-            nextGatewayIndex = 0;
+            rotation.restartAtPreferredAddress();
             scheduleWithJitter(REBALANCE_DELAY_MILLIS);
         }
     }
@@ -173,229 +209,183 @@ public final class GatewayLink {
         return Math.min(PROBE_BACKOFF_MILLIS * attemptCount, MAX_PROBE_BACKOFF_MILLIS);
     }
 
-    private boolean isBetterThanActive(Session session) {
-        return activeSession == null
-                || (session.isHealthy() && (!activeSession.isHealthy() || session.gatewayIndex == 0));
+    private boolean isPreferred(GatewaySession session) {
+        return session.getAddress().equals(rotation.getPreferredAddress());
     }
 
-    private void onFirstDirective(Session session) {
-        pendingSession = null;
+    private void sendHello(GatewaySession session, boolean asStandby) {
+        session.sendHello(
+                listener.createHello().setStandby(asStandby).setAddressListId(addressListId),
+                listener.listHeldOrders());
+    }
+
+    private void onFirstDirective(GatewaySession session) {
         aliasAttemptCount = 0;
-        standbyDelayMillis = STANDBY_DELAY_MILLIS
-                + STANDBY_DELAY_PER_CONNECT_TIME * (eventLoop.getTimeMillis() - session.startMillis);
-        if (isBetterThanActive(session)) {
+        standbyDelayMillis = STANDBY_DELAY_MILLIS + STANDBY_DELAY_PER_CONNECT_TIME * session.getAgeMillis();
+        if (active == null
+                || (session.isHealthy() && (!active.isHealthy() || (isPreferred(session) && !isPreferred(active))))) {
             activateSession(session);
         } else {
-            closeSession(standbySession);
-            standbySession = session;
-            session.resetSilenceTimer();
+            replaceStandby(session);
             failedAttemptCount++;
         }
         scheduleNextAttempt();
     }
 
-    private void activateSession(Session session) {
-        closeSession(activeSession);
-        activeSession = session;
-        if (session == standbySession) {
-            standbySession = null;
+    private void replaceStandby(GatewaySession session) {
+        if (standby != null) {
+            standby.close();
         }
-        session.endStandby();
+        standby = session;
+        if (!session.isStandby()) {
+            sendHello(session, true);
+        }
+    }
+
+    private void activateSession(GatewaySession session) {
+        GatewaySession previous = active;
+        active = session;
+        if (session == standby) {
+            standby = null;
+        }
+        if (previous != null
+                && previous.isOpen()
+                && standby == null
+                && (previous.isOverdue() || previous.isHealthy())) {
+            replaceStandby(previous);
+        } else if (previous != null) {
+            previous.close();
+        }
+        if (session.isStandby()) {
+            sendHello(session, false);
+        }
         failedAttemptCount = session.isHealthy() ? 0 : 1;
-        connectTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
         lastRejection = "";
-        LOG.debug("Connected to gateway {}", gateways.get(session.gatewayIndex));
+        LOG.debug("Connected to gateway {}", session.getAddress());
         listener.onConnected();
     }
 
-    private void onSessionClosed(Session session, String reason) {
-        if (session == standbySession) {
-            standbySession = null;
-        } else if (session == activeSession && standbySession != null) {
-            activateSession(standbySession);
-            // The standby can be degraded, so the next attempt has no backoff, and the failed gateway comes last.
-            failedAttemptCount = 0;
-            nextGatewayIndex = (session.gatewayIndex + 1) % gateways.size();
-        } else if (session == activeSession) {
-            activeSession = null;
-            failedAttemptCount = 0;
-            nextGatewayIndex = (session.gatewayIndex + 1) % gateways.size();
-            if (eventLoop.getTimeMillis() - session.startMillis < SILENCE_TIMEOUT_MILLIS) {
-                // Gateways that accept the robot and close at once must not cause a loop of handshakes.
-                failedAttemptCount = 2 * gateways.size();
-            }
-            if (pendingSession != null) {
-                pendingSession.silenceTimer.setDeadline(pendingSession.startMillis + SILENCE_TIMEOUT_MILLIS);
-            }
-            listener.onDisconnected();
-        } else if (session == pendingSession) {
-            onAttemptFailed(session, reason);
-        } else {
-            return;
-        }
-        scheduleNextAttempt();
+    /** A gateway spends no handshake on a socket that closes while it is queued. */
+    private void cancelQueuedAttempts() {
+        attempts.stream().filter(attempt -> !attempt.isOpen()).forEach(GatewaySession::close);
+        attempts.removeIf(attempt -> !attempt.isOpen());
     }
 
-    private void onAttemptFailed(Session session, String reason) {
-        pendingSession = null;
-        // A timeout has already spaced the attempts, so it adds no backoff.
-        failedAttemptCount += session.timedOut && activeSession != null ? 0 : 1;
-        aliasAttemptCount = session.alias ? aliasAttemptCount + 1 : 0;
-        if (session.alias && aliasAttemptCount >= gateways.size() - 1) {
-            // Every address leads to one gateway, until DNS or a load balancer changes that.
+    private void onRejection(GatewaySession session, String rejection) {
+        if (session == standby) {
+            // The gateway has too few sockets, which an early retry would not change.
             standbyDelayMillis = REBALANCE_DELAY_MILLIS;
         }
-        if (failedAttemptCount == 3 * gateways.size() && activeSession == null) {
-            LOG.info(
-                    "No gateway is reachable. Last error, from {}: {}",
-                    gateways.get(session.gatewayIndex).host(),
-                    reason);
+        if (!rejection.equals(lastRejection)) {
+            lastRejection = rejection;
+            LOG.info("Gateway {} rejected the robot: {}", session.getAddress().host(), rejection);
+        }
+        session.close();
+    }
+
+    private void onActiveClosed(GatewaySession session) {
+        rotation.continueAfter(session.getAddress());
+        if (standby != null) {
+            activateSession(standby);
+            // The standby can be degraded, so the next attempt has no backoff.
+            failedAttemptCount = 0;
+        } else {
+            active = null;
+            // Gateways that accept the robot and close at once must not cause a loop of handshakes.
+            failedAttemptCount = session.getAgeMillis() < SILENCE_TIMEOUT_MILLIS ? 2 * rotation.getAddressCount() : 0;
+            listener.onDisconnected();
         }
     }
 
-    private static void closeSession(@Nullable Session session) {
-        if (session != null) {
-            session.connection.close();
+    private void onAttemptFailed(GatewaySession session, String reason) {
+        // A timeout has already spaced the attempts, so it adds no backoff.
+        failedAttemptCount += session.hasTimedOut() && active != null ? 0 : 1;
+        lastFailure = "; the last error, from " + session.getAddress().host() + ", was: " + reason;
+        if (failedAttemptCount == 3 * rotation.getAddressCount() && active == null) {
+            LOG.info("No gateway is reachable{}", lastFailure);
         }
     }
 
-    private final class Session implements ConnectionListener<GatewayMessage> {
-        private final int gatewayIndex;
-        private final long startMillis = eventLoop.getTimeMillis();
-        private Hello hello =
-                listener.createHello().setStandby(activeSession != null).build();
-        private final Connection<RobotMessage> connection;
-        private final DeadlineTimer silenceTimer;
-        private boolean degraded;
-        private boolean current;
-        private boolean timedOut;
-        private boolean alias;
-        private boolean healthRequested;
-
-        Session(int gatewayIndex) {
-            this.gatewayIndex = gatewayIndex;
-            connection = network.connect(Services.ROBOT, gateways.get(gatewayIndex), eventLoop, this);
-            silenceTimer = new DeadlineTimer(eventLoop, this::onTimeout);
-            silenceTimer.setDelay(connectTimeoutMillis);
-        }
-
-        private void onTimeout() {
-            if (this == pendingSession) {
-                timedOut = true;
-                // Two frozen gateways are rarer than a long queue of handshakes, which an early timeout would waste.
-                connectTimeoutMillis = MAX_CONNECT_TIMEOUT_MILLIS;
-            }
-            connection.close();
-        }
-
-        boolean isHealthy() {
-            return current && !degraded;
-        }
-
-        /** Makes the gateway of a standby connection send a heartbeat now. */
-        void requestHealth() {
-            if (!healthRequested) {
-                healthRequested = true;
-                silenceTimer.setDelay(SILENCE_TIMEOUT_MILLIS);
-                connection.send(RobotMessage.newBuilder()
-                        .setFrame(ReportFrame.getDefaultInstance())
-                        .build());
-            }
-        }
-
-        /** Repeats the Hello, because the other connection may have raised the robot's highest stamp. */
-        void endStandby() {
-            if (hello.getStandby()) {
-                hello = listener.createHello().build();
-                sendHello();
-                resetSilenceTimer();
-            }
-        }
-
-        private void sendHello() {
-            connection.send(RobotMessage.newBuilder().setHello(hello).build());
-        }
-
-        void resetSilenceTimer() {
-            silenceTimer.setDelay(this == standbySession ? STANDBY_SILENCE_TIMEOUT_MILLIS : SILENCE_TIMEOUT_MILLIS);
-        }
-
+    private final class SessionOwner implements GatewaySession.Owner {
         @Override
-        public void onOpen() {
-            alias = activeSession != null
-                    && activeSession.connection.getPeerName().equals(connection.getPeerName());
-            if (alias) {
-                // A Hello would make the gateway close the active session.
-                connection.close();
+        public void onOpen(GatewaySession session) {
+            if (streamSessions().anyMatch(other -> other != session && session.hasSamePeer(other))) {
+                // A Hello would make the gateway close the other session.
+                session.close();
+                if (++aliasAttemptCount >= rotation.getAddressCount()) {
+                    // Every address leads to one gateway, until DNS or a load balancer changes that.
+                    standbyDelayMillis = REBALANCE_DELAY_MILLIS;
+                }
                 return;
             }
-            // The gateway is alive, and its half of the handshake may still be queued.
-            silenceTimer.setDelay(MAX_CONNECT_TIMEOUT_MILLIS);
-            sendHello();
+            cancelQueuedAttempts();
+            sendHello(session, active != null);
+            scheduleNextAttempt();
         }
 
         @Override
-        public void onMessage(GatewayMessage message) {
-            resetSilenceTimer();
-            boolean wasHealthy = isHealthy();
+        public void onMessage(GatewaySession session, GatewayMessage message, boolean wasHealthy) {
             if (message.hasRejection()) {
-                onRejection(message.getRejection());
-            } else if (message.hasDirectiveUpdate()) {
-                onDirectiveUpdate(message.getDirectiveUpdate());
-            } else if (this == activeSession) {
-                if (message.hasAcknowledgement()) {
-                    degraded = message.getAcknowledgement().getDegraded();
-                }
-                listener.onMessage(message, current);
-                if (!isHealthy() && standbySession != null) {
-                    standbySession.requestHealth();
-                }
-            } else if (this == standbySession) {
-                onStandbyHeartbeat(message.getAcknowledgement());
+                onRejection(session, message.getRejection());
+                return;
             }
-            if (this == activeSession && wasHealthy != isHealthy()) {
-                failedAttemptCount = 0;
-                scheduleNextAttempt();
+            if (message.hasDirectiveUpdate()) {
+                acceptUpdate(message.getDirectiveUpdate());
+            }
+            if (attempts.remove(session)) {
+                onFirstDirective(session);
+            } else if (session == active) {
+                listener.onMessage(message, session.isCurrent());
+                checkActiveHealth(wasHealthy != session.isHealthy());
+            } else if (session == standby) {
+                if (session.isHealthy() && (rebalancing || !hasHealthyGateway())) {
+                    activateSession(session);
+                    scheduleNextAttempt();
+                }
+                rebalancing = false;
             }
         }
 
-        private void onDirectiveUpdate(DirectiveUpdate update) {
-            degraded = update.getDegraded();
-            current = !Stamps.isOlder(update.getDirective().getStamp(), hello.getHighestStamp());
+        private void acceptUpdate(DirectiveUpdate update) {
             listener.onDirectiveUpdate(update);
-            if (this == pendingSession) {
-                onFirstDirective(this);
+            if (update.hasAddresses()) {
+                addressListId = update.getAddresses().getListId();
+                source.acceptAddresses(update.getAddresses());
             }
         }
 
-        private void onStandbyHeartbeat(Acknowledgement heartbeat) {
-            degraded = heartbeat.getDegraded();
-            if (healthRequested && isBetterThanActive(this)) {
-                activateSession(this);
+        private void checkActiveHealth(boolean changed) {
+            if (!hasHealthyGateway() && standby != null) {
+                standby.requestHealth();
+            }
+            if (changed) {
+                failedAttemptCount = 0;
+                if (hasHealthyGateway() && standby != null) {
+                    cancelQueuedAttempts();
+                }
                 scheduleNextAttempt();
             }
-            healthRequested = false;
-        }
-
-        private void onRejection(String rejection) {
-            if (this == standbySession) {
-                // The gateway has too few sockets, which an early retry would not change.
-                standbyDelayMillis = REBALANCE_DELAY_MILLIS;
-            }
-            if (!rejection.equals(lastRejection)) {
-                lastRejection = rejection;
-                LOG.info(
-                        "Gateway {} rejected the robot: {}",
-                        gateways.get(gatewayIndex).host(),
-                        rejection);
-            }
-            connection.close();
         }
 
         @Override
-        public void onClose(String reason) {
-            silenceTimer.cancel();
-            onSessionClosed(this, reason);
+        public void onResponseOverdue(GatewaySession session) {
+            if (session == active) {
+                checkActiveHealth(true);
+            }
+        }
+
+        @Override
+        public void onClose(GatewaySession session, String reason) {
+            if (session == standby) {
+                standby = null;
+            } else if (session == active) {
+                onActiveClosed(session);
+            } else if (attempts.remove(session)) {
+                onAttemptFailed(session, reason);
+            } else {
+                return;
+            }
+            scheduleNextAttempt();
         }
     }
 }

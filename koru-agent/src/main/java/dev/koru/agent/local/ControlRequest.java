@@ -1,8 +1,12 @@
 package dev.koru.agent.local;
 
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.api.Validation;
@@ -10,6 +14,8 @@ import dev.koru.api.json.Json;
 import dev.koru.api.json.MappingErrors;
 import dev.koru.protocol.report.HealthReport;
 import java.io.IOException;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A line that a client writes to the control socket. */
@@ -18,6 +24,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ControlRequest.Attach.class, name = "attach"),
     @JsonSubTypes.Type(value = ControlRequest.Detach.class, name = "detach"),
     @JsonSubTypes.Type(value = ControlRequest.SafePoint.class, name = "safe_point"),
+    @JsonSubTypes.Type(value = ControlRequest.Loaded.class, name = "loaded"),
     @JsonSubTypes.Type(value = ControlRequest.Running.class, name = "running"),
     @JsonSubTypes.Type(value = ControlRequest.Failed.class, name = "failed"),
     @JsonSubTypes.Type(value = ControlRequest.Report.class, name = "report"),
@@ -25,7 +32,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ControlRequest.GetStatus.class, name = "get_status")
 })
 public sealed interface ControlRequest {
-    int PROTOCOL_VERSION = 1;
+    int PROTOCOL_VERSION = 2;
 
     /** Parses one line, or throws {@link IllegalArgumentException} with the cause. */
     static ControlRequest parse(byte[] line) {
@@ -37,7 +44,7 @@ public sealed interface ControlRequest {
             return request;
         } catch (InvalidTypeIdException e) {
             throw new IllegalArgumentException(
-                    "expected an object whose type is attach, detach, safe_point, running, failed, report, gap or get_status",
+                    "expected an object whose type is attach, detach, loaded, safe_point, running, failed, report, gap or get_status",
                     e);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(MappingErrors.describe(e), e);
@@ -49,8 +56,8 @@ public sealed interface ControlRequest {
     /** Makes the client the control process. */
     record Attach(int version) implements ControlRequest {
         public Attach {
-            if (version != PROTOCOL_VERSION) {
-                throw new IllegalArgumentException("version is " + version + ", expected " + PROTOCOL_VERSION);
+            if (version < 1 || version > PROTOCOL_VERSION) {
+                throw new IllegalArgumentException("version is " + version + ", expected 1 to " + PROTOCOL_VERSION);
             }
         }
     }
@@ -59,8 +66,16 @@ public sealed interface ControlRequest {
     record Detach() implements ControlRequest {}
 
     /** See {@link dev.koru.agent.control.ControlProcess.Listener#onSafePoint}. */
-    record SafePoint(String digest) implements ControlRequest {
+    record SafePoint(String digest, @Nullable Long clockMillis) implements ControlRequest {
         public SafePoint {
+            Validation.requireRange("clock_millis", clockMillis, 0, 1L << 53);
+            checkDigest(digest);
+        }
+    }
+
+    /** The model is in memory. */
+    record Loaded(String digest) implements ControlRequest {
+        public Loaded {
             checkDigest(digest);
         }
     }
@@ -88,9 +103,15 @@ public sealed interface ControlRequest {
             int takeoverCount,
             int pickFailureCount,
             int pickAttemptCount,
-            boolean confirm)
+            boolean confirm,
+            @Nullable JsonNode counters,
+            @Nullable JsonNode values,
+
+            @JsonAnySetter @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Map<String, JsonNode> otherFields)
             implements ControlRequest {
-        HealthReport toHealthReport() {
+        /** Omits each invalid metric and unknown field, and passes the reason to {@code onOmitted}. */
+        HealthReport toHealthReport(Consumer<String> onOmitted) {
             return new HealthReport(
                     intervalMillis,
                     working,
@@ -98,7 +119,8 @@ public sealed interface ControlRequest {
                     safetyStopCount,
                     takeoverCount,
                     pickFailureCount,
-                    pickAttemptCount);
+                    pickAttemptCount,
+                    new ReadingParser(onOmitted).parseReadings(this));
         }
     }
 

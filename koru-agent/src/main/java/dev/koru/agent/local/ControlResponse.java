@@ -1,5 +1,6 @@
 package dev.koru.agent.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.koru.agent.control.ModelAssignment;
@@ -15,13 +16,16 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ControlResponse.Refusal.class, name = "error")
 })
 public sealed interface ControlResponse {
-    /** A {@link ModelAssignment} whose deadlines are {@code CLOCK_BOOTTIME}. A model's file is named by its digest. */
+    /** A {@link ModelAssignment} whose deadlines are on the client's clock. A model's file is named by its digest. */
     record Assignment(
             String modelDirectory,
             @Nullable String fallbackDigest,
             @Nullable String preloadDigest,
             ModelAssignment.@Nullable Permit permit,
-            long revertSequence)
+            long revertSequence,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String retainedDigest)
             implements ControlResponse {}
 
     /** Orders the control process to stop the robot. */
@@ -34,6 +38,7 @@ public sealed interface ControlResponse {
     record Status(
             @Nullable String gateway,
             String condition,
+            @Nullable String cause,
             String runningModelId,
             String knownGoodModelId,
             long unacknowledgedReportCount)

@@ -1,21 +1,19 @@
 package dev.koru.agent.local;
 
-import dev.koru.agent.Agent;
 import dev.koru.api.json.Json;
 import dev.koru.runtime.EventLoop;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.StandardProtocolFamily;
-import java.net.UnixDomainSocketAddress;
+import java.nio.channels.AsynchronousCloseException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class ControlSocket implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlSocket.class);
     private static final int MAX_CLIENTS = 8;
+    private static final int STATUS_TIMEOUT_SECONDS = 20;
 
     private final ServerSocketChannel server;
     private final EventLoop eventLoop;
@@ -40,13 +39,9 @@ public final class ControlSocket implements Closeable {
     }
 
     /** Replaces the socket at {@code path}, which only the agent's user and group may use. */
-    public static ControlSocket listen(Path path, EventLoop eventLoop, Agent agent, LocalControlProcess control)
+    public static ControlSocket listen(Path path, EventLoop eventLoop, RequestDispatcher dispatcher)
             throws IOException {
-        Files.deleteIfExists(path);
-        ServerSocketChannel server =
-                ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(UnixDomainSocketAddress.of(path));
-        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));
-        ControlSocket socket = new ControlSocket(server, eventLoop, new RequestDispatcher(agent, control));
+        ControlSocket socket = new ControlSocket(SocketFiles.bindSocket(path), eventLoop, dispatcher);
         eventLoop.execute(socket.dispatcher::start);
         startThread("control-accept", socket::acceptClients);
         return socket;
@@ -54,11 +49,18 @@ public final class ControlSocket implements Closeable {
 
     /** Asks the agent that listens at {@code path} for its status. */
     public static ControlResponse.Status requestStatus(Path path) throws IOException {
-        try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(path))) {
+        try (SocketChannel channel = SocketFiles.connectSocket(path)) {
             SocketClient connection = new SocketClient(channel);
+            CompletableFuture.delayedExecutor(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .execute(connection::close);
             connection.writeLine(new ControlRequest.GetStatus());
             return Json.MAPPER.readValue(
                     connection.readLine().orElseThrow(EOFException::new), ControlResponse.Status.class);
+        } catch (AsynchronousCloseException e) {
+            throw new IOException(
+                    "the agent at " + path + " did not answer in " + STATUS_TIMEOUT_SECONDS + " s; it is frozen or has "
+                            + MAX_CLIENTS + " clients",
+                    e);
         } catch (IOException e) {
             throw new IOException("no agent answers at " + path + ": " + e.getMessage(), e);
         }

@@ -1,5 +1,6 @@
 package dev.koru.agent.local;
 
+import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
@@ -7,6 +8,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +22,7 @@ public final class HookControlProcess extends LocalControlProcess {
 
     private static final long FALLBACK_RETRY_MILLIS = 10_000;
 
-    private final EventLoop eventLoop;
+    private final ModelChecker checker;
     private final HookRunner hookRunner;
     private final HookWatchdog watchdog;
     private final DeadlineTimer retryTimer;
@@ -29,10 +32,15 @@ public final class HookControlProcess extends LocalControlProcess {
     private @Nullable String preloadedDigest;
     private HookRunner.@Nullable Execution execution;
     private boolean switchPending;
+    private @Nullable Diagnosis fallbackProblem;
+
+    /** Identifies the file check that precedes the next hook. */
+    private @Nullable Object pendingCheck;
 
     /** {@code eventLoop} must have the {@code CLOCK_BOOTTIME} clock. */
-    public HookControlProcess(EventLoop eventLoop, HookRunner hookRunner) {
-        this.eventLoop = eventLoop;
+    public HookControlProcess(EventLoop eventLoop, HookRunner hookRunner, ModelChecker checker) {
+        super(eventLoop);
+        this.checker = checker;
         this.hookRunner = hookRunner;
         watchdog = new HookWatchdog(hookRunner);
         retryTimer = new DeadlineTimer(eventLoop, () -> {
@@ -67,6 +75,22 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     @Override
+    public Optional<Diagnosis> findProblem() {
+        return Optional.ofNullable(fallbackProblem).or(super::findProblem);
+    }
+
+    /** A container's other processes die with the agent, so it waits for the watchdog's revert. */
+    @Override
+    public CompletableFuture<?> prepareExit() {
+        retryTimer.cancel();
+        pendingCheck = null;
+        if (watchdog.isArmed()) {
+            cancelHook();
+        }
+        return watchdog.trigger();
+    }
+
+    @Override
     void handleRequest(SocketClient client, ControlRequest request) {
         if (!(request instanceof ControlRequest.Failed failed)) {
             throw new IllegalArgumentException(
@@ -83,7 +107,7 @@ public final class HookControlProcess extends LocalControlProcess {
         if (!Objects.equals(digest, selectedDigest)) {
             activateModel(digest);
             updateWatchdog();
-        } else if (execution == null
+        } else if (!isBusy()
                 && preloadDigest != null
                 && !preloadDigest.equals(selectedDigest)
                 && (preloadedDigest == null || assignment.permit() != null)) {
@@ -94,11 +118,9 @@ public final class HookControlProcess extends LocalControlProcess {
     private void preloadModel(String digest) {
         preloadedDigest = digest;
         Runnable announceSafePoint = () -> Objects.requireNonNull(listener).onSafePoint(digest);
-        if (hookRunner.getHooks().preload().isEmpty()) {
-            eventLoop.execute(announceSafePoint);
-        } else {
-            startHook(hookRunner.getHooks().preload(), digest, announceSafePoint);
-        }
+        List<String> command = hookRunner.getHooks().preload();
+        runIfIntact(
+                digest, command.isEmpty() ? announceSafePoint : () -> startHook(command, digest, announceSafePoint));
     }
 
     private void activateModel(@Nullable String digest) {
@@ -106,20 +128,58 @@ public final class HookControlProcess extends LocalControlProcess {
         switchPending = true;
         preloadedDigest = null;
         retryTimer.cancel();
-        if (execution != null) {
-            execution.cancel();
-            execution = null;
-        }
+        cancelHook();
         Runnable announceSwitch = () -> {
+            fallbackProblem = null;
             switchPending = !Objects.equals(digest, selectedDigest);
             LOG.info("Running model: {}", Objects.requireNonNullElse(digest, "none"));
             Objects.requireNonNull(listener).onModelRunning(digest);
         };
         if (digest == null) {
             eventLoop.execute(announceSwitch);
+        } else if (digest.equals(assignment.fallbackDigest())) {
+            runIfIntact(digest, () -> startHook(hookRunner.getHooks().activate(), digest, announceSwitch));
         } else {
             startHook(hookRunner.getHooks().activate(), digest, announceSwitch);
         }
+    }
+
+    private boolean isBusy() {
+        return execution != null || pendingCheck != null;
+    }
+
+    private void cancelHook() {
+        pendingCheck = null;
+        if (execution != null) {
+            execution.cancel();
+            execution = null;
+        }
+    }
+
+    private void runIfIntact(String digest, Runnable action) {
+        Object check = new Object();
+        pendingCheck = check;
+        checker.checkModel(digest, intact -> {
+            if (pendingCheck != check) {
+                return;
+            }
+            pendingCheck = null;
+            if (intact) {
+                action.run();
+            } else {
+                reportDamage(digest);
+            }
+            followAssignment();
+        });
+    }
+
+    private void reportDamage(String digest) {
+        if (digest.equals(assignment.fallbackDigest())) {
+            retryTimer.setDelay(FALLBACK_RETRY_MILLIS);
+            fallbackProblem = DAMAGED_FALLBACK;
+            stopSafely(DAMAGED_FALLBACK.cause());
+        }
+        Objects.requireNonNull(listener).onModelDamaged(digest);
     }
 
     private void startHook(List<String> command, String digest, Runnable onSuccess) {
@@ -141,6 +201,7 @@ public final class HookControlProcess extends LocalControlProcess {
 
     private void reportFailure(String digest) {
         if (digest.equals(assignment.fallbackDigest())) {
+            fallbackProblem = FAILED_FALLBACK;
             retryTimer.setDelay(FALLBACK_RETRY_MILLIS);
         }
         Objects.requireNonNull(listener).onModelFailed(digest);
@@ -149,7 +210,7 @@ public final class HookControlProcess extends LocalControlProcess {
     /** Keeps the watchdog armed from a permit until the end of the revert. Returns false if it cannot be armed. */
     private boolean updateWatchdog() {
         ModelAssignment.Permit permit = assignment.permit();
-        boolean reverted = execution == null && Objects.equals(selectedDigest, assignment.fallbackDigest());
+        boolean reverted = !isBusy() && Objects.equals(selectedDigest, assignment.fallbackDigest());
         if (permit == null && (reverted || !watchdog.isArmed())) {
             watchdog.disarm();
             return true;

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,19 @@ final class HookWatchdog {
 
     boolean isArmed() {
         return process != null;
+    }
+
+    /** Makes an armed watchdog revert now, and completes when it has exited. */
+    CompletableFuture<?> trigger() {
+        if (process == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        try {
+            process.getOutputStream().close();
+        } catch (IOException exited) {
+            // The pipe is broken only if the watchdog has ended.
+        }
+        return process.onExit();
     }
 
     void disarm() {

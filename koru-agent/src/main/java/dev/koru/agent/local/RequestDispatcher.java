@@ -2,20 +2,37 @@ package dev.koru.agent.local;
 
 import dev.koru.agent.Agent;
 import dev.koru.api.json.Json;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.RobotStatus;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies the requests of the control socket's clients. Confined to the agent's event loop. */
-final class RequestDispatcher {
+public final class RequestDispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
+    private static final long WARNING_PERIOD_MILLIS = 60_000;
+
     private final Agent agent;
     private final LocalControlProcess control;
+    private final Supplier<Optional<String>> daemonProblem;
+    private final ReportClock reportClock;
     private final Map<SocketClient, ReportConfirmer> confirmers = new LinkedHashMap<>();
+    private String omission = "";
+    private long omissionExpiryMillis = Long.MIN_VALUE;
 
-    RequestDispatcher(Agent agent, LocalControlProcess control) {
+    /** {@code daemonProblem} adds to the cause in the status. */
+    public RequestDispatcher(Agent agent, LocalControlProcess control, Supplier<Optional<String>> daemonProblem) {
         this.agent = agent;
         this.control = control;
+        this.daemonProblem = daemonProblem;
+        reportClock = new ReportClock(control.eventLoop);
     }
 
     void start() {
@@ -29,8 +46,11 @@ final class RequestDispatcher {
 
     /** Throws {@link IllegalArgumentException} to refuse {@code request}. */
     void handleRequest(SocketClient client, ControlRequest request) {
+        client.recordRequest(control.eventLoop.getTimeMillis());
         if (request instanceof ControlRequest.Report report) {
-            agent.submitReport(report.toHealthReport());
+            HealthReport healthReport = report.toHealthReport(this::recordOmission);
+            control.onReport(healthReport);
+            agent.submitReport(healthReport, reportClock.estimateEndMillis(client, healthReport.intervalMillis()));
             if (report.confirm()) {
                 requestConfirmation(client, 1);
             }
@@ -48,17 +68,35 @@ final class RequestDispatcher {
         confirmers.computeIfAbsent(client, ReportConfirmer::new).addReports(reportCount, agent.getLastSequence());
     }
 
+    private void recordOmission(String reason) {
+        if (control.eventLoop.getTimeMillis() >= omissionExpiryMillis) {
+            omissionExpiryMillis = control.eventLoop.getTimeMillis() + WARNING_PERIOD_MILLIS;
+            omission = "part of a report was omitted: " + reason;
+            LOG.warn("Part of a report was omitted: {}", reason);
+        }
+    }
+
     private void confirmReports(long durableSequence) {
         confirmers.values().forEach(confirmer -> confirmer.confirmReports(durableSequence));
     }
 
     private ControlResponse.Status createStatus() {
         RobotStatus status = agent.getStatus();
+        String cause = Stream.of(
+                        status.getCause(),
+                        agent.findLinkFailure().orElse(""),
+                        daemonProblem.get().orElse(""),
+                        control.eventLoop.getTimeMillis() < omissionExpiryMillis ? omission : "")
+                .filter(text -> !text.isEmpty())
+                .collect(Collectors.joining("\n"));
         return new ControlResponse.Status(
                 agent.findGateway()
                         .map(gateway -> gateway.host() + ":" + gateway.basePort())
                         .orElse(null),
-                Json.formatEnum(status.getCondition()).replace("condition_", ""),
+                agent.findGateway().isEmpty() && status.getCause().isEmpty()
+                        ? "disconnected"
+                        : Json.formatEnum(status.getCondition()).replace("condition_", ""),
+                cause.isEmpty() ? null : cause,
                 HexFormat.of().toHexDigits(status.getRunningModelId()),
                 HexFormat.of().toHexDigits(status.getKnownGoodModelId()),
                 agent.getUnacknowledgedReportCount());

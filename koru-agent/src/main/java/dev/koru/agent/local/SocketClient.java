@@ -12,18 +12,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One connection to the control socket. One thread reads, another writes, and any thread may send. */
-final class SocketClient {
+class SocketClient {
     private static final Logger LOG = LoggerFactory.getLogger(SocketClient.class);
-    private static final int MAX_LINE_BYTES = 4096;
+    private static final int MAX_LINE_BYTES = 65_536;
     private static final int MAX_QUEUED_RESPONSES = 64;
     private static final ControlResponse END_MARKER = new ControlResponse.Refusal("");
 
     private final SocketChannel channel;
-    private final ByteBuffer input = ByteBuffer.allocate(MAX_LINE_BYTES).flip();
+    private final ByteBuffer input = ByteBuffer.allocate(4096).flip();
     private final BlockingQueue<ControlResponse> responses = new ArrayBlockingQueue<>(MAX_QUEUED_RESPONSES);
+
+    /** Confined to the agent's event loop. */
+    private long lastRequestMillis;
 
     SocketClient(SocketChannel channel) {
         this.channel = channel;
+    }
+
+    long getLastRequestMillis() {
+        return lastRequestMillis;
+    }
+
+    void recordRequest(long nowMillis) {
+        lastRequestMillis = nowMillis;
     }
 
     /** Queues {@code response}. An assignment or a confirmation replaces a queued one. A full queue closes the connection. */
@@ -46,11 +57,15 @@ final class SocketClient {
                 }
                 input.flip();
             }
-            byte next = input.get();
-            if (next == '\n') {
+            int end = input.position();
+            while (end < input.limit() && input.array()[end] != '\n') {
+                end++;
+            }
+            line.write(input.array(), input.position(), end - input.position());
+            if (input.position(end).hasRemaining()) {
+                input.get();
                 return Optional.of(line.toByteArray());
             }
-            line.write(next);
         }
         throw new IOException("a line is longer than " + MAX_LINE_BYTES + " bytes");
     }

@@ -1,10 +1,15 @@
 package dev.koru.agent.local;
 
+import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.wire.RobotStatus.Condition;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,22 +24,37 @@ public final class SocketControlProcess extends LocalControlProcess {
     /** A control process that has outlived the previous agent attaches within this time. */
     private static final long ATTACH_TIMEOUT_MILLIS = 20_000;
 
-    private final Path modelDirectory;
+    /** The agent's clock can lag by this much. */
+    private static final long CLOCK_RESOLUTION_MILLIS = 10;
+
+    /** A client that has been silent for this long gives way to a new one. A forked worker may be holding its socket. */
+    private static final long TAKEOVER_SILENCE_MILLIS = 5000;
+
+    /** The settings for attached clients. A load that exceeds {@code loadTimeout} counts as a failure of its model. */
+    public record Options(Path modelDirectory, Duration loadTimeout, boolean keepPreviousModelLoaded) {}
+
+    private final Options options;
     private final HookRunner hookRunner;
+    private final ModelChecker checker;
     private final DeadlineTimer attachTimer;
+    private final DeadlineTimer loadTimer;
     private @Nullable Listener listener;
-    private @Nullable SocketClient attachedClient;
+    private @Nullable Attachment attachment;
     private ModelAssignment assignment = ModelAssignment.NONE;
     private @Nullable String runningDigest;
     private @Nullable String preloadedDigest;
+    private @Nullable String failedDigest;
     private long revertSequence;
     private boolean revertConfirmed;
 
-    public SocketControlProcess(EventLoop eventLoop, Path modelDirectory, HookRunner hookRunner) {
+    public SocketControlProcess(EventLoop eventLoop, Options options, HookRunner hookRunner, ModelChecker checker) {
+        super(eventLoop);
         attachTimer = new DeadlineTimer(
                 eventLoop, () -> Objects.requireNonNull(listener).onAssignmentConfirmed());
-        this.modelDirectory = modelDirectory;
+        loadTimer = new DeadlineTimer(eventLoop, this::onLoadTimeout);
+        this.options = options;
         this.hookRunner = hookRunner;
+        this.checker = checker;
     }
 
     @Override
@@ -49,66 +69,130 @@ public final class SocketControlProcess extends LocalControlProcess {
             revertSequence++;
             revertConfirmed = false;
         }
+        if (!Objects.equals(assignment.preloadDigest(), this.assignment.preloadDigest())) {
+            preloadedDigest = null;
+            loadTimer.setDelay(options.loadTimeout().toMillis());
+        }
         this.assignment = assignment;
-        if (attachedClient != null) {
-            attachedClient.send(new ControlResponse.Assignment(
-                    modelDirectory.toString(),
-                    assignment.fallbackDigest(),
-                    assignment.preloadDigest(),
-                    assignment.permit(),
-                    revertSequence));
+        if (attachment != null) {
+            attachment.applyAssignment(assignment, revertSequence);
         }
     }
 
     @Override
     public boolean isSwitchPending() {
-        return attachedClient == null ? attachTimer.isPending() : !revertConfirmed;
+        return attachment == null ? attachTimer.isPending() : !revertConfirmed;
     }
 
     @Override
     public void stopSafely(String reason) {
-        if (attachedClient != null) {
-            attachedClient.send(new ControlResponse.SafeStop(reason));
+        if (attachment != null) {
+            attachment.getClient().send(new ControlResponse.SafeStop(reason));
         }
         hookRunner.runSafeStop(reason);
     }
 
     @Override
+    public Optional<Diagnosis> findProblem() {
+        return attachment == null
+                ? Optional.of(new Diagnosis(
+                        Condition.CONDITION_NO_CONTROL_PROCESS, "no control process is attached to the control socket"))
+                : super.findProblem().or(() -> Optional.ofNullable(attachment).map(this::findModelProblem));
+    }
+
+    @Override
     void handleRequest(SocketClient client, ControlRequest request) {
         Listener events = Objects.requireNonNull(listener);
-        if (request instanceof ControlRequest.Attach) {
-            attachClient(client);
-        } else if (client != attachedClient) {
+        if (request instanceof ControlRequest.Attach attach) {
+            attachClient(client, attach.version(), events);
+        } else if (attachment == null || client != attachment.getClient()) {
             throw new IllegalArgumentException("the connection is not attached");
         } else if (request instanceof ControlRequest.SafePoint safePoint) {
+            if (safePoint.clockMillis() != null) {
+                attachment.recordClockOffset(
+                        safePoint.clockMillis() - eventLoop.getTimeMillis() - CLOCK_RESOLUTION_MILLIS);
+            }
             preloadedDigest = safePoint.digest();
             events.onSafePoint(safePoint.digest());
+        } else if (request instanceof ControlRequest.Loaded loaded) {
+            attachment.recordLoadedModel(loaded.digest());
         } else if (request instanceof ControlRequest.Running running) {
+            attachment.recordLoadedModel(Objects.requireNonNullElse(running.digest(), ""));
             recordRunningModel(running, events);
         } else if (request instanceof ControlRequest.Failed failed) {
             LOG.warn("Model {} failed in the control process", failed.digest());
-            if (failed.digest().equals(runningDigest)) {
-                runningDigest = null;
-            }
-            events.onModelFailed(failed.digest());
+            attachment.recordFailedModel(failed.digest());
+            recordFailedModel(failed.digest(), events);
         } else if (request instanceof ControlRequest.Detach) {
-            attachedClient = null;
+            attachment.close();
+            attachment = null;
+            events.onDetached();
             events.onModelRunning(null);
+        }
+    }
+
+    /** Without a {@code loaded} request, only a safe point ends a load, and an idle robot may not reach one. */
+    @Override
+    void onReport(HealthReport report) {
+        super.onReport(report);
+        if (attachment != null && !attachment.announcesLoads() && !report.working() && loadTimer.isPending()) {
+            loadTimer.setDelay(options.loadTimeout().toMillis());
         }
     }
 
     @Override
     void onClientClosed(SocketClient client) {
-        if (client == attachedClient) {
-            attachedClient = null;
+        if (attachment != null && client == attachment.getClient()) {
+            // A crash during a load or a switch is attributed to the new model.
+            String digest = isLoading() || (assignment.preloadDigest() != null && assignment.permit() != null)
+                    ? assignment.preloadDigest()
+                    : runningDigest;
+            attachment.close();
+            attachment = null;
             Listener events = Objects.requireNonNull(listener);
-            String digest = findCrashedModel();
             LOG.warn("The control process exited without detaching, on model {}", digest);
             if (digest != null) {
                 events.onModelFailed(digest);
             }
             events.onModelRunning(null);
         }
+    }
+
+    private @Nullable Diagnosis findModelProblem(Attachment current) {
+        if (runningDigest == null && current.isDamaged(assignment.fallbackDigest())) {
+            return DAMAGED_FALLBACK;
+        }
+        if (runningDigest == null && Objects.equals(failedDigest, assignment.fallbackDigest())) {
+            return FAILED_FALLBACK;
+        }
+        if (runningDigest == null || isLoading()) {
+            return new Diagnosis(Condition.CONDITION_LOADING, "the control process has not loaded the model yet");
+        }
+        return Objects.equals(assignment.preloadDigest(), preloadedDigest) || assignment.preloadDigest() == null
+                ? null
+                : new Diagnosis(
+                        Condition.CONDITION_AWAITING_SAFE_POINT, "the control process has not reached a safe point");
+    }
+
+    private boolean isLoading() {
+        String digest = assignment.preloadDigest();
+        return attachment != null && digest != null && !digest.equals(preloadedDigest) && !attachment.isLoaded(digest);
+    }
+
+    private void onLoadTimeout() {
+        if (isLoading()) {
+            String digest = Objects.requireNonNull(assignment.preloadDigest());
+            LOG.warn("Model {} did not load within load_timeout_seconds", digest);
+            recordFailedModel(digest, Objects.requireNonNull(listener));
+        }
+    }
+
+    private void recordFailedModel(String digest, Listener events) {
+        failedDigest = digest;
+        if (digest.equals(runningDigest)) {
+            runningDigest = null;
+        }
+        events.onModelFailed(digest);
     }
 
     private void recordRunningModel(ControlRequest.Running running, Listener events) {
@@ -122,22 +206,22 @@ public final class SocketControlProcess extends LocalControlProcess {
         }
     }
 
-    private void attachClient(SocketClient client) {
-        if (attachedClient != null) {
-            throw new IllegalArgumentException("a control process is already attached");
+    private void attachClient(SocketClient client, int version, Listener events) {
+        if (attachment != null) {
+            SocketClient previous = attachment.getClient();
+            if (eventLoop.getTimeMillis() - previous.getLastRequestMillis() < TAKEOVER_SILENCE_MILLIS) {
+                throw new IllegalArgumentException("a control process is already attached");
+            }
+            previous.close();
+            onClientClosed(previous);
         }
         attachTimer.cancel();
-        attachedClient = client;
+        loadTimer.setDelay(options.loadTimeout().toMillis());
+        attachment = new Attachment(eventLoop, client, version, options, checker, events::onModelDamaged);
         revertConfirmed = false;
         runningDigest = null;
         preloadedDigest = null;
+        failedDigest = null;
         applyAssignment(assignment);
-    }
-
-    /** Attributes a crash during a load or a switch to the new model. */
-    private @Nullable String findCrashedModel() {
-        String nextDigest = assignment.preloadDigest();
-        boolean entering = nextDigest != null && (assignment.permit() != null || !nextDigest.equals(preloadedDigest));
-        return entering ? nextDigest : runningDigest;
     }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 public interface ModelSource {
     /**
      * Verifies the stored file, or else downloads the model, until it succeeds or the result is cancelled. The agent has
-     * verified the manifest's signature.
+     * verified the manifest's signature, and has removed the files of other hardware revisions.
      */
     Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener);
 

@@ -1,5 +1,6 @@
 package dev.koru.agent.report;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.report.HealthReport;
@@ -10,11 +11,11 @@ import java.io.ByteArrayOutputStream;
 
 /** Numbers the reports of one boot and encodes them into blocks of one site and model. */
 final class BlockBuilder {
-    private static final int MAX_REPORT_BYTES = 19;
 
     private final long bootId;
     private final ByteArrayOutputStream encodedReports = new ByteArrayOutputStream();
     private long firstSequence = 1;
+    private MetricNames names = MetricNames.EMPTY;
     private int reportCount;
     private long durationMillis;
     private long endMillis;
@@ -24,7 +25,8 @@ final class BlockBuilder {
     }
 
     void addReport(HealthReport report, long reportEndMillis) {
-        ReportCodec.append(report, MetricNames.EMPTY, encodedReports);
+        names = names.withNamesOf(report);
+        ReportCodec.append(report, names, encodedReports);
         reportCount++;
         durationMillis += report.intervalMillis();
         endMillis = reportEndMillis;
@@ -44,9 +46,11 @@ final class BlockBuilder {
         return reportCount == 0;
     }
 
-    boolean isFull() {
-        return reportCount == RobotLimits.MAX_REPORTS_PER_BLOCK
-                || encodedReports.size() + MAX_REPORT_BYTES > SpoolBlock.MAX_ENCODED_BYTES;
+    boolean canAddReport(HealthReport report) {
+        return isEmpty()
+                || (reportCount < RobotLimits.MAX_REPORTS_PER_BLOCK
+                        && encodedReports.size() + ReportCodec.getMaxSizeBytes(report) <= SpoolBlock.MAX_ENCODED_BYTES
+                        && names.hasNamesOf(report));
     }
 
     SpoolBlock sealBlock(int siteId, long modelId) {
@@ -58,7 +62,8 @@ final class BlockBuilder {
                 modelId,
                 endMillis,
                 durationMillis,
-                UnsafeByteOperations.unsafeWrap(encodedReports.toByteArray()));
+                UnsafeByteOperations.unsafeWrap(encodedReports.toByteArray()),
+                encodedReports.size() == 0 ? ByteString.EMPTY : names.encoded());
         firstSequence += reportCount;
         reportCount = 0;
         durationMillis = 0;

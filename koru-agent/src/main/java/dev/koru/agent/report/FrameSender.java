@@ -1,19 +1,21 @@
 package dev.koru.agent.report;
 
 import dev.koru.protocol.TokenBucket;
+import dev.koru.protocol.report.FrameEncoder;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ReportFrame;
-import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Sends summaries, blocks and the status in frames, at half of the rates that {@link RobotLimits} allows. It keeps the
@@ -22,19 +24,35 @@ import java.util.random.RandomGenerator;
  */
 public final class FrameSender {
     private static final int MAX_QUEUED_SUMMARIES = 128;
+    private static final int MAX_SUMMARY_BYTES_PER_FRAME = 8192;
     /** Longer than the report period, so a reporting robot sends no empty frames. */
     private static final int HEARTBEAT_MILLIS = 1250;
+
+    /** Every second frame requests an acknowledgement. Each one costs a packet, and shows that the gateway runs. */
+    private static final int ACKNOWLEDGEMENT_PERIOD_MILLIS = 1100;
 
     private static final int RATE_LIMIT_RETRY_MILLIS = 100;
     /** A lease nonce is the send time, shifted to make room for several frames in one millisecond. */
     private static final int NONCE_COUNTER_BITS = 8;
 
-    private record QueuedSummary(Summary summary, long endMillis) {}
+    private record QueuedSummary(Summary summary, long endMillis) {
+        /** A signal is in no raw report, so it does not expire. */
+        boolean isSignal() {
+            return summary.getCrashed()
+                    || summary.getSelfReverted()
+                    || summary.getUncleanRestart()
+                    || summary.getStopped();
+        }
+
+        int getAgeMillis(long nowMillis) {
+            return isSignal() ? 0 : (int) Math.min(Integer.MAX_VALUE, nowMillis - endMillis);
+        }
+    }
 
     private final EventLoop eventLoop;
     private final RandomGenerator random;
     private final ReportSpool spool;
-    private final Consumer<RobotMessage> output;
+    private final Consumer<ReportFrame.Builder> output;
     private final long startMillis;
     private final TokenBucket frameLimiter;
     private final TokenBucket summaryLimiter;
@@ -47,10 +65,14 @@ public final class FrameSender {
     private boolean statusSent;
     private boolean connected;
     private boolean frameRequired;
+    private long acknowledgementDueMillis = Long.MIN_VALUE;
+    private FrameEncoder encoder = new FrameEncoder(0);
+    private RobotStatus installation = RobotStatus.getDefaultInstance();
     private long lastNonce;
     private long lastContactMillis = Long.MIN_VALUE;
 
-    public FrameSender(EventLoop eventLoop, RandomGenerator random, ReportSpool spool, Consumer<RobotMessage> output) {
+    public FrameSender(
+            EventLoop eventLoop, RandomGenerator random, ReportSpool spool, Consumer<ReportFrame.Builder> output) {
         this.eventLoop = eventLoop;
         this.random = random;
         this.spool = spool;
@@ -72,7 +94,8 @@ public final class FrameSender {
         sentSummaryCount = 0;
         statusSent = false;
         long nowMillis = eventLoop.getTimeMillis();
-        summaries.removeIf(queued -> nowMillis - queued.endMillis() > RobotLimits.SUMMARY_EXPIRY_MILLIS);
+        encoder = new FrameEncoder(nowMillis);
+        summaries.removeIf(queued -> queued.getAgeMillis(nowMillis) > RobotLimits.SUMMARY_EXPIRY_MILLIS);
         spool.restartSending();
         // Only an outage delays the backlog, or an unstable connection would postpone it repeatedly.
         if (lastContactMillis < nowMillis - RobotLimits.LATE_AGE_MILLIS) {
@@ -90,10 +113,11 @@ public final class FrameSender {
     public void onAcknowledgement(Acknowledgement acknowledgement) {
         while (!summaries.isEmpty()
                 && summaries.get(0).summary().getSequence() <= acknowledgement.getSummarySequence()) {
-            removeOldestSummary();
+            removeSummary(0);
         }
         acknowledgement.getRangesList().forEach(spool::acknowledgeRange);
         lastContactMillis = eventLoop.getTimeMillis();
+        encoder.onAcknowledgement(acknowledgement, lastContactMillis);
         flush();
     }
 
@@ -117,6 +141,30 @@ public final class FrameSender {
         }
     }
 
+    public void setInstallation(RobotStatus newInstallation) {
+        installation = newInstallation;
+        statusSequence++;
+        statusSent = false;
+    }
+
+    /** Runs {@code onDone} once all summaries are acknowledged, the robot is disconnected or {@code timeout} has passed. */
+    public void awaitSummaries(Duration timeout, Runnable onDone) {
+        if (summaries.isEmpty() || !connected || timeout.isNegative()) {
+            onDone.run();
+            return;
+        }
+        requestAcknowledgement();
+        flush();
+        eventLoop.schedule(
+                Duration.ofMillis(RATE_LIMIT_RETRY_MILLIS),
+                () -> awaitSummaries(timeout.minusMillis(RATE_LIMIT_RETRY_MILLIS), onDone));
+    }
+
+    /** Makes the gateway answer the next frame at once, so that evidence does not wait at a frozen one. */
+    void requestAcknowledgement() {
+        frameRequired = true;
+    }
+
     void assignFirstSite(int siteId) {
         summaries.replaceAll(queued ->
                 new QueuedSummary(queued.summary().toBuilder().setSiteId(siteId).build(), queued.endMillis()));
@@ -125,7 +173,10 @@ public final class FrameSender {
 
     void addSummary(Summary.Builder summary, long endMillis) {
         if (summaries.size() == MAX_QUEUED_SUMMARIES) {
-            removeOldestSummary();
+            removeSummary(IntStream.range(0, summaries.size())
+                    .filter(index -> !summaries.get(index).isSignal())
+                    .findFirst()
+                    .orElse(0));
         }
         summaries.add(
                 new QueuedSummary(summary.setSequence(++lastSummarySequence).build(), endMillis));
@@ -142,24 +193,29 @@ public final class FrameSender {
             return;
         }
         ReportFrame.Builder frame = ReportFrame.newBuilder().addAllBlocks(spool.takeBlocks(nowMillis));
-        while (sentSummaryCount < summaries.size() && summaryLimiter.tryAcquire(1, nowMillis)) {
+        int summaryBytes = 0;
+        while (sentSummaryCount < summaries.size()
+                && summaryBytes < MAX_SUMMARY_BYTES_PER_FRAME
+                && summaryLimiter.tryAcquire(1, nowMillis)) {
             QueuedSummary queued = summaries.get(sentSummaryCount++);
-            frame.addSummaries(queued.summary().toBuilder()
-                    .setAgeMillis((int) Math.min(Integer.MAX_VALUE, nowMillis - queued.endMillis())));
+            summaryBytes += queued.summary().getSerializedSize();
+            frame.addSummaries(queued.summary().toBuilder().setAgeMillis(queued.getAgeMillis(nowMillis)));
         }
 
         if (frame.getSummariesCount() + frame.getBlocksCount() > 0
                 || frameRequired
                 || nowMillis >= toSendTime(lastNonce) + HEARTBEAT_MILLIS) {
+            if (frameRequired || nowMillis >= acknowledgementDueMillis) {
+                frame.setAcknowledgementRequested(true);
+                acknowledgementDueMillis = nowMillis + ACKNOWLEDGEMENT_PERIOD_MILLIS;
+            }
             frameRequired = false;
             if (!statusSent) {
                 statusSent = true;
-                frame.setStatus(status.toBuilder().setSequence(statusSequence));
+                frame.setStatus(status.toBuilder().mergeFrom(installation).setSequence(statusSequence));
             }
             lastNonce = Math.max(lastNonce + 1, (nowMillis - startMillis) << NONCE_COUNTER_BITS);
-            output.accept(RobotMessage.newBuilder()
-                    .setFrame(frame.setLeaseNonce(lastNonce))
-                    .build());
+            output.accept(encoder.finishFrame(frame.setLeaseNonce(lastNonce), nowMillis));
         }
         flushTimer.setDeadline(
                 sentSummaryCount < summaries.size()
@@ -171,8 +227,8 @@ public final class FrameSender {
         return startMillis + (leaseNonce >> NONCE_COUNTER_BITS);
     }
 
-    private void removeOldestSummary() {
-        summaries.remove(0);
-        sentSummaryCount = Math.max(0, sentSummaryCount - 1);
+    private void removeSummary(int index) {
+        summaries.remove(index);
+        sentSummaryCount -= index < sentSummaryCount ? 1 : 0;
     }
 }

@@ -2,55 +2,67 @@ package dev.koru.agent.report;
 
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricReading;
+import dev.koru.protocol.report.MetricSummaryWriter;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Folds reports into summaries and blocks. A summary closes when it covers one second, when the model or the site
  * changes, and at once when a metric has its first event for 10 s: a rare event is evidence that should not wait, while
- * a storm adds at most four summaries in 10 s. Confined to the agent's event loop.
+ * a storm adds few summaries in 10 s. Confined to the agent's event loop.
  */
 public final class ReportCollector {
     private static final int SUMMARY_PERIOD_MILLIS = 1000;
     private static final int QUIET_PERIOD_MILLIS = 10_000;
-    private static final int METRIC_COUNT = 4;
+    /** The four built-in incidents, and groups of named counters. */
+    private static final int EVENT_KIND_COUNT = 16;
 
     private final EventLoop eventLoop;
     private final ReportSpool spool;
     private final FrameSender sender;
     private final BlockBuilder blockBuilder;
+    private final MetricSummaryWriter metricWriter;
     private final DeadlineTimer closeTimer;
     private final Summary.Builder summary = Summary.newBuilder();
-    private final long[] lastEventMillis = new long[METRIC_COUNT];
+    private final long[] lastEventMillis = new long[EVENT_KIND_COUNT];
     private int siteId = SpoolBlock.UNKNOWN_SITE_ID;
     private long modelId;
     private long lastReportMillis;
     private boolean summaryOpen;
     private int unsentIntervalMillis;
 
-    public ReportCollector(EventLoop eventLoop, long bootId, ReportSpool spool, FrameSender sender) {
+    public ReportCollector(
+            EventLoop eventLoop, RandomGenerator random, long bootId, ReportSpool spool, FrameSender sender) {
         this.eventLoop = eventLoop;
         this.spool = spool;
         this.sender = sender;
         blockBuilder = new BlockBuilder(bootId);
+        // Sampling needs no cryptographic generator.
+        metricWriter = new MetricSummaryWriter(new SplittableRandom(random.nextLong()));
         closeTimer = new DeadlineTimer(eventLoop, this::closeSummary);
         Arrays.fill(lastEventMillis, eventLoop.getTimeMillis() - QUIET_PERIOD_MILLIS);
     }
 
-    public void addReport(HealthReport report) {
+    public void addReport(HealthReport report, long endMillis) {
         if (summary.getIntervalMillis() + report.intervalMillis() > RobotLimits.MAX_INTERVAL_MILLIS) {
             closeSummary();
         }
-        lastReportMillis = eventLoop.getTimeMillis();
+        lastReportMillis = endMillis;
         addRawReport(report, lastReportMillis);
         foldReport(report);
         unsentIntervalMillis += report.intervalMillis();
         boolean nextReportOverflows = unsentIntervalMillis + report.intervalMillis() > SUMMARY_PERIOD_MILLIS;
-        if (recordEvents(report) || nextReportOverflows) {
+        if (recordEvents(report)) {
+            sender.requestAcknowledgement();
+            closeSummary();
+        } else if (nextReportOverflows) {
             closeSummary();
         } else if (!closeTimer.isPending()) {
             closeTimer.setDelay(SUMMARY_PERIOD_MILLIS);
@@ -81,10 +93,11 @@ public final class ReportCollector {
         return blockBuilder.getLastSequence();
     }
 
-    /** Sends a summary that covers no time, and carries only a model and a failure flag. */
-    public void addFailure(Summary.Builder failure) {
+    /** Sends a summary that covers no time, and carries only a model and a flag. */
+    public void addSignal(Summary.Builder signal) {
         closeSummary();
-        sender.addSummary(failure.setSiteId(siteId), eventLoop.getTimeMillis());
+        sender.requestAcknowledgement();
+        sender.addSummary(signal.setSiteId(siteId), eventLoop.getTimeMillis());
         sender.flush();
     }
 
@@ -116,17 +129,18 @@ public final class ReportCollector {
         if (summaryOpen) {
             summaryOpen = false;
             sealBlock();
+            metricWriter.drainInto(summary);
             sender.addSummary(summary.setSiteId(siteId).setModelId(modelId), lastReportMillis);
             summary.clear();
         }
     }
 
     private void addRawReport(HealthReport report, long endMillis) {
-        blockBuilder.addReport(report, endMillis);
-        if (blockBuilder.isFull()) {
+        if (!blockBuilder.canAddReport(report)) {
             sealBlock();
             sender.flush();
         }
+        blockBuilder.addReport(report, endMillis);
     }
 
     private void sealBlock() {
@@ -136,8 +150,13 @@ public final class ReportCollector {
     }
 
     private void foldReport(HealthReport report) {
+        if (!summaryOpen) {
+            summary.setFirstReportSequence(blockBuilder.getLastSequence());
+        }
         summaryOpen = true;
-        summary.setIntervalMillis(summary.getIntervalMillis() + report.intervalMillis())
+        metricWriter.addReadings(report);
+        summary.setReportCount(summary.getReportCount() + 1)
+                .setIntervalMillis(summary.getIntervalMillis() + report.intervalMillis())
                 .setWorkingMillis(summary.getWorkingMillis() + (report.working() ? report.intervalMillis() : 0))
                 .setStuckCount(addCounts(summary.getStuckCount(), report.stuckCount()))
                 .setSafetyStopCount(addCounts(summary.getSafetyStopCount(), report.safetyStopCount()))
@@ -151,12 +170,21 @@ public final class ReportCollector {
         int[] counts = {report.stuckCount(), report.safetyStopCount(), report.takeoverCount(), report.pickFailureCount()
         };
         boolean firstEvent = false;
-        for (int index = 0; index < METRIC_COUNT; index++) {
-            if (counts[index] > 0) {
-                firstEvent |= lastReportMillis - lastEventMillis[index] >= QUIET_PERIOD_MILLIS;
-                lastEventMillis[index] = lastReportMillis;
-            }
+        for (int index = 0; index < counts.length; index++) {
+            firstEvent |= counts[index] > 0 && recordEvent(index);
         }
+        for (MetricReading reading : report.readings()) {
+            firstEvent |= reading.isCounter()
+                    && reading.value() > 0
+                    && recordEvent(
+                            counts.length + Math.floorMod(reading.name().hashCode(), EVENT_KIND_COUNT - counts.length));
+        }
+        return firstEvent;
+    }
+
+    private boolean recordEvent(int kindIndex) {
+        boolean firstEvent = lastReportMillis - lastEventMillis[kindIndex] >= QUIET_PERIOD_MILLIS;
+        lastEventMillis[kindIndex] = lastReportMillis;
         return firstEvent;
     }
 

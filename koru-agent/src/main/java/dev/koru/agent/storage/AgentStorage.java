@@ -33,4 +33,9 @@ public interface AgentStorage {
 
     /** Atomically replaces all saved blocks. */
     void replaceBlocks(List<SpoolBlock> blocks, Runnable onDurable);
+
+    /** Returns why writes do not complete. */
+    default Optional<String> findFailure() {
+        return Optional.empty();
+    }
 }

@@ -1,11 +1,15 @@
 package dev.koru.agent.storage;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -19,6 +23,7 @@ public final class DiskStorage implements AgentStorage {
     static final String STATE_FILE_NAME = "state";
     static final String SPOOL_FILE_NAME = "spool";
 
+    private static final String ADDRESS_FILE_NAME = "addresses";
     private static final Logger LOG = LoggerFactory.getLogger(DiskStorage.class);
     private static final int COMPACTION_SLACK_BYTES = 64 * 1024;
 
@@ -26,6 +31,8 @@ public final class DiskStorage implements AgentStorage {
     private final EventLoop eventLoop;
     private final RecordWriter stateWriter;
     private final RecordWriter spoolWriter;
+    private final RecordFile addressFile;
+    private final RecordWriter addressWriter;
     private final Optional<AgentState> initialState;
     private List<SpoolBlock> initialBlocks = new ArrayList<>();
     private boolean spoolCompacted;
@@ -40,13 +47,24 @@ public final class DiskStorage implements AgentStorage {
         RecordFile spoolFile = new RecordFile(environment.getDisk(), SPOOL_FILE_NAME);
         stateWriter = new RecordWriter(stateFile, eventLoop, worker);
         spoolWriter = new RecordWriter(spoolFile, eventLoop, worker);
+        addressFile = new RecordFile(environment.getDisk(), ADDRESS_FILE_NAME);
+        addressWriter = new RecordWriter(addressFile, eventLoop, worker);
         initialState = readState(stateFile);
         long epochOffsetMillis = getEpochOffsetMillis();
-        for (ByteString payload : spoolFile.readRecords().orElse(List.of())) {
+        RecordFile.Content spool = spoolFile.readRecords().orElse(new RecordFile.Content(List.of(), 0, 0, 0));
+        for (ByteString payload : spool.records()) {
             SpoolRecord record = SpoolRecord.parseFrom(payload);
             long endMillis = Math.min(eventLoop.getTimeMillis(), record.getEndEpochMillis() - epochOffsetMillis);
             initialBlocks.add(SpoolBlock.fromWire(record.getBlock(), endMillis, record.getDurationMillis()));
         }
+        if (spool.skippedBytes() > 0) {
+            initialBlocks = insertGaps(initialBlocks);
+        }
+    }
+
+    @Override
+    public Optional<String> findFailure() {
+        return stateWriter.findFailure().or(spoolWriter::findFailure);
     }
 
     @Override
@@ -84,8 +102,20 @@ public final class DiskStorage implements AgentStorage {
         spoolWriter.replaceRecords(blocks.stream().map(this::toRecord).toList(), onDurable);
     }
 
-    private static Optional<AgentState> readState(RecordFile file) throws IOException {
-        Optional<List<ByteString>> records = file.readRecords();
+    /** Reads the addresses that the cluster last sent, on the calling thread. */
+    public ClusterAddresses loadAddresses() throws IOException {
+        return ClusterAddresses.parseFrom(addressFile
+                .readRecords()
+                .flatMap(content -> content.records().stream().findFirst())
+                .orElse(ByteString.EMPTY));
+    }
+
+    public void saveAddresses(ClusterAddresses addresses) {
+        addressWriter.replaceRecords(List.of(addresses), () -> {});
+    }
+
+    static Optional<AgentState> readState(RecordFile file) throws IOException {
+        Optional<List<ByteString>> records = file.readRecords().map(RecordFile.Content::records);
         if (records.isEmpty()) {
             return Optional.empty();
         }
@@ -95,6 +125,22 @@ public final class DiskStorage implements AgentStorage {
             return Optional.of(AgentState.getDefaultInstance());
         }
         return Optional.of(AgentState.parseFrom(records.get().get(0)));
+    }
+
+    /** Declares the missing sequence numbers before each block as lost. The cluster ignores those that it has stored. */
+    private static List<SpoolBlock> insertGaps(List<SpoolBlock> blocks) {
+        List<SpoolBlock> result = new ArrayList<>(blocks);
+        Map<Long, Long> nextSequencesByBoot = new HashMap<>();
+        for (SpoolBlock block : blocks.stream()
+                .sorted(Comparator.comparingLong(SpoolBlock::firstSequence))
+                .toList()) {
+            long nextSequence = nextSequencesByBoot.getOrDefault(block.bootId(), 1L);
+            if (nextSequence < block.firstSequence()) {
+                result.add(result.indexOf(block), block.createPrecedingGap(block.firstSequence() - nextSequence));
+            }
+            nextSequencesByBoot.merge(block.bootId(), block.firstSequence() + block.reportCount(), Math::max);
+        }
+        return result;
     }
 
     private SpoolRecord toRecord(SpoolBlock block) {

@@ -2,25 +2,31 @@ package dev.koru.agent.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.koru.protocol.report.RobotLimits;
 import dev.koru.runtime.Checksums;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file of protobuf records. It starts with a magic number and a format version, and each record with its length and
  * CRC-32C; all four are 32-bit big-endian. Methods block, and one thread calls them at a time.
  */
 final class RecordFile {
+    private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
     private static final int MAGIC = 0x4b4f5255;
+
+    /** The next version must differ in at least three bits, so that one flipped bit cannot confuse the two. */
     private static final int FORMAT_VERSION = 1;
-    private static final int HEADER_BYTES = 8;
+
+    static final int HEADER_BYTES = 8;
+
+    /** The readable records. Unreadable bytes between them are damage; those at the end can be an interrupted write. */
+    record Content(List<ByteString> records, int repairedCount, int skippedBytes, int tailBytes) {}
 
     private final Disk disk;
     private final String name;
@@ -30,8 +36,8 @@ final class RecordFile {
         this.name = name;
     }
 
-    /** Returns the intact records, or empty if the file does not exist. */
-    Optional<List<ByteString>> readRecords() throws IOException {
+    /** Returns empty if the file does not exist. */
+    Optional<Content> readRecords() throws IOException {
         Optional<byte[]> content = disk.readFile(name);
         return content.isEmpty() ? Optional.empty() : Optional.of(parseRecords(content.get()));
     }
@@ -74,27 +80,23 @@ final class RecordFile {
         file.sync();
     }
 
-    /** Skips damaged bytes one at a time, so a damaged record does not hide the ones after it. */
-    private List<ByteString> parseRecords(byte[] content) throws IOException {
-        ByteBuffer buffer = ByteBuffer.wrap(content);
-        if (content.length >= HEADER_BYTES && buffer.getInt(0) == MAGIC && buffer.getInt(4) != FORMAT_VERSION) {
+    private Content parseRecords(byte[] bytes) throws IOException {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        if (bytes.length >= HEADER_BYTES
+                && buffer.getInt(0) == MAGIC
+                && Integer.bitCount(buffer.getInt(4) ^ FORMAT_VERSION) > 1) {
             throw new IOException(
                     "file " + name + " has format version " + buffer.getInt(4) + ", expected " + FORMAT_VERSION);
         }
-        List<ByteString> records = new ArrayList<>();
-        int offset = HEADER_BYTES;
-        while (offset + HEADER_BYTES < content.length) {
-            int length = buffer.getInt(offset);
-            int payloadOffset = offset + HEADER_BYTES;
-            if (length > 0
-                    && length <= Math.min(RobotLimits.MAX_FRAME_BYTES, content.length - payloadOffset)
-                    && buffer.getInt(offset + 4) == Checksums.computeChecksum(buffer.slice(payloadOffset, length))) {
-                records.add(UnsafeByteOperations.unsafeWrap(content, payloadOffset, length));
-                offset = payloadOffset + length;
-            } else {
-                offset++;
-            }
+        Content content = new RecordParser(bytes).parseRecords();
+        if (content.repairedCount() + content.skippedBytes() + content.tailBytes() > 0) {
+            LOG.warn(
+                    "File {}: repaired {} records, and skipped {} damaged bytes and {} at its end",
+                    name,
+                    content.repairedCount(),
+                    content.skippedBytes(),
+                    content.tailBytes());
         }
-        return records;
+        return content;
     }
 }

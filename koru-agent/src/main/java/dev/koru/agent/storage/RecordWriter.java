@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class RecordWriter {
     private static final Logger LOG = LoggerFactory.getLogger(RecordWriter.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+    private static final Duration HANG_TIMEOUT = Duration.ofSeconds(15);
 
     private record Batch(boolean replacement, List<MessageLite> records, List<Runnable> callbacks) {
         static Batch createEmpty() {
@@ -32,6 +34,8 @@ final class RecordWriter {
     private Batch queuedBatch = Batch.createEmpty();
     private @Nullable Runnable onAppendDurable;
     private boolean writing;
+    private long writeStartMillis;
+    private String failure = "";
 
     RecordWriter(RecordFile file, EventLoop eventLoop, Executor worker) {
         this.file = file;
@@ -52,9 +56,17 @@ final class RecordWriter {
         writeQueuedBatch();
     }
 
+    Optional<String> findFailure() {
+        if (failure.isEmpty() && writing && eventLoop.getTimeMillis() - writeStartMillis > HANG_TIMEOUT.toMillis()) {
+            return Optional.of("a write to the data directory has not completed in " + HANG_TIMEOUT.toSeconds() + " s");
+        }
+        return failure.isEmpty() ? Optional.empty() : Optional.of(failure);
+    }
+
     private void writeQueuedBatch() {
         if (!writing && (queuedBatch.replacement() || !queuedBatch.records().isEmpty())) {
             writing = true;
+            writeStartMillis = eventLoop.getTimeMillis();
             if (onAppendDurable != null) {
                 queuedBatch.callbacks().add(onAppendDurable);
                 onAppendDurable = null;
@@ -66,7 +78,10 @@ final class RecordWriter {
 
     private void submitBatch(Batch batch) {
         BlockingCall.submit(worker, eventLoop, () -> writeBatch(batch), this::onWritten, cause -> {
-            LOG.error("Cannot write to the data directory: {}", cause.toString());
+            if (failure.isEmpty()) {
+                LOG.error("Cannot write to the data directory: {}", cause.toString());
+            }
+            failure = "cannot write to the data directory: " + cause.getMessage();
             eventLoop.schedule(RETRY_DELAY, () -> submitBatch(batch));
         });
     }
@@ -82,6 +97,7 @@ final class RecordWriter {
 
     private void onWritten(Batch batch) {
         writing = false;
+        failure = "";
         writeQueuedBatch();
         batch.callbacks().forEach(Runnable::run);
     }

@@ -11,6 +11,7 @@ import dev.koru.protocol.wire.ReportBlock;
  * @param endMillis the end of the last report, on the agent's clock
  * @param durationMillis the sum of the reports' intervals
  * @param reports empty for a gap
+ * @param metricNames encoded by {@link dev.koru.protocol.report.MetricNames}
  */
 public record SpoolBlock(
         long bootId,
@@ -20,7 +21,8 @@ public record SpoolBlock(
         long modelId,
         long endMillis,
         long durationMillis,
-        ByteString reports) {
+        ByteString reports,
+        ByteString metricNames) {
     /** The site of reports that precede the robot's first directive. */
     public static final int UNKNOWN_SITE_ID = -1;
 
@@ -40,7 +42,8 @@ public record SpoolBlock(
                 block.getModelId(),
                 endMillis,
                 durationMillis,
-                block.getReports());
+                block.getReports(),
+                block.getMetricNames());
     }
 
     public ReportBlock toWire(long nowMillis) {
@@ -52,6 +55,7 @@ public record SpoolBlock(
                 .setModelId(modelId)
                 .setAgeMillis(Math.max(0, nowMillis - endMillis))
                 .setReports(reports)
+                .setMetricNames(metricNames)
                 .setGap(isGap())
                 .build();
     }
@@ -62,12 +66,34 @@ public record SpoolBlock(
 
     /** Returns what the block counts against the spool's capacity. */
     public int getSizeBytes() {
-        return OVERHEAD_BYTES + reports.size();
+        return OVERHEAD_BYTES + reports.size() + metricNames.size();
     }
 
     public SpoolBlock toGap() {
         return new SpoolBlock(
-                bootId, firstSequence, reportCount, siteId, modelId, endMillis, durationMillis, ByteString.EMPTY);
+                bootId,
+                firstSequence,
+                reportCount,
+                siteId,
+                modelId,
+                endMillis,
+                durationMillis,
+                ByteString.EMPTY,
+                ByteString.EMPTY);
+    }
+
+    SpoolBlock createPrecedingGap(long missingCount) {
+        int gapCount = (int) Math.min(missingCount, MAX_GAP_REPORT_COUNT);
+        return new SpoolBlock(
+                bootId,
+                firstSequence - gapCount,
+                gapCount,
+                siteId,
+                modelId,
+                endMillis - durationMillis,
+                0,
+                ByteString.EMPTY,
+                ByteString.EMPTY);
     }
 
     /** Sets the site, unless the block already has one. */
@@ -75,7 +101,15 @@ public record SpoolBlock(
         return siteId != UNKNOWN_SITE_ID
                 ? this
                 : new SpoolBlock(
-                        bootId, firstSequence, reportCount, defaultSiteId, modelId, endMillis, durationMillis, reports);
+                        bootId,
+                        firstSequence,
+                        reportCount,
+                        defaultSiteId,
+                        modelId,
+                        endMillis,
+                        durationMillis,
+                        reports,
+                        metricNames);
     }
 
     public boolean canMerge(SpoolBlock next) {
@@ -83,6 +117,7 @@ public record SpoolBlock(
                 || next.firstSequence != firstSequence + reportCount
                 || next.siteId != siteId
                 || next.modelId != modelId
+                || !next.metricNames.equals(metricNames)
                 || next.isGap() != isGap()) {
             return false;
         }
@@ -105,6 +140,7 @@ public record SpoolBlock(
                 isGap() ? next.endMillis : endMillis + next.durationMillis,
                 durationMillis + next.durationMillis,
                 // A flat copy needs half the heap of a rope of small pieces.
-                UnsafeByteOperations.unsafeWrap(reports.concat(next.reports).toByteArray()));
+                UnsafeByteOperations.unsafeWrap(reports.concat(next.reports).toByteArray()),
+                metricNames);
     }
 }

@@ -15,7 +15,9 @@ wait_for_agent_failure() {
   read -r deadline_millis hook_group_id || return
   while read -r uptime _ </proc/uptime && ((10#${uptime/./}0 < deadline_millis)); do
     if IFS= read -r -t 0.2 fragment; then
-      read -r deadline_millis hook_group_id <<<"$line$fragment"
+      line+=$fragment
+      deadline_millis=${line% *}
+      hook_group_id=${line#* }
       line=
     elif (($? > 128)); then
       line+=$fragment
@@ -25,11 +27,30 @@ wait_for_agent_failure() {
   done
 }
 
+# Unlike timeout(1), which forwards SIGTERM, this leaves the signal ignored in the hook.
+run_hook() (
+  set -m
+  "$@" </dev/null &
+  hook_id=$!
+  { sleep "$timeout_seconds" && kill -KILL -- "-$hook_id"; } &
+  timer_id=$!
+  set +m
+  trap 'disown -a; kill -KILL -- "-$timer_id" 2>/dev/null' EXIT
+  wait "$hook_id"
+)
+
+is_model_intact() {
+  if [[ -d $KORU_MODEL_PATH ]]; then
+    (cd "$KORU_MODEL_PATH" && sha256sum --check --strict --status .koru-release.sha256)
+  else
+    [[ $(sha256sum <"$KORU_MODEL_PATH") == "$KORU_MODEL_DIGEST "* ]]
+  fi
+}
+
 wait_for_agent_failure
 if ((hook_group_id > 1)); then
   kill -KILL -- "-$hook_group_id" 2>/dev/null
 fi
-if [[ -z $KORU_MODEL_DIGEST ]] || ! timeout -s KILL "$timeout_seconds" "${activate[@]}" </dev/null; then
-  KORU_REASON="the agent failed and the revert did not succeed" \
-    timeout -s KILL "$timeout_seconds" "${safe_stop[@]}" </dev/null
+if [[ -z $KORU_MODEL_DIGEST ]] || ! is_model_intact || ! run_hook "${activate[@]}"; then
+  KORU_REASON="the agent failed and the revert did not succeed" run_hook "${safe_stop[@]}"
 fi

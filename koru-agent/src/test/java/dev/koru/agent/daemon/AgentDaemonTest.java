@@ -82,7 +82,7 @@ class AgentDaemonTest {
     void overlongLineClosesOnlyItsConnection() throws IOException {
         for (int index = 0; index < 20; index++) {
             try (SocketChannel channel = connect()) {
-                assertThat(exchangeLines(channel, "x".repeat(5000))).contains("longer than 4096 bytes");
+                assertThat(exchangeLines(channel, "x".repeat(70_000))).contains("longer than 65536 bytes");
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.koru.agent.daemon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.FakeCluster;
+import dev.koru.api.Validation;
 import dev.koru.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +47,40 @@ class CertificateRenewerTest {
 
     private void renewCertificate(X509Certificate issued, int elapsedDays) throws IOException {
         original.save(directory);
-        new CertificateRenewer(directory, credentials -> issued, renewals::add)
-                .renewIfDue(Instant.now().plus(Duration.ofDays(elapsedDays)));
+        new CertificateRenewer(directory, original, credentials -> issued, renewals::add)
+                .checkCredentials(Instant.now().plus(Duration.ofDays(elapsedDays)), 0, false);
+    }
+
+    @Test
+    void refusedCertificateIsRenewedWhateverTheClockSaysAndAFailureIsRetriedSoon() throws IOException {
+        original.save(directory);
+        AtomicInteger attemptCount = new AtomicInteger();
+        CertificateRenewer renewer = new CertificateRenewer(
+                directory,
+                original,
+                credentials -> {
+                    Validation.require(attemptCount.incrementAndGet() > 1, "no controller is reachable");
+                    return credentials.identity().certificate();
+                },
+                renewals::add);
+
+        renewer.checkCredentials(Instant.now(), 0, true);
+        assertThat(renewer.findFailure()).get().asString().contains("no controller is reachable");
+        renewer.checkCredentials(Instant.now(), 5000, true);
+        renewer.checkCredentials(Instant.now(), 3_600_000, true);
+
+        assertThat(renewer.findFailure()).isEmpty();
+        assertThat(attemptCount).hasValue(2);
+    }
+
+    @Test
+    void adoptsTheCredentialsOfANewEnrollment() throws IOException {
+        Credentials enrolled = FakeCluster.AUTHORITY.issueRobotCredentials("robot");
+        enrolled.save(directory);
+
+        new CertificateRenewer(directory, original, credentials -> null, renewals::add)
+                .checkCredentials(Instant.now(), 0, true);
+
+        assertThat(renewals).containsExactly(enrolled);
     }
 }

@@ -50,16 +50,17 @@ class LeaseTest extends SingleRobotFixture {
     }
 
     @Test
-    void stopsRetryingACandidateThatDisconnectsTheRobot() {
-        publishCandidate();
-        for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
-            robot.waitForModel(MODEL_B, 20);
+    void outagesThatEndAfterTheRevertDelayTheCandidateButNeverBanIt() {
+        activateCandidate();
+        for (int backoffSeconds = 10; backoffSeconds <= 640; backoffSeconds *= 2) {
             robot.disconnect();
-            robot.waitForModel(MODEL_A, 120);
+            cluster.runSeconds(125);
             cluster.simulation.getNetwork().heal();
+            cluster.runSeconds(backoffSeconds - 1);
+
+            robot.assertCondition(Condition.CONDITION_BACKING_OFF);
+            robot.waitForModel(MODEL_B, 10);
         }
-        cluster.runSeconds(600);
-        robot.assertCondition(Condition.CONDITION_RETRIES_EXHAUSTED);
     }
 
     @Test
@@ -75,6 +76,7 @@ class LeaseTest extends SingleRobotFixture {
         cluster.runSeconds(600);
         robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A, MODEL_B, MODEL_A, MODEL_A);
         assertThat(cluster.listSummaries())
+                .filteredOn(summary -> !summary.getUncleanRestart())
                 .hasSize(2)
                 .allMatch(summary ->
                         summary.getCrashed() && summary.getModelId() == ModelDigests.toModelId(MODEL_B.getDigest()));

@@ -13,6 +13,7 @@ import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus.Condition;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -107,8 +108,8 @@ class ModelSlotTest extends SingleRobotFixture {
     }
 
     @Test
-    void corruptStateFileLeavesServiceUntilAGrant() {
-        robot.machine.getDisk().corruptFile("state"::equals);
+    void corruptStateFileLeavesServiceUntilAGrant() throws IOException {
+        robot.machine.getDisk().getRoot().replaceFile("state", new byte[100]);
         cluster.granting = false;
         robot.start();
         cluster.runSeconds(5);

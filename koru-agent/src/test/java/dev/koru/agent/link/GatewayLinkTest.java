@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.FakeGateway;
 import dev.koru.agent.SimulatedRobot;
+import dev.koru.protocol.report.HealthReport;
 import java.time.Duration;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -200,5 +202,57 @@ class GatewayLinkTest {
         return robots.stream()
                 .filter(robot -> robot.agent.findGateway().isPresent() && robot.getGateway() == gateway)
                 .count();
+    }
+
+    @Test
+    void evidenceBypassesAFrozenGatewayWithinHalfASecond() {
+        firstGateway.machine.pause();
+        cluster.frames.clear();
+        robots.forEach(robot -> robot.agent.submitReport(new HealthReport(1000, true, 0, 0, 1, 0, 0)));
+
+        assertFailoverWithin(Duration.ofMillis(500));
+        assertThat(cluster.listSummaries()).hasSize(ROBOT_COUNT);
+        firstGateway.machine.resume();
+        cluster.runSeconds(60);
+        assertThat(cluster.helloCount).isZero();
+    }
+
+    @Test
+    void connectsPastTwoFrozenGateways() {
+        firstGateway.machine.pause();
+        cluster.gateways.get(1).machine.pause();
+        robots.forEach(SimulatedRobot::start);
+        cluster.simulation.runFor(Duration.ofMillis(1600));
+
+        assertThat(countRobots(cluster.gateways.get(2))).isEqualTo(ROBOT_COUNT);
+    }
+
+    @Test
+    void retransmissionDelaysCauseFewHandshakes() {
+        RandomGenerator random = cluster.simulation.getRandom();
+        cluster.simulation.getNetwork().setLatency(Duration.ofMillis(100));
+        // With 5% loss each way, one exchange in ten needs a retransmission, whose timeout doubles.
+        cluster.acknowledgementDelay = () -> {
+            long delayMillis = 0;
+            while (random.nextInt(10) == 0) {
+                delayMillis = 2 * delayMillis + 400;
+            }
+            return Duration.ofMillis(delayMillis);
+        };
+        cluster.handshakeCount = 0;
+        cluster.runSeconds(300);
+
+        assertThat(cluster.handshakeCount).isLessThan(ROBOT_COUNT);
+    }
+
+    @Test
+    void reportingRobotsNeedOneAcknowledgementInTwoSeconds() {
+        cluster.acknowledgementCount = 0;
+        for (int second = 0; second < 60; second++) {
+            robots.forEach(robot -> robot.agent.submitReport(SimulatedRobot.NORMAL_REPORT));
+            cluster.runSeconds(1);
+        }
+
+        assertThat(cluster.acknowledgementCount).isBetween(30 * ROBOT_COUNT, 33 * ROBOT_COUNT);
     }
 }

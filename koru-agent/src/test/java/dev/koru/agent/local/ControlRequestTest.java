@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricReading;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -21,7 +24,7 @@ class ControlRequestTest {
 
     @Test
     void absentCountsAreZero() {
-        assertThat(((ControlRequest.Report) parseLine(REPORT)).toHealthReport())
+        assertThat(((ControlRequest.Report) parseLine(REPORT)).toHealthReport(reason -> {}))
                 .isEqualTo(new HealthReport(100, true, 0, 0, 2, 0, 0));
     }
 
@@ -29,7 +32,7 @@ class ControlRequestTest {
     @CsvSource(delimiter = '|', textBlock = """
             null                                          | expected an object
             {"type":"restart"}                            | whose type is
-            {"type":"attach","version":2}                 | version is 2, expected 1
+            {"type":"attach","version":3}                 | version is 3, expected 1 to 2
             {"type":"report","interval_millis":1}         | working: a value is required
             {"type":"failed","digest":"../x"}             | digest
             {"type":"running","digest":null,"model":"a"}  | model: unknown field
@@ -51,5 +54,28 @@ class ControlRequestTest {
 
     private static ControlRequest parseLine(String line) {
         return ControlRequest.parse(line.getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Test
+    void invalidMetricCostsOnlyItself() {
+        List<String> omissions = new ArrayList<>();
+        String metrics = """
+                ,"collision_count":1,"color":"red","counters":{"Drops":1,"jam_count":-1,"slip_count":2},
+                "values":{"cycle_seconds":[4.5,null,6],"load_kilograms":0.5}}""";
+
+        HealthReport report =
+                ((ControlRequest.Report) parseLine(REPORT.replace("}", metrics))).toHealthReport(omissions::add);
+
+        assertThat(report.takeoverCount()).isEqualTo(2);
+        assertThat(report.readings())
+                .containsExactly(
+                        MetricReading.ofCount("slip_count", 2),
+                        MetricReading.ofCount("collision_count", 1),
+                        MetricReading.ofValue("cycle_seconds", 4.5),
+                        MetricReading.ofValue("cycle_seconds", 6),
+                        MetricReading.ofValue("load_kilograms", 0.5));
+        assertThat(String.join("\n", omissions))
+                .hasLineCount(4)
+                .contains("Drops", "jam_count", "color", "cycle_seconds");
     }
 }

@@ -2,6 +2,9 @@ package dev.koru.agent.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.protocol.ModelDigests;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Timeout;
@@ -19,18 +22,24 @@ class HookWatchdogTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            touch "activated $KORU_MODEL_DIGEST" | activated old
-            exit 1                               | stopped
-            sleep 600                            | stopped
+            touch "activated $(cat "$KORU_MODEL_PATH")" | old | activated old
+            kill -TERM 0 $PPID; sleep 0.2; touch done   | old | done
+            touch activated                             | olf | stopped
+            exit 1                                      | old | stopped
+            sleep 600                                   | old | stopped
             """)
-    void revertsOrStopsWhenTheAgentMissesItsDeadline(String activateScript, String expectedFileName) throws Exception {
+    void revertsOrStopsWhenTheAgentMissesItsDeadline(
+            String activateScript, String storedContent, String expectedFileName, @TempDir Path modelDirectory)
+            throws Exception {
+        String digest = ModelDigests.computeDigest("old".getBytes(StandardCharsets.UTF_8));
+        Files.writeString(modelDirectory.resolve(digest), storedContent);
         Hooks hooks = new Hooks(List.of(), List.of("sh", "-c", activateScript), List.of("touch", "stopped"), 2);
-        HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, hooks, directory, directory));
+        HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, hooks, directory, modelDirectory));
         try {
-            watchdog.arm("old", Long.MAX_VALUE, 0);
+            watchdog.arm(digest, Long.MAX_VALUE, 0);
             Thread.sleep(500);
             assertThat(directory).isEmptyDirectory();
-            watchdog.arm("old", 1, 0);
+            watchdog.arm(digest, 1, 0);
             while (directory.toFile().list().length == 0) {
                 Thread.sleep(20);
             }

@@ -3,22 +3,43 @@ package dev.koru.agent.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.control.ControlProcess;
+import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
+import dev.koru.api.json.Json;
+import dev.koru.protocol.wire.RobotStatus.Condition;
 import dev.koru.runtime.EventLoop;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SocketControlProcessTest implements ControlProcess.Listener {
+    private static final String OLD = "a".repeat(64);
+    private static final String NEW = "b".repeat(64);
+
     private final Simulation simulation = new Simulation(1);
     private final EventLoop eventLoop = simulation.addMachine("robot").start().createEventLoop("agent");
     private final Path directory = Path.of("");
-    private final SocketControlProcess control =
-            new SocketControlProcess(eventLoop, directory, new HookRunner(eventLoop, Hooks.NONE, directory, directory));
+    private final Set<String> damagedDigests = new HashSet<>();
+    private final List<String> events = new ArrayList<>();
+    private Duration checkTime = Duration.ZERO;
+    private final SocketControlProcess control = new SocketControlProcess(
+            eventLoop,
+            new SocketControlProcess.Options(directory, Duration.ofMinutes(10), true),
+            new HookRunner(eventLoop, Hooks.NONE, directory, directory),
+            (digest, onResult) ->
+                    eventLoop.schedule(checkTime, () -> onResult.accept(!damagedDigests.contains(digest))));
+    private SocketClient client;
+    private ControlResponse.Assignment assignment;
     private int confirmationCount;
 
     @BeforeEach
@@ -28,29 +49,103 @@ class SocketControlProcessTest implements ControlProcess.Listener {
 
     @Test
     void withdrawnPermitMayBeInUseUntilTheClientReturnsItsSequence() throws IOException {
-        try (SocketChannel unconnected = SocketChannel.open()) {
-            SocketClient client = new SocketClient(unconnected);
-            control.handleRequest(client, new ControlRequest.Attach(1));
-            control.handleRequest(client, new ControlRequest.Running("", 0));
-            control.applyAssignment(new ModelAssignment("", "new", new ModelAssignment.Permit("new", 1000, 2000)));
-            assertThat(control.isSwitchPending()).isFalse();
+        attachClient(1);
+        control.handleRequest(client, new ControlRequest.Running("", 0));
+        control.applyAssignment(new ModelAssignment("", "new", new ModelAssignment.Permit("new", 1000, 2000), null));
+        assertThat(control.isSwitchPending()).isFalse();
 
-            control.applyAssignment(new ModelAssignment("", null, null));
-            control.handleRequest(client, new ControlRequest.Running("", 0));
-            simulation.runFor(Duration.ofMinutes(1));
-            assertThat(control.isSwitchPending()).isTrue();
+        control.applyAssignment(new ModelAssignment("", null, null, null));
+        control.handleRequest(client, new ControlRequest.Running("", 0));
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(control.isSwitchPending()).isTrue();
 
-            control.handleRequest(client, new ControlRequest.Running("", 1));
-            assertThat(confirmationCount).isEqualTo(1);
-        }
+        control.handleRequest(client, new ControlRequest.Running("", 1));
+        assertThat(confirmationCount).isEqualTo(1);
     }
 
     @Test
     void waitsForTheControlProcessOfThePreviousAgent() {
         simulation.runFor(Duration.ofSeconds(19));
         assertThat(control.isSwitchPending()).isTrue();
+
         simulation.runFor(Duration.ofSeconds(2));
         assertThat(confirmationCount).isEqualTo(1);
+        assertCondition(Condition.CONDITION_NO_CONTROL_PROCESS);
+    }
+
+    @Test
+    void damagedFallbackIsWithheldAfterARecallUntilItIsRepaired() throws IOException {
+        runModel(1, NEW);
+        damagedDigests.add(OLD);
+        checkTime = Duration.ofSeconds(5);
+
+        assignModels(OLD, null, null);
+        assertThat(assignment.fallbackDigest()).isNull();
+        control.handleRequest(client, new ControlRequest.Running(null, 1));
+        simulation.runFor(checkTime);
+        assertThat(assignment.fallbackDigest()).isNull();
+        assertThat(events).containsExactly("damaged " + OLD);
+        assertCondition(Condition.CONDITION_OUT_OF_SERVICE);
+
+        damagedDigests.clear();
+        simulation.runUntil(() -> OLD.equals(assignment.fallbackDigest()), Duration.ofSeconds(10));
+    }
+
+    @Test
+    void retainedModelNeedsNoCheckAndIsUnknownToTheFirstVersion() throws IOException {
+        runModel(1, NEW);
+        assignModels(NEW, null, OLD);
+        assertThat(Json.MAPPER.writeValueAsString(assignment)).doesNotContain("retained");
+
+        control.handleRequest(client, new ControlRequest.Detach());
+        runModel(2, NEW);
+        assignModels(NEW, null, OLD);
+        assertThat(assignment.retainedDigest()).isEqualTo(OLD);
+        control.handleRequest(client, new ControlRequest.Loaded(OLD));
+        control.applyAssignment(new ModelAssignment(OLD, null, null, null));
+        assertThat(assignment.fallbackDigest()).isEqualTo(OLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1L << 50})
+    void deadlinesAreOnTheClockOfTheClient(long clientMillis) throws IOException {
+        runModel(2, OLD);
+        assignModels(OLD, NEW, null);
+        long nowMillis = eventLoop.getTimeMillis();
+        control.handleRequest(client, new ControlRequest.SafePoint(NEW, clientMillis));
+
+        control.applyAssignment(new ModelAssignment(
+                OLD, NEW, new ModelAssignment.Permit(NEW, nowMillis + 1000, nowMillis + 9000), null));
+
+        assertThat(assignment.permit().grantDeadlineMillis() - clientMillis).isBetween(950L, 1000L);
+        assertThat(assignment.permit().leaseDeadlineMillis() - clientMillis).isBetween(8950L, 9000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyALoadThatNeverEndsIsAFailure(boolean loaded) throws IOException {
+        runModel(2, OLD);
+        assignModels(OLD, NEW, null);
+        if (loaded) {
+            control.handleRequest(client, new ControlRequest.Loaded(NEW));
+        }
+        assertCondition(loaded ? Condition.CONDITION_AWAITING_SAFE_POINT : Condition.CONDITION_LOADING);
+
+        simulation.runFor(Duration.ofMinutes(10));
+
+        assertThat(events).isEqualTo(loaded ? List.of() : List.of("failed " + NEW));
+    }
+
+    @Test
+    void newProcessReplacesOneWhoseSocketStaysOpenButSilent() throws IOException {
+        runModel(1, OLD);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertCondition(Condition.CONDITION_NOT_REPORTING);
+
+        runModel(1, NEW);
+
+        assertThat(assignment.fallbackDigest()).isEqualTo(NEW);
+        assertThat(events).containsExactly("failed " + OLD);
     }
 
     @Override
@@ -65,5 +160,40 @@ class SocketControlProcessTest implements ControlProcess.Listener {
     public void onModelRunning(String digest) {}
 
     @Override
-    public void onModelFailed(String digest) {}
+    public void onModelFailed(String digest) {
+        events.add("failed " + digest);
+    }
+
+    @Override
+    public void onModelDamaged(String digest) {
+        events.add("damaged " + digest);
+    }
+
+    private void attachClient(int version) throws IOException {
+        try (SocketChannel unconnected = SocketChannel.open()) {
+            client = new SocketClient(unconnected) {
+                @Override
+                void send(ControlResponse response) {
+                    assignment = (ControlResponse.Assignment) response;
+                }
+            };
+        }
+        client.recordRequest(eventLoop.getTimeMillis());
+        control.handleRequest(client, new ControlRequest.Attach(version));
+    }
+
+    private void runModel(int version, String digest) throws IOException {
+        attachClient(version);
+        assignModels(digest, null, null);
+        control.handleRequest(client, new ControlRequest.Running(digest, assignment.revertSequence()));
+    }
+
+    private void assignModels(String fallbackDigest, String preloadDigest, String retainedDigest) {
+        control.applyAssignment(new ModelAssignment(fallbackDigest, preloadDigest, null, retainedDigest));
+        simulation.runFor(Duration.ofMillis(250));
+    }
+
+    private void assertCondition(Condition expected) {
+        assertThat(control.findProblem().map(Diagnosis::condition)).contains(expected);
+    }
 }

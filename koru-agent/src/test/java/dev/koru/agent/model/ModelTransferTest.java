@@ -6,12 +6,16 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.ReleaseFile;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.DiskFile;
 import dev.koru.runtime.Environment;
+import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
@@ -23,14 +27,18 @@ import dev.koru.transfer.ModelStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -303,18 +311,10 @@ class ModelTransferTest {
     @Test
     void discardsADownloadWhoseSyncFailed() throws IOException {
         startOrigin("origin");
-        ModelDownloader.Context context = createContext(robot, "origin");
         Disk disk = failFirstFileSync(Disk.class, robot.getDisk().getRoot(), new AtomicBoolean());
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
 
-        new ModelDownloader(new ModelDownloader.Context(
-                        ModelStore.open(disk),
-                        context.network(),
-                        context.service(),
-                        context.servers(),
-                        context.eventLoop(),
-                        context.worker(),
-                        context.random()))
+        new ModelDownloader(createRobotContext(disk))
                 .startDownload(digest, content.length, () -> stored.complete(true));
 
         assertStored(robot, stored);
@@ -330,5 +330,49 @@ class ModelTransferTest {
                     Object result = method.invoke(delegate, arguments);
                     return result instanceof DiskFile ? failFirstFileSync(DiskFile.class, result, failed) : result;
                 }));
+    }
+
+    @Test
+    void releaseBecomesADirectoryWhoseDamageIsRepaired(@TempDir Path directory) throws IOException {
+        startOrigin("origin");
+        List<ReleaseFile> files = Stream.of("model.onnx", "weights/layer 1.bin")
+                .map(path -> ReleaseFile.newBuilder()
+                        .setPath(path)
+                        .setDigest(digest)
+                        .setSizeBytes(content.length)
+                        .build())
+                .toList();
+        ModelManifest release = ModelManifest.newBuilder()
+                .setDigest(Releases.computeDigest(files))
+                .addAllFiles(files)
+                .build();
+        ModelDirectory models = new ModelDirectory(directory, createRobotContext(LocalDisk.open(directory)));
+        models.retainModels(List.of(release.getDigest()));
+        Path weights = directory.resolve(release.getDigest()).resolve("weights/layer 1.bin");
+        for (int fetchIndex = 0; fetchIndex < 2; fetchIndex++) {
+            AtomicInteger storedCount = new AtomicInteger();
+            models.fetchModel(release, storedCount::incrementAndGet);
+            models.fetchModel(release, storedCount::incrementAndGet);
+            simulation.runFor(TIMEOUT);
+
+            assertThat(storedCount).hasValue(2);
+            assertThat(weights).hasBinaryContent(content);
+            assertThat(directory.toFile().list()).containsExactly(release.getDigest());
+            Files.write(weights, new byte[content.length]);
+            assertThat(models.verifyModel(release.getDigest())).isFalse();
+        }
+        assertThat(servedBytes).isEqualTo(2 * content.length);
+    }
+
+    private ModelDownloader.Context createRobotContext(Disk disk) throws IOException {
+        ModelDownloader.Context context = createContext(robot, "origin");
+        return new ModelDownloader.Context(
+                ModelStore.open(disk),
+                context.network(),
+                context.service(),
+                context.servers(),
+                context.eventLoop(),
+                context.worker(),
+                context.random());
     }
 }

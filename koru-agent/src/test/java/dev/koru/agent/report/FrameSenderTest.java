@@ -24,7 +24,11 @@ class FrameSenderTest {
     private final EventLoop eventLoop = simulation.addMachine("robot").start().createEventLoop("agent");
     private final List<RobotMessage> messages = new ArrayList<>();
     private final ReportSpool spool = new ReportSpool(new MemoryStorage(eventLoop), 1 << 20, sequence -> {});
-    private final FrameSender sender = new FrameSender(eventLoop, simulation.getRandom(), spool, messages::add);
+    private final FrameSender sender = new FrameSender(
+            eventLoop,
+            simulation.getRandom(),
+            spool,
+            frame -> messages.add(RobotMessage.newBuilder().setFrame(frame).build()));
 
     @Test
     void reconnectionSendsNoExpiredSummary() {
@@ -41,7 +45,7 @@ class FrameSenderTest {
 
     @Test
     void onlyAnOutageDelaysTheBacklogAgain() {
-        ReportCollector collector = new ReportCollector(eventLoop, 1, spool, sender);
+        ReportCollector collector = new ReportCollector(eventLoop, simulation.getRandom(), 1, spool, sender);
         collector.setSite(0);
         collector.addBacklog(Collections.nCopies(10_000, new HealthReport(1000, true, 0, 0, 0, 0, 0)));
         sender.onConnected();

@@ -18,8 +18,8 @@ class RecordFileTest {
     private static final String NAME = "records";
 
     @Property(seed = "1", tries = 500)
-    void flippedBitLosesAtMostOneRecord(
-            @ForAll @IntRange(max = 9999) int position, @ForAll @IntRange(max = 7) int bitIndex) throws IOException {
+    void flippedBitLosesNoRecord(@ForAll @IntRange(max = 9999) int position, @ForAll @IntRange(max = 7) int bitIndex)
+            throws IOException {
         Disk disk = createDisk();
         List<SpoolRecord> records = LongStream.rangeClosed(1, 20)
                 .mapToObj(value ->
@@ -27,18 +27,18 @@ class RecordFileTest {
                 .toList();
         new RecordFile(disk, NAME).replaceRecords(records);
         byte[] content = disk.readFile(NAME).orElseThrow();
-        content[8 + position % (content.length - 8)] ^= (byte) (1 << bitIndex);
+        content[position % content.length] ^= (byte) (1 << bitIndex);
         disk.replaceFile(NAME, content);
-        assertThat(new RecordFile(disk, NAME).readRecords().orElseThrow())
-                .hasSize(19)
-                .isSubsetOf(records.stream().map(SpoolRecord::toByteString).toList());
+        assertThat(new RecordFile(disk, NAME).readRecords().orElseThrow().records())
+                .isEqualTo(records.stream().map(SpoolRecord::toByteString).toList());
     }
 
     @Property(seed = "2")
     void arbitraryBytesContainNoRecord(@ForAll byte[] content) throws IOException {
         Disk disk = createDisk();
         disk.replaceFile(NAME, content);
-        assertThat(new RecordFile(disk, NAME).readRecords().orElseThrow()).isEmpty();
+        assertThat(new RecordFile(disk, NAME).readRecords().orElseThrow().records())
+                .isEmpty();
     }
 
     @Test

@@ -11,6 +11,9 @@ public final class RobotConditions {
             RobotStatus.Condition.UNRECOGNIZED,
             RobotStatus.Condition.CONDITION_NORMAL,
             RobotStatus.Condition.CONDITION_DOWNLOADING,
+            RobotStatus.Condition.CONDITION_LOADING,
+            RobotStatus.Condition.CONDITION_AWAITING_SAFE_POINT,
+            RobotStatus.Condition.CONDITION_FROZEN,
             RobotStatus.Condition.CONDITION_AWAITING_GRANT)));
 
     private RobotConditions() {}

@@ -1,0 +1,5 @@
+include(CMakeFindDependencyMacro)
+find_dependency(Threads)
+find_dependency(PkgConfig)
+pkg_check_modules(KORU_CJSON REQUIRED IMPORTED_TARGET libcjson)
+include("${CMAKE_CURRENT_LIST_DIR}/KoruAgentTargets.cmake")

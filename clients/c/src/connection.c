@@ -1,0 +1,171 @@
+#include "connection.h"
+
+#include <errno.h>
+#include <poll.h>
+#include <string.h>
+#include <sys/socket.h>
+
+#include "socket.h"
+#include "support.h"
+
+enum { PROTOCOL_VERSION = 2, RECONNECT_DELAY_MILLIS = 500, MAX_UNSENT_BYTES = 2 * 1024 * 1024 };
+
+typedef struct {
+    char *bytes;
+    size_t size;
+    size_t capacity;
+} byte_queue;
+
+struct koru_connection {
+    char *socket_path;
+    const koru_callbacks *callbacks;
+    koru_socket socket;
+    int64_t next_attempt_millis;
+    byte_queue received;
+    byte_queue unsent;
+    bool attached;
+    bool attach_refused;
+    double unconfirmed_report_count;
+    double saved_report_count;
+};
+
+static void append_bytes(byte_queue *queue, const char *bytes, size_t size) {
+    if (queue->size + size > queue->capacity) {
+        queue->capacity = 2 * (queue->size + size);
+        queue->bytes = require_allocation(realloc(queue->bytes, queue->capacity));
+    }
+    memcpy(queue->bytes + queue->size, bytes, size);
+    queue->size += size;
+}
+
+static void remove_bytes(byte_queue *queue, size_t size) {
+    queue->size -= size;
+    memmove(queue->bytes, queue->bytes + size, queue->size);
+}
+
+/* Includes the line feed. Returns 0 without a complete line. */
+static size_t get_line_size(const byte_queue *queue) {
+    const char *end = queue->size == 0 ? NULL : memchr(queue->bytes, '\n', queue->size);
+    return end == NULL ? 0 : (size_t)(end - queue->bytes) + 1;
+}
+
+/* Returns true if result, from recv or send, is progress. Closes the socket if it is a failure. */
+static bool check_transfer(koru_connection *connection, ssize_t result) {
+    if (result == 0 || (result < 0 && errno != EAGAIN && errno != EINTR)) {
+        log_error(connection->callbacks, "The connection to the agent failed",
+                  result == 0 ? "closed by the agent" : strerror(errno));
+        koru_close_socket(&connection->socket);
+    }
+    return result > 0;
+}
+
+/* Reading comes first, so that a failed write does not discard the last confirmations. */
+static void transfer_bytes(koru_connection *connection) {
+    while (connection->socket.open) {
+        char buffer[4096];
+        ssize_t size = recv(connection->socket.descriptor, buffer, sizeof buffer, 0);
+        if (!check_transfer(connection, size)) {
+            break;
+        }
+        append_bytes(&connection->received, buffer, (size_t)size);
+    }
+    while (connection->socket.open && connection->unsent.size > 0) {
+        ssize_t size =
+            send(connection->socket.descriptor, connection->unsent.bytes, connection->unsent.size, MSG_NOSIGNAL);
+        if (!check_transfer(connection, size)) {
+            break;
+        }
+        remove_bytes(&connection->unsent, (size_t)size);
+    }
+}
+
+static bool send_number(koru_connection *connection, const char *type, const char *name, double value) {
+    cJSON *message = koru_create_message(type);
+    require_allocation(cJSON_AddNumberToObject(message, name, value));
+    return koru_send_message(connection, message);
+}
+
+koru_connection *koru_create_connection(const char *socket_path, const koru_callbacks *callbacks) {
+    koru_connection *connection = require_allocation(calloc(1, sizeof *connection));
+    connection->socket_path = require_allocation(strdup(socket_path));
+    connection->callbacks = callbacks;
+    return connection;
+}
+
+void koru_destroy_connection(koru_connection *connection) {
+    koru_close_socket(&connection->socket);
+    free(connection->socket_path);
+    free(connection->received.bytes);
+    free(connection->unsent.bytes);
+    free(connection);
+}
+
+bool koru_is_connected(const koru_connection *connection) {
+    return connection->socket.open;
+}
+
+bool koru_try_attach(koru_connection *connection) {
+    int64_t now_millis = get_boot_time_millis();
+    if ((connection->socket.open && !connection->attach_refused) || now_millis < connection->next_attempt_millis) {
+        return false;
+    }
+    connection->next_attempt_millis = now_millis + RECONNECT_DELAY_MILLIS;
+    connection->attached = connection->attach_refused = false;
+    if (!connection->socket.open) {
+        connection->received.size = connection->unsent.size = 0;
+        connection->saved_report_count = 0;
+        koru_open_socket(&connection->socket, connection->socket_path);
+        if (connection->unconfirmed_report_count > 0) {
+            send_number(connection, "gap", "report_count", connection->unconfirmed_report_count);
+        }
+    }
+    return send_number(connection, "attach", "version", PROTOCOL_VERSION);
+}
+
+bool koru_send_message(koru_connection *connection, cJSON *message) {
+    connection->unconfirmed_report_count += koru_has_type(message, "report") ? 1 : 0;
+    if (connection->unsent.size > MAX_UNSENT_BYTES) {
+        koru_close_socket(&connection->socket);
+    }
+    if (connection->socket.open) {
+        char *line = require_allocation(cJSON_PrintUnformatted(message));
+        append_bytes(&connection->unsent, line, strlen(line));
+        append_bytes(&connection->unsent, "\n", 1);
+        cJSON_free(line);
+        transfer_bytes(connection);
+    }
+    cJSON_Delete(message);
+    return connection->socket.open;
+}
+
+static void handle_message(koru_connection *connection, const cJSON *message) {
+    if (koru_has_type(message, "saved")) {
+        double report_count = cJSON_GetNumberValue(cJSON_GetObjectItem(message, "report_count"));
+        connection->unconfirmed_report_count -= report_count - connection->saved_report_count;
+        connection->saved_report_count = report_count;
+    } else if (koru_has_type(message, "error") && !connection->attached) {
+        connection->attach_refused = true;
+    } else if (koru_has_type(message, "assignment")) {
+        connection->attached = true;
+        connection->attach_refused = false;
+    }
+}
+
+cJSON *koru_receive_message(koru_connection *connection, int timeout_millis) {
+    if (get_line_size(&connection->received) == 0 && connection->socket.open) {
+        poll(&(struct pollfd){.fd = connection->socket.descriptor, .events = POLLIN}, 1, timeout_millis);
+        transfer_bytes(connection);
+    }
+    size_t line_size = get_line_size(&connection->received);
+    if (line_size == 0) {
+        return NULL;
+    }
+    cJSON *message = cJSON_ParseWithLength(connection->received.bytes, line_size);
+    remove_bytes(&connection->received, line_size);
+    if (message == NULL) {
+        log_error(connection->callbacks, "The connection to the agent failed", "a line is not JSON");
+        koru_close_socket(&connection->socket);
+    }
+    handle_message(connection, message);
+    return message;
+}

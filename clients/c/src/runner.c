@@ -1,0 +1,142 @@
+#include "koru/runner.h"
+
+#include <errno.h>
+
+#include "loader.h"
+#include "support.h"
+
+enum { GRANT_WAIT_MILLIS = 500, GRANT_WAIT_PERIOD_MILLIS = 10000, SAFE_POINT_PERIOD_MILLIS = 100 };
+
+static const koru_digest NO_MODEL;
+
+struct koru_runner {
+    koru_callbacks callbacks;
+    koru_connection *connection;
+    koru_loader loader;
+    koru_assignment assignment;
+    koru_digest running;
+    double confirmed_revert_sequence;
+    int64_t next_safe_point_millis;
+    int64_t next_grant_wait_millis;
+};
+
+static void announce_running_model(koru_runner *runner) {
+    cJSON *message = koru_create_model_message("running", runner->running);
+    require_allocation(cJSON_AddNumberToObject(message, "revert_sequence", runner->assignment.revert_sequence));
+    if (koru_send_message(runner->connection, message)) {
+        runner->confirmed_revert_sequence = runner->assignment.revert_sequence;
+    }
+}
+
+static void handle_message(koru_runner *runner, const cJSON *message) {
+    if (koru_has_type(message, "assignment")) {
+        koru_parse_assignment(message, &runner->assignment);
+        if (runner->assignment.revert_sequence != runner->confirmed_revert_sequence) {
+            announce_running_model(runner);
+        }
+    } else if (koru_has_type(message, "safe_stop")) {
+        runner->callbacks.stop_robot(koru_get_text(message, "reason"), runner->callbacks.context);
+    } else if (koru_has_type(message, "error")) {
+        log_error(&runner->callbacks, "The agent refused a request", koru_get_text(message, "message"));
+    }
+}
+
+static void process_messages(koru_runner *runner, int timeout_millis) {
+    for (cJSON *message = koru_receive_message(runner->connection, timeout_millis); message != NULL;
+         message = koru_receive_message(runner->connection, 0)) {
+        handle_message(runner, message);
+        cJSON_Delete(message);
+    }
+    if (!koru_is_connected(runner->connection)) {
+        runner->assignment.preload = runner->assignment.permitted = NO_MODEL;
+    }
+    if (koru_try_attach(runner->connection)) {
+        koru_reset_announcements(&runner->loader);
+        announce_running_model(runner);
+    }
+    koru_update_loads(&runner->loader, &runner->assignment, runner->running);
+}
+
+static void switch_model(koru_runner *runner) {
+    koru_digest digest = koru_select_digest(&runner->assignment, runner->running);
+    if (koru_find_model(&runner->loader, digest) == NULL) {
+        koru_digest fallback = runner->assignment.fallback;
+        digest = koru_find_model(&runner->loader, fallback) == NULL ? NO_MODEL : fallback;
+    }
+    if (!koru_is_same_digest(digest, runner->running)) {
+        runner->running = digest;
+        announce_running_model(runner);
+    }
+}
+
+static bool is_grant_needed(const koru_runner *runner) {
+    koru_digest digest = runner->assignment.preload;
+    return !koru_is_same_digest(digest, runner->running) && koru_find_model(&runner->loader, digest) != NULL;
+}
+
+static void request_grant(koru_runner *runner) {
+    int64_t now_millis = get_boot_time_millis();
+    if (!is_grant_needed(runner) || now_millis < runner->next_safe_point_millis) {
+        return;
+    }
+    runner->next_safe_point_millis = now_millis + SAFE_POINT_PERIOD_MILLIS;
+    cJSON *message = koru_create_model_message("safe_point", runner->assignment.preload);
+    require_allocation(cJSON_AddNumberToObject(message, "clock_millis", (double)now_millis));
+    koru_send_message(runner->connection, message);
+    if (now_millis < runner->next_grant_wait_millis) {
+        return;
+    }
+    runner->next_grant_wait_millis = now_millis + GRANT_WAIT_PERIOD_MILLIS;
+    int64_t deadline_millis = now_millis + GRANT_WAIT_MILLIS;
+    for (; is_grant_needed(runner) && now_millis < deadline_millis; now_millis = get_boot_time_millis()) {
+        process_messages(runner, (int)(deadline_millis - now_millis));
+        switch_model(runner);
+    }
+}
+
+koru_runner *koru_create_runner(const char *socket_path, const koru_callbacks *callbacks) {
+    if (socket_path == NULL || callbacks == NULL || callbacks->load_model == NULL || callbacks->unload_model == NULL ||
+        callbacks->stop_robot == NULL) {
+        errno = EINVAL;
+        return NULL;
+    }
+    koru_runner *runner = require_allocation(calloc(1, sizeof *runner));
+    runner->callbacks = *callbacks;
+    runner->connection = koru_create_connection(socket_path, &runner->callbacks);
+    runner->loader = (koru_loader){.callbacks = &runner->callbacks, .connection = runner->connection};
+    return runner;
+}
+
+void *koru_select_model(koru_runner *runner) {
+    process_messages(runner, 0);
+    switch_model(runner);
+    request_grant(runner);
+    return koru_find_model(&runner->loader, runner->running);
+}
+
+bool koru_is_revert_due(koru_runner *runner) {
+    process_messages(runner, 0);
+    koru_digest running = runner->running;
+    return running.present && !koru_is_same_digest(running, runner->assignment.fallback) &&
+           !koru_is_same_digest(running, koru_select_digest(&runner->assignment, running));
+}
+
+bool koru_send_report(koru_runner *runner, const koru_report *report) {
+    return koru_send_message(runner->connection, koru_create_report_message(report));
+}
+
+void koru_report_failure(koru_runner *runner) {
+    if (runner->running.present) {
+        koru_discard_failed_model(&runner->loader, runner->running);
+        runner->running = NO_MODEL;
+    }
+}
+
+void koru_close_runner(koru_runner *runner) {
+    if (runner != NULL) {
+        koru_send_message(runner->connection, koru_create_message("detach"));
+        koru_destroy_connection(runner->connection);
+        koru_unload_models(&runner->loader);
+        free(runner);
+    }
+}

@@ -1,0 +1,135 @@
+package dev.koru.agent.fencing;
+
+import dev.koru.agent.storage.AgentState;
+import dev.koru.agent.storage.AgentStateOrBuilder;
+import dev.koru.agent.storage.ModelSlot;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.RevertOrder;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The rules by which directives and revert orders change the models that a robot may run without a grant. */
+final class ModelSlots {
+    private ModelSlots() {}
+
+    static void applyDirective(AgentState.Builder state, Directive directive) {
+        DesiredState desired = directive.getDesired();
+        List<String> revokedDigests = desired.getRevokedDigestsList();
+        if (revokedDigests.contains(state.getPrevious().getDigest())) {
+            state.clearPrevious();
+        }
+        retainFallbacks(
+                state,
+                slot -> !revokedDigests.contains(slot.getDigest())
+                        || (isKnownGood(state.getKnownGood(), desired)
+                                && listFallbackDigests(desired).contains(slot.getDigest())));
+        if (revokedDigests.contains(state.getKnownGood().getDigest())) {
+            replaceKnownGood(
+                    state,
+                    streamSpareSlots(state)
+                            .filter(slot -> isKnownGood(slot, desired))
+                            .findFirst()
+                            .or(() -> findReplacement(state)));
+        }
+        if (isKnownGood(state.getPrevious(), desired)) {
+            state.getPreviousBuilder().setRolloutId(getPromotingRolloutId(desired));
+        }
+        if (isKnownGood(state.getKnownGood(), desired)) {
+            state.getKnownGoodBuilder()
+                    .setCohortId(directive.getCohortId())
+                    .setRolloutId(getPromotingRolloutId(desired));
+        }
+        updateFallbacks(state, directive, "");
+    }
+
+    /** Lists the directive's fallbacks that the robot has: in a slot, or as {@code storedDigest}. */
+    static void updateFallbacks(AgentState.Builder state, Directive directive, String storedDigest) {
+        if (isKnownGood(state.getKnownGood(), directive.getDesired())) {
+            List<ModelSlot> fallbacks = listFallbackDigests(directive.getDesired()).stream()
+                    .filter(digest -> digest.equals(storedDigest)
+                            || streamSpareSlots(state)
+                                    .anyMatch(slot -> slot.getDigest().equals(digest)))
+                    .map(digest -> ModelSlot.newBuilder()
+                            .setDigest(digest)
+                            .setCohortId(directive.getCohortId())
+                            .build())
+                    .toList();
+            state.clearFallbacks().addAllFallbacks(fallbacks);
+        }
+    }
+
+    static void applyHeldOrders(AgentState.Builder state) {
+        if (isForbidden(
+                state, state.getPrevious().getDigest(), state.getPrevious().getRolloutId())) {
+            state.clearPrevious();
+        }
+        if (isForbidden(
+                state, state.getKnownGood().getDigest(), state.getKnownGood().getRolloutId())) {
+            replaceKnownGood(state, findReplacement(state));
+        }
+    }
+
+    static boolean isForbidden(AgentStateOrBuilder state, String digest, long rolloutId) {
+        return state.getHeldOrdersCount() > 0
+                && streamOrders(state).anyMatch(order -> RevertOrders.matchesModel(order, digest, rolloutId));
+    }
+
+    /** Returns the model that the robot would enter if it lost its known-good one. */
+    static Optional<ModelSlot> findReplacement(AgentStateOrBuilder state) {
+        // The rollout that promoted a fallback is unknown, so any order for its digest excludes it.
+        Stream<ModelSlot> fallbacks = state.getFallbacksList().stream()
+                .filter(slot ->
+                        streamOrders(state).noneMatch(order -> order.getDigest().equals(slot.getDigest())));
+        // Another cohort's known-good model can be newer than anything that this cohort allows.
+        return Stream.concat(fallbacks, streamPrevious(state))
+                .filter(slot -> !slot.hasCohortId() || slot.getCohortId() == state.getCohortId())
+                .findFirst();
+    }
+
+    static long getPromotingRolloutId(DesiredState desired) {
+        return desired.hasCandidate() ? desired.getKnownGoodRolloutId() : desired.getRolloutId();
+    }
+
+    static List<String> listFallbackDigests(DesiredState desired) {
+        return desired.getFallbacksList().stream().map(ModelManifest::getDigest).toList();
+    }
+
+    static Stream<ModelSlot> streamSpareSlots(AgentStateOrBuilder state) {
+        return Stream.concat(state.getFallbacksList().stream(), streamPrevious(state));
+    }
+
+    private static Stream<ModelSlot> streamPrevious(AgentStateOrBuilder state) {
+        return state.hasPrevious() ? Stream.of(state.getPrevious()) : Stream.empty();
+    }
+
+    private static Stream<RevertOrder> streamOrders(AgentStateOrBuilder state) {
+        return state.getHeldOrdersList().stream()
+                .filter(order -> RevertOrders.coversCohort(order, state.getCohortId()));
+    }
+
+    private static void replaceKnownGood(AgentState.Builder state, Optional<ModelSlot> replacement) {
+        String digest = replacement.map(ModelSlot::getDigest).orElse("");
+        replacement.ifPresentOrElse(state::setKnownGood, state::clearKnownGood);
+        retainFallbacks(state, slot -> !slot.getDigest().equals(digest));
+        if (replacement.isPresent() && state.getPrevious().getDigest().equals(digest)) {
+            state.getKnownGoodBuilder().setRolloutId(state.getPrevious().getRolloutId());
+            state.clearPrevious();
+        }
+    }
+
+    private static void retainFallbacks(AgentState.Builder state, Predicate<ModelSlot> filter) {
+        List<ModelSlot> fallbacks =
+                state.getFallbacksList().stream().filter(filter).toList();
+        state.clearFallbacks().addAllFallbacks(fallbacks);
+    }
+
+    private static boolean isKnownGood(ModelSlot slot, DesiredState desired) {
+        return desired.hasKnownGood()
+                && slot.getDigest().equals(desired.getKnownGood().getDigest());
+    }
+}

@@ -1,0 +1,58 @@
+package dev.koru.agent.fencing;
+
+import dev.koru.agent.control.Diagnosis;
+import dev.koru.agent.storage.AgentStorage;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.RobotStatus;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what the robot confirms to the cluster. It confirms a recall only once a power loss can no longer undo it. */
+final class StatusPublisher {
+    private final FencingState state;
+    private final ControlMonitor monitor;
+    private final AgentStorage storage;
+    private final Consumer<RobotStatus> output;
+    private RobotStatus status = RobotStatus.getDefaultInstance();
+    private RobotStatus durableStatus = status;
+
+    StatusPublisher(FencingState state, ControlMonitor monitor, AgentStorage storage, Consumer<RobotStatus> output) {
+        this.state = state;
+        this.monitor = monitor;
+        this.storage = storage;
+        this.output = output;
+    }
+
+    RobotStatus getStatus() {
+        return status;
+    }
+
+    /** {@code progress} applies unless the robot's disk, slots or control process have a problem. */
+    void publishStatus(String stagedDigest, Diagnosis progress) {
+        Optional<Diagnosis> storageProblem = storage.findFailure()
+                .map(cause -> new Diagnosis(RobotStatus.Condition.CONDITION_STORAGE_FAILED, cause));
+        Diagnosis diagnosis = state.getKnownGoodDigest() == null
+                ? new Diagnosis(
+                        RobotStatus.Condition.CONDITION_OUT_OF_SERVICE,
+                        "the robot has no valid model" + (progress.cause().isEmpty() ? "" : "; " + progress.cause()))
+                : storageProblem.or(monitor::findProblem).orElse(progress);
+        status = diagnosis.applyTo(RobotStatus.newBuilder()
+                .setConfirmedStamp(
+                        monitor.hasCompletedReverts() ? state.getState().getHighestStamp() : status.getConfirmedStamp())
+                .setRunningModelId(toModelId(monitor.getRunningDigest()))
+                .setKnownGoodModelId(toModelId(state.getKnownGoodDigest()))
+                .setStagedModelId(toModelId(stagedDigest))
+                .setSwitchMillis(monitor.getSwitchMillis()));
+        if (state.isKnownGoodDurable()) {
+            durableStatus = status;
+            output.accept(status);
+        } else {
+            storageProblem.ifPresent(problem -> output.accept(problem.applyTo(durableStatus.toBuilder())));
+        }
+    }
+
+    static long toModelId(@Nullable String digest) {
+        return digest == null ? 0 : ModelDigests.toModelId(digest);
+    }
+}

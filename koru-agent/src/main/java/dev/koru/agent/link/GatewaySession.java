@@ -1,0 +1,214 @@
+package dev.koru.agent.link;
+
+import dev.koru.protocol.Services;
+import dev.koru.protocol.Stamps;
+import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.DirectiveUpdate;
+import dev.koru.protocol.wire.GatewayMessage;
+import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.ReportFrame;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.runtime.Connection;
+import dev.koru.runtime.ConnectionListener;
+import dev.koru.runtime.DeadlineTimer;
+import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
+import dev.koru.runtime.NodeAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One connection to a gateway, with its timeouts. Confined to the agent's event loop. */
+final class GatewaySession implements ConnectionListener<GatewayMessage> {
+    /** Long enough for a queue of handshakes. A frozen gateway does not cost this time, because attempts overlap. */
+    private static final long CONNECT_TIMEOUT_MILLIS = 9000;
+
+    private static final long ACTIVE_SILENCE_TIMEOUT_MILLIS = 6000;
+    private static final long STANDBY_SILENCE_TIMEOUT_MILLIS = 45_000;
+
+    /** Receives the events of a session. */
+    interface Owner {
+        void onOpen(GatewaySession session);
+
+        void onMessage(GatewaySession session, GatewayMessage message, boolean wasHealthy);
+
+        void onResponseOverdue(GatewaySession session);
+
+        void onClose(GatewaySession session, String reason);
+    }
+
+    private final EventLoop eventLoop;
+    private final NodeAddress address;
+    private final ResponseTimeout responseTimeout;
+    private final Owner owner;
+    private final long startMillis;
+    private final Connection<RobotMessage> connection;
+    private final DeadlineTimer silenceTimer;
+    private final DeadlineTimer responseTimer;
+
+    /** The held orders that either side has sent on this connection. */
+    private final Set<Long> exchangedOrderIds = new HashSet<>();
+
+    private Hello hello = Hello.getDefaultInstance();
+    private long requestMillis;
+    private boolean awaitingDirective;
+    private boolean overdue;
+    private boolean degraded;
+    private boolean current;
+    private boolean timedOut;
+
+    GatewaySession(
+            EventLoop eventLoop, Network network, NodeAddress address, ResponseTimeout responseTimeout, Owner owner) {
+        this.eventLoop = eventLoop;
+        this.address = address;
+        this.responseTimeout = responseTimeout;
+        this.owner = owner;
+        startMillis = eventLoop.getTimeMillis();
+        connection = network.connect(Services.ROBOT, address, eventLoop, this);
+        silenceTimer = new DeadlineTimer(eventLoop, () -> {
+            timedOut = true;
+            connection.close();
+        });
+        responseTimer = new DeadlineTimer(eventLoop, () -> {
+            overdue = true;
+            owner.onResponseOverdue(this);
+        });
+        silenceTimer.setDelay(CONNECT_TIMEOUT_MILLIS);
+    }
+
+    NodeAddress getAddress() {
+        return address;
+    }
+
+    long getAgeMillis() {
+        return eventLoop.getTimeMillis() - startMillis;
+    }
+
+    boolean isOpen() {
+        return connection.isOpen();
+    }
+
+    boolean hasSamePeer(GatewaySession other) {
+        return other.isOpen() && other.connection.getPeerName().equals(connection.getPeerName());
+    }
+
+    boolean isStandby() {
+        return hello.getStandby();
+    }
+
+    /** Returns false if the gateway is behind a stamp that the robot had when it sent its Hello. */
+    boolean isCurrent() {
+        return current;
+    }
+
+    boolean isOverdue() {
+        return overdue;
+    }
+
+    boolean isHealthy() {
+        return current && !degraded && !overdue;
+    }
+
+    boolean hasTimedOut() {
+        return timedOut;
+    }
+
+    void close() {
+        connection.close();
+    }
+
+    void sendHello(Hello.Builder next, List<RevertOrder> heldOrders) {
+        exchangedOrderIds.clear();
+        hello = next.setObeysRevertOrders(true)
+                .setAcknowledgeOnRequest(true)
+                .addAllHeldOrders(takeUnsentOrders(heldOrders))
+                .build();
+        awaitingDirective = true;
+        connection.send(RobotMessage.newBuilder().setHello(hello).build());
+        expectResponse();
+        silenceTimer.setDelay(CONNECT_TIMEOUT_MILLIS);
+    }
+
+    void sendFrame(ReportFrame.Builder frame, List<RevertOrder> heldOrders) {
+        connection.send(RobotMessage.newBuilder()
+                .setFrame(frame.addAllHeldOrders(takeUnsentOrders(heldOrders)))
+                .build());
+        if (frame.getAcknowledgementRequested()) {
+            expectResponse();
+        }
+    }
+
+    void sendGrantRequest(GrantRequest request) {
+        connection.send(RobotMessage.newBuilder().setGrantRequest(request).build());
+    }
+
+    /** Makes the gateway of a standby connection send a heartbeat now, unless an answer is outstanding. */
+    void requestHealth() {
+        if (!isAwaitingResponse()) {
+            sendFrame(ReportFrame.newBuilder().setAcknowledgementRequested(true), List.of());
+            silenceTimer.setDelay(ACTIVE_SILENCE_TIMEOUT_MILLIS);
+        }
+    }
+
+    @Override
+    public void onOpen() {
+        owner.onOpen(this);
+    }
+
+    @Override
+    public void onMessage(GatewayMessage message) {
+        if (message.hasAcknowledgement() && awaitingDirective) {
+            // It belongs to the mode before the last Hello.
+            return;
+        }
+        boolean wasHealthy = isHealthy();
+        if (isAwaitingResponse()) {
+            responseTimeout.recordResponseTime(eventLoop.getTimeMillis() - requestMillis);
+            responseTimer.cancel();
+            overdue = false;
+        }
+        silenceTimer.setDelay(isStandby() ? STANDBY_SILENCE_TIMEOUT_MILLIS : ACTIVE_SILENCE_TIMEOUT_MILLIS);
+        if (message.hasAcknowledgement()) {
+            degraded = message.getAcknowledgement().getDegraded();
+        } else if (message.hasDirectiveUpdate()) {
+            DirectiveUpdate update = message.getDirectiveUpdate();
+            awaitingDirective = false;
+            degraded = update.getDegraded();
+            current = !Stamps.isOlder(update.getDirective().getStamp(), hello.getHighestStamp());
+            update.getRevertOrdersList().forEach(order -> exchangedOrderIds.add(order.getOrderId()));
+            update.getSettledOrderIdsList().forEach(exchangedOrderIds::remove);
+        }
+        owner.onMessage(this, message, wasHealthy);
+    }
+
+    @Override
+    public void onClose(String reason) {
+        silenceTimer.cancel();
+        responseTimer.cancel();
+        owner.onClose(this, timedOut ? "the gateway does not answer" : reason);
+    }
+
+    private List<RevertOrder> takeUnsentOrders(List<RevertOrder> heldOrders) {
+        List<RevertOrder> orders = new ArrayList<>(0);
+        for (RevertOrder order : heldOrders) {
+            if (orders.size() < RobotLimits.MAX_CARRIED_ORDERS && exchangedOrderIds.add(order.getOrderId())) {
+                orders.add(order);
+            }
+        }
+        return orders;
+    }
+
+    private boolean isAwaitingResponse() {
+        return overdue || responseTimer.isPending();
+    }
+
+    private void expectResponse() {
+        if (!isAwaitingResponse()) {
+            requestMillis = eventLoop.getTimeMillis();
+            responseTimer.setDelay(responseTimeout.getTimeoutMillis());
+        }
+    }
+}

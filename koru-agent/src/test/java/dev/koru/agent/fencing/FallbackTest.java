@@ -1,0 +1,96 @@
+package dev.koru.agent.fencing;
+
+import static dev.koru.agent.FakeCluster.MODEL_A;
+import static dev.koru.agent.FakeCluster.MODEL_B;
+import static dev.koru.agent.FakeCluster.MODEL_C;
+import static dev.koru.agent.FakeCluster.ROLLOUT_ID;
+import static dev.koru.agent.FakeCluster.createCanaryState;
+import static dev.koru.agent.FakeCluster.createStableState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.agent.FakeCluster;
+import dev.koru.agent.SingleRobotFixture;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.RobotStatus;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FallbackTest extends SingleRobotFixture {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void entersAFallbackThatItNeverRanWithoutADownloadOrAGrant(boolean byOrder) {
+        promoteCandidate();
+        cluster.publishState(createStableState(MODEL_B, MODEL_A).toBuilder()
+                .addFallbacks(MODEL_C)
+                .build());
+        cluster.runSeconds(2);
+        robot.fetchTime = manifest -> Duration.ofHours(1);
+        cluster.granting = false;
+        robot.cyclePower();
+        cluster.runSeconds(2);
+
+        if (byOrder) {
+            cluster.revertOrders.add(RevertOrder.newBuilder()
+                    .setOrderId(1)
+                    .setClusterId(FakeCluster.CLUSTER_ID)
+                    .setDigest(MODEL_B.getDigest())
+                    .build());
+            cluster.sendDirective(cluster.directive);
+        } else {
+            cluster.publishState(createStableState(MODEL_C, MODEL_A, MODEL_B));
+        }
+        cluster.runSeconds(1);
+
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_B, MODEL_C);
+    }
+
+    @Test
+    void doesNotEnterAFallbackThatWasRevokedWhileItWasOffline() {
+        promoteCandidate();
+        cluster.publishState(
+                createStableState(MODEL_B).toBuilder().addFallbacks(MODEL_A).build());
+        cluster.runSeconds(2);
+        robot.switchedDigests.clear();
+        cluster.publishState(createStableState(MODEL_C, MODEL_A, MODEL_B));
+        robot.waitForModel(MODEL_C, 2);
+
+        assertThat(robot.switchedDigests).containsExactly(null, MODEL_C.getDigest());
+    }
+
+    @Test
+    void retriedModelRunsUnderALeaseOnARobotThatMissedItsRollback() {
+        promoteCandidate();
+        cluster.publishState(createCanaryState(MODEL_A, MODEL_B, ROLLOUT_ID + 1).toBuilder()
+                .addRevokedDigests(MODEL_B.getDigest())
+                .build());
+        cluster.runSeconds(5);
+        assertThat(robot.control.getRunningDigest()).isEqualTo(MODEL_B.getDigest());
+
+        robot.disconnect();
+        robot.waitForModel(MODEL_A, 120);
+    }
+
+    @Test
+    void bootInAFreezeWindowKeepsTheModelUntilTheWindowEnds() {
+        robot.machine.losePower();
+        cluster.publishState(
+                createStableState(MODEL_B).toBuilder().setFrozen(true).build());
+        robot.start();
+        cluster.runSeconds(60);
+        robot.assertSwitches(MODEL_A, MODEL_A);
+        robot.assertCondition(RobotStatus.Condition.CONDITION_FROZEN);
+
+        cluster.publishState(createStableState(MODEL_B));
+        robot.waitForModel(MODEL_B, 2);
+    }
+
+    @Test
+    void freezeWindowDoesNotKeepARobotOutOfService() {
+        cluster.publishState(
+                createStableState(MODEL_B, MODEL_A).toBuilder().setFrozen(true).build());
+
+        robot.waitForModel(MODEL_B, 2);
+    }
+}

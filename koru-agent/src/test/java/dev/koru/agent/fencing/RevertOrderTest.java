@@ -1,0 +1,109 @@
+package dev.koru.agent.fencing;
+
+import static dev.koru.agent.FakeCluster.MODEL_A;
+import static dev.koru.agent.FakeCluster.MODEL_B;
+import static dev.koru.agent.FakeCluster.ROLLOUT_ID;
+import static dev.koru.agent.FakeCluster.createStableState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.agent.FakeCluster;
+import dev.koru.agent.FakeGateway;
+import dev.koru.agent.SingleRobotFixture;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.RobotStatus;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RevertOrderTest extends SingleRobotFixture {
+    private static final RevertOrder ORDER = RevertOrder.newBuilder()
+            .setOrderId(1)
+            .setClusterId(FakeCluster.CLUSTER_ID)
+            .setDigest(MODEL_B.getDigest())
+            .setRolloutId(ROLLOUT_ID)
+            .build();
+    private static final DesiredState PROMOTED =
+            createStableState(MODEL_B).toBuilder().setRolloutId(ROLLOUT_ID).build();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertsDespiteAStaleDirectiveAndStaysRevertedAfterAPowerLoss(boolean promoted) {
+        Directive stale = cluster.directive;
+        activateCandidate();
+        if (promoted) {
+            cluster.publishState(PROMOTED);
+        }
+        cluster.runSeconds(2);
+
+        sendOrder(ORDER, stale);
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+        robot.cyclePower();
+        cluster.runSeconds(60);
+
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A, MODEL_A);
+        robot.assertCondition(RobotStatus.Condition.CONDITION_SUSPENDED);
+        assertThat(robot.getGateway().carriedOrders).contains(ORDER);
+        assertThat(cluster.listSummaries()).noneMatch(summary -> summary.getCrashed() || summary.getSelfReverted());
+    }
+
+    @Test
+    void promotionDoesNotUndoAnOrder() {
+        activateCandidate();
+        sendOrder(ORDER, cluster.directive);
+        cluster.publishState(PROMOTED);
+        cluster.runSeconds(60);
+
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+    }
+
+    @Test
+    void ignoresOrdersOfOtherRolloutsCohortsAndClusters() {
+        activateCandidate();
+        sendOrder(ORDER.toBuilder().setRolloutId(ROLLOUT_ID - 1).build(), cluster.directive);
+        sendOrder(ORDER.toBuilder().setOrderId(2).addCohortIds(5).build(), cluster.directive);
+        sendOrder(ORDER.toBuilder().setOrderId(3).setClusterId("other").build(), cluster.directive);
+        robot.assertSwitches(MODEL_A, MODEL_B);
+
+        sendOrder(ORDER.toBuilder().setOrderId(4).clearRolloutId().build(), cluster.directive);
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+    }
+
+    @Test
+    void onlyACurrentDirectiveReleasesAnOrder() {
+        Directive stale = cluster.directive;
+        activateCandidate();
+        sendOrder(ORDER, cluster.directive);
+        cluster.settledOrderIds.add(ORDER.getOrderId());
+        cluster.sendDirective(stale);
+        cluster.runSeconds(5);
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+
+        cluster.sendDirective(cluster.directive);
+        robot.waitForModel(MODEL_B, 2);
+    }
+
+    @Test
+    void orderFromTheStandbyIsCarriedToTheActiveGateway() {
+        activateCandidate();
+        FakeGateway active = robot.getGateway();
+        cluster.revertOrders.add(ORDER);
+        cluster.gateways.stream()
+                .filter(gateway -> gateway != active)
+                .forEach(gateway -> gateway.broadcastDirective(cluster.directive));
+        cluster.simulation.runFor(Duration.ofMillis(10));
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+
+        cluster.runSeconds(10);
+        assertThat(active.carriedOrders).containsExactly(ORDER);
+    }
+
+    private void sendOrder(RevertOrder order, Directive directive) {
+        cluster.revertOrders.add(order);
+        cluster.sendDirective(directive);
+        cluster.revertOrders.clear();
+        cluster.simulation.runFor(Duration.ofMillis(100));
+    }
+}
