@@ -24,13 +24,17 @@
   </files>
   <fileSets>
     <fileSet>
-      <directory>${project.basedir}/../clients/python</directory>
-      <outputDirectory>python</outputDirectory>
+      <directory>${project.basedir}/../clients</directory>
+      <outputDirectory/>
       <includes>
-        <include>pyproject.toml</include>
-        <include>koru_agent/*.py</include>
-        <include>koru_agent/py.typed</include>
-        <include>examples/*.py</include>
+        <include>python/pyproject.toml</include>
+        <include>python/koru_agent/*.py</include>
+        <include>python/koru_agent/py.typed</include>
+        <include>python/examples/*.py</include>
+        <include>c/CMakeLists.txt</include>
+        <include>c/*/*</include>
+        <include>c/include/koru/*</include>
+        <include>conformance/*.py</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -10,13 +10,20 @@ import logging
 import random
 import signal
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Protocol
 
 from koru_agent import HealthReport, ModelRunner
 
 FORCE_TOLERANCE = 0.5
 SLIP_PROBABILITY = 0.003
+
+
+class ForceModel(Protocol):
+    def compute_force(self, mass: float) -> float:
+        """Return the grip force in newtons for a mass in kilograms."""
 
 
 @dataclass(frozen=True)
@@ -39,7 +46,7 @@ def stop_robot(reason: str) -> None:
     print(f"stopped: {reason}", flush=True)
 
 
-def pick_item(model: GripModel, pick_millis: int) -> HealthReport:
+def pick_item(model: ForceModel, pick_millis: int) -> HealthReport:
     mass = random.uniform(0.1, 2.0)
     force_error = abs(model.compute_force(mass) - IDEAL_MODEL.compute_force(mass))
     drop_count = int(force_error > FORCE_TOLERANCE or random.random() < SLIP_PROBABILITY)
@@ -49,10 +56,11 @@ def pick_item(model: GripModel, pick_millis: int) -> HealthReport:
         takeover_count=drop_count,
         pick_failure_count=drop_count,
         pick_attempt_count=1,
+        values={"grip_force_error_newtons": [force_error]},
     )
 
 
-def run_control_loop(runner: ModelRunner[GripModel], pick_millis: int) -> None:
+def run_control_loop(runner: ModelRunner[ForceModel], pick_millis: int) -> None:
     previous_model = None
     while True:
         # The gripper is empty between two picks, so this is a safe point.
@@ -66,18 +74,24 @@ def run_control_loop(runner: ModelRunner[GripModel], pick_millis: int) -> None:
         )
 
 
+def run_picker(
+    socket_path: Path, loader: Callable[[Path | None], ForceModel], pick_millis: int
+) -> None:
+    runner = ModelRunner(socket_path, loader, stop_robot)
+    logging.basicConfig()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        run_control_loop(runner, pick_millis)
+    except KeyboardInterrupt:
+        runner.close()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("socket", type=Path, help="the agent's control.sock")
     parser.add_argument("--pick-millis", type=int, default=100, help="the duration of one pick")
     arguments = parser.parse_args()
-    runner = ModelRunner(arguments.socket, load_model, stop_robot)
-    logging.basicConfig()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        run_control_loop(runner, arguments.pick_millis)
-    except KeyboardInterrupt:
-        runner.close()
+    run_picker(arguments.socket, load_model, arguments.pick_millis)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,132 @@
+"""A local cluster and real robots. It changes mounts and links, so it must run in namespaces of its own."""
+
+import hashlib
+import json
+import os
+import subprocess
+import tempfile
+import time
+import unittest
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+KORU = REPOSITORY / "packaging/bin/koru"
+GOOD_MODEL = '{"gain": 2.0, "offset": 1.0}'
+ROBOT_COUNT = 30
+# Longer than a lease.
+TIMEOUT_SECONDS = 130
+HOOKS = """
+hooks:
+  activate: [sh, -c, 'touch activating; sleep 1; cp "$KORU_MODEL_PATH" active']
+  safe_stop: [touch, stopped]
+"""
+
+Argument = str | Path
+
+
+def run_command(*command: Argument) -> str:
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS * 2)
+    assert result.returncode == 0, f"{command}: {result.stdout}{result.stderr}"
+    return result.stdout
+
+
+def run_koru(arguments: str) -> str:
+    return run_command(KORU, *arguments.split())
+
+
+def compute_digest(content: str) -> str:
+    return hashlib.sha256(content.encode()).hexdigest()
+
+
+def start_cluster() -> None:
+    assert os.getpid() == 1, "run these tests through .ci/checks/robot"
+    directory = tempfile.TemporaryDirectory(prefix="koru-robot-")
+    unittest.addModuleCleanup(directory.cleanup)
+    os.chdir(directory.name)
+    os.environ["KORU_LIBRARY_DIRECTORY"] = str(REPOSITORY / "koru-cli/target/lib")
+    run_command("ip", "link", "set", "lo", "up")
+    run_koru("cluster init")
+    unittest.addModuleCleanup(run_koru, "cluster stop")
+    run_koru("cluster start")
+    rows = "".join(f"r{index},r{index},v1,pick\n" for index in range(ROBOT_COUNT))
+    Path("fleet.csv").write_text("robot_id,site,hardware_revision,task\n" + rows)
+    run_koru("fleet import fleet.csv")
+    Path("good").write_text(GOOD_MODEL)
+    run_koru("model register good --name good --known-good")
+
+
+class RobotFixture(unittest.TestCase):
+    """Gives each test a robot with a site of its own."""
+
+    robot_ids = (f"r{index}" for index in range(ROBOT_COUNT))
+
+    def setUp(self) -> None:
+        self.robot_id = next(self.robot_ids)
+        self.directory = Path(self.robot_id).resolve()
+        self.agent_log = Path(f"{self.robot_id}.log")
+        self.picker_log = Path(f"{self.robot_id}-picker.log")
+
+    def start_process(self, log: Path, *command: Argument, **variables: str) -> subprocess.Popen[bytes]:
+        with log.open("w") as output:
+            process = subprocess.Popen(command, stdout=output, stderr=output, env={**os.environ, **variables})
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def enroll_robot(self, *prefix: str) -> None:
+        options = ("--directory", self.directory, "--installed-model", "good")
+        run_command(*prefix, KORU, "agent", "enroll", self.robot_id, *options)
+
+    def append_config(self, text: str) -> None:
+        with (self.directory / "agent.yaml").open("a") as config:
+            config.write(text)
+
+    def start_agent(self, *prefix: str, **variables: str) -> subprocess.Popen[bytes]:
+        agent = self.start_process(self.agent_log, *prefix, KORU, "agent", "--directory", self.directory, **variables)
+        self.wait_for_text(self.agent_log, "listens on")
+        return agent
+
+    def start_picker(self, prefix: Sequence[str] = (), tree: Path = REPOSITORY) -> subprocess.Popen[bytes]:
+        client = tree / "clients/python"
+        command = ("python3", "-B", client / "examples/picker.py", self.directory / "control.sock")
+        return self.start_process(self.picker_log, *prefix, *command, PYTHONPATH=str(client))
+
+    def start_rollout(self) -> str:
+        """Return the content of the new model, whose gain is 2.1."""
+        name = self.robot_id
+        content = GOOD_MODEL.replace("2.0", "2.1") + " " * int(name[1:])
+        Path("model").write_text(content)
+        run_koru(f"model register model --name {name}")
+        stages = [{"percent": 100, "min_soak_seconds": 3600}]
+        spec = {"name": name, "model": name, "selector": {"sites": [name]}, "stages": stages}
+        Path("rollout.yaml").write_text(json.dumps({**spec, "shadow": True, "allow_unwatched": True}))
+        run_koru("rollout start rollout.yaml")
+        return content
+
+    def promote_model(self) -> None:
+        model_id = compute_digest(self.start_rollout())[:16]
+        self.wait_for_gain("2.1")
+        run_koru(f"rollout advance {self.robot_id} --override --reason test")
+        self.wait_until(lambda: self.get_status()["known_good_model_id"] == model_id)
+
+    def mount_file_system(self, target: Path, *arguments: Argument) -> None:
+        target.mkdir(exist_ok=True)
+        run_command("mount", *arguments, target)
+        self.addCleanup(run_command, "umount", "--lazy", target)
+
+    def get_status(self) -> dict[str, str]:
+        return dict(json.loads(run_command(KORU, "agent", "status", "--json", "--directory", self.directory)))
+
+    def wait_until(self, condition: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not condition():
+            if time.monotonic() > deadline:
+                self.fail("".join(log.read_text() for log in (self.agent_log, self.picker_log) if log.exists()))
+            time.sleep(0.05)
+
+    def wait_for_text(self, file: Path, expected: str) -> None:
+        self.wait_until(lambda: file.exists() and expected in file.read_text())
+
+    def wait_for_gain(self, expected: str) -> None:
+        self.wait_until(lambda: f"gain={expected}," in self.picker_log.read_text().rpartition("running ")[2])
