@@ -113,7 +113,7 @@ class NetworkTest(RobotFixture):
         self.start_process(Path("proxy.log"), "tinyproxy", "-d", "-c", "proxy.conf")
         self.enroll_robot()
         agent = self.start_agent(https_proxy="http://robot:wrong@127.0.0.1:3128", no_proxy="")
-        self.wait_until(lambda: "proxy 127.0.0.1:3128" in self.get_status()["cause"])
+        self.wait_until(lambda: "status: 40" in self.get_status()["cause"])
         agent.terminate()
         agent.wait()
 

@@ -10,7 +10,6 @@ import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Summary;
-import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Signatures;
 import dev.koru.testkit.Simulation;
@@ -32,7 +31,6 @@ public final class FakeCluster {
     public final Simulation simulation;
     public final List<FakeGateway> gateways = new ArrayList<>();
     public final List<ReportFrame> frames = new ArrayList<>();
-    public final List<SuspendOrder> suspendOrders = new ArrayList<>();
     public final List<RevertOrder> revertOrders = new ArrayList<>();
     public final List<Long> settledOrderIds = new ArrayList<>();
     public final ClusterAddresses.Builder addresses = ClusterAddresses.newBuilder();

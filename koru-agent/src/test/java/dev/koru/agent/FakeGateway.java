@@ -75,7 +75,6 @@ public final class FakeGateway {
                         .setAddresses(cluster.addresses)
                         .addAllRevertOrders(cluster.revertOrders)
                         .addAllSettledOrderIds(cluster.settledOrderIds)
-                        .addAllSuspendOrders(cluster.suspendOrders)
                         .setDegraded(degraded))
                 .build();
     }

@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
+import java.util.Objects;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +133,8 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
             return;
         }
         if (!handshake.isSuccess()) {
-            closeWithReason("TLS handshake failed: " + handshake.cause());
+            closeWithReason("TLS handshake failed: "
+                    + Objects.requireNonNullElse(handshake.cause().getCause(), handshake.cause()));
             return;
         }
         SslHandler tls = context.pipeline().get(SslHandler.class);

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * href="https://systems.lepei.co/foundations/leases-fencing-tokens">leases and fencing tokens</a>.
  */
 final class FencingState {
-    private static final int MAX_SUSPENDED_ROLLOUTS = 1024;
     private static final int MAX_FAILURES = 32;
     private static final int MAX_HELD_ORDERS = 64;
 
@@ -75,7 +74,7 @@ final class FencingState {
         return state.hasKnownGood() ? state.getKnownGood().getDigest() : null;
     }
 
-    boolean isOwnCluster(String clusterId) {
+    private boolean isOwnCluster(String clusterId) {
         return state.getClusterId().isEmpty() || state.getClusterId().equals(clusterId);
     }
 
@@ -138,18 +137,8 @@ final class FencingState {
 
     boolean isForbidden(Activation activation) {
         return ModelSlots.isForbidden(state, activation.getDigest(), activation.getRolloutId())
-                || (activation.getCandidate() && isSuspended(activation.getRolloutId()));
-    }
-
-    boolean isSuspended(long rolloutId) {
-        return state.getSuspendedRolloutIdsList().contains(rolloutId);
-    }
-
-    void suspendRollout(long rolloutId) {
-        updateState(state.toBuilder()
-                .clearSuspendedRolloutIds()
-                .addAllSuspendedRolloutIds(
-                        appendBounded(state.getSuspendedRolloutIdsList(), rolloutId, MAX_SUSPENDED_ROLLOUTS)));
+                || (activation.getCandidate()
+                        && state.getSuspendedRolloutIdsList().contains(activation.getRolloutId()));
     }
 
     int countFailures(Activation activation) {

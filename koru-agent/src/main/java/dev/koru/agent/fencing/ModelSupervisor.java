@@ -14,7 +14,6 @@ import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.GrantRequest;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
-import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.util.Objects;
@@ -100,13 +99,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     public void onDirectiveUpdate(DirectiveUpdate update) {
         planner.acceptUpdate(update);
-        for (SuspendOrder order : update.getSuspendOrdersList()) {
-            if (!state.isSuspended(order.getRolloutId())
-                    && state.isOwnCluster(order.getClusterId())
-                    && ports.verifier().isAuthentic(order)) {
-                state.suspendRollout(order.getRolloutId());
-            }
-        }
+
         reconcile();
     }
 

@@ -7,12 +7,14 @@ import static dev.koru.agent.FakeCluster.createCanaryState;
 import static dev.koru.agent.FakeCluster.createStableState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.agent.FakeCluster;
 import dev.koru.agent.SingleRobotFixture;
+import dev.koru.agent.storage.AgentState;
+import dev.koru.agent.storage.DiskStorage;
+import dev.koru.agent.storage.ModelSlot;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.RobotStatus.Condition;
-import dev.koru.security.Identity;
-import dev.koru.security.Signatures;
+import dev.koru.runtime.Environment;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -73,30 +75,22 @@ class GrantTest extends SingleRobotFixture {
     }
 
     @Test
-    void suspendOrderSurvivesPowerLossAndAffectsOnlyItsRollout() {
-        activateCandidate();
-        sendSuspendOrder(FakeCluster.CLUSTER_ID, FakeCluster.AUTHORITY.operator());
-        robot.waitForModel(MODEL_A, 1);
-        cluster.suspendOrders.clear();
-        robot.cyclePower();
+    void suspensionThatTheFirstReleaseStoredAffectsOnlyItsRollout() throws IOException {
+        Environment environment = robot.machine.start();
+        new DiskStorage(environment, environment.createEventLoop("agent"), environment.createWorker("storage"))
+                .saveState(
+                        AgentState.newBuilder()
+                                .setKnownGood(ModelSlot.newBuilder().setDigest(MODEL_A.getDigest()))
+                                .addSuspendedRolloutIds(ROLLOUT_ID)
+                                .build(),
+                        () -> {});
+        cluster.runSeconds(1);
+        robot.start();
+        publishCandidate();
         cluster.runSeconds(60);
-        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A, MODEL_A);
         robot.assertCondition(Condition.CONDITION_SUSPENDED);
+
         cluster.publishState(createCanaryState(MODEL_A, MODEL_B, ROLLOUT_ID + 1));
-        robot.waitForModel(MODEL_B, 1);
-    }
-
-    @Test
-    void ignoresSuspendOrderOfAnotherKeyOrCluster() {
-        activateCandidate();
-        sendSuspendOrder(FakeCluster.CLUSTER_ID, FakeCluster.AUTHORITY.nodes().root());
-        sendSuspendOrder("other", FakeCluster.AUTHORITY.operator());
-        cluster.runSeconds(5);
-        robot.assertSwitches(MODEL_A, MODEL_B);
-    }
-
-    private void sendSuspendOrder(String clusterId, Identity signer) {
-        cluster.suspendOrders.add(Signatures.signSuspendOrder(clusterId, ROLLOUT_ID, "test", signer));
-        cluster.sendDirective(cluster.directive.toBuilder().clearStamp().build());
+        robot.waitForModel(MODEL_B, 2);
     }
 }
