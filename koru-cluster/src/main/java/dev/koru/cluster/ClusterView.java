@@ -1,11 +1,9 @@
 package dev.koru.cluster;
 
-import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetTable;
-import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.Stamp;
@@ -13,7 +11,6 @@ import dev.koru.protocol.wire.Topology;
 import dev.koru.protocol.wire.ViewUpdate;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /**
  * The committed state at one stamp. Immutable. A section that an update omits keeps its instance, so {@code equals} on
@@ -43,7 +40,7 @@ public record ClusterView(
                 update.hasTopology() ? update.getTopology() : topology,
                 updateFleet(update),
                 updateAssignments(update),
-                update.hasRollouts() ? mapKnownPlans(update.getRollouts(), UnaryOperator.identity()) : rollouts,
+                update.hasRollouts() ? update.getRollouts() : rollouts,
                 update.hasRevocations() ? update.getRevocations() : revocations);
     }
 
@@ -65,8 +62,7 @@ public record ClusterView(
                         changed -> update.setAssignmentChange(AssignmentChanges.computeChange(assignments, changed)));
         findChange(next, ClusterView::fleet)
                 .ifPresent(changed -> update.setFleetChange(FleetChanges.computeChange(fleet, changed)));
-        findChange(next, ClusterView::rollouts)
-                .ifPresent(changed -> update.setRollouts(mapKnownPlans(changed, plan -> ByteString.EMPTY)));
+        findChange(next, ClusterView::rollouts).ifPresent(update::setRollouts);
         return update.build();
     }
 
@@ -108,17 +104,6 @@ public record ClusterView(
                     .build();
         }
         return update.hasFleet() ? update.getFleet() : fleet;
-    }
-
-    /** Gives each rollout of {@code next} that is also in this view the result of {@code mapping} on this view's plan. */
-    private MonitoredRollouts mapKnownPlans(MonitoredRollouts next, UnaryOperator<ByteString> mapping) {
-        MonitoredRollouts.Builder mapped = next.toBuilder();
-        for (MonitoredRollout.Builder rollout : mapped.getRolloutsBuilderList()) {
-            rollouts.getRolloutsList().stream()
-                    .filter(known -> known.getRolloutId() == rollout.getRolloutId())
-                    .forEach(known -> rollout.setGatePlan(mapping.apply(known.getGatePlan())));
-        }
-        return mapped.build();
     }
 
     private static <T> T share(T section, T existing) {

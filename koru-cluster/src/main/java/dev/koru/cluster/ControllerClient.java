@@ -78,11 +78,15 @@ public final class ControllerClient {
 
     /** Sends {@code request} to every replica whose connection is writable. Callers repeat what must arrive. */
     public void broadcast(ControllerRequest request) {
-        for (Replica replica : replicas.values()) {
-            if (replica.connection.isWritable()) {
-                replica.connection.send(request);
-            }
-        }
+        listWritableConnections().forEach(connection -> connection.send(request));
+    }
+
+    /** Returns the connections to replicas that can take another message. A closed one is never reused. */
+    public List<Connection<ControllerRequest>> listWritableConnections() {
+        return replicas.values().stream()
+                .map(replica -> replica.connection)
+                .filter(Connection::isWritable)
+                .toList();
     }
 
     /** Returns true if a controller leader answered a heartbeat during the last 3 s. */

@@ -2,7 +2,6 @@ package dev.koru.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
@@ -18,10 +17,9 @@ class ClusterViewTest {
             .addAllRobotNames(List.of("a", "b"))
             .addAllRobotCohortIds(List.of(0, 0))
             .build();
-    private static final MonitoredRollout ROLLOUT = MonitoredRollout.newBuilder()
-            .setRolloutId(7)
-            .setGatePlan(ByteString.copyFromUtf8("plan"))
-            .build();
+    private static final MonitoredRollout ROLLOUT =
+            MonitoredRollout.newBuilder().setRolloutId(7).build();
+
     private static final ClusterView FIRST_VIEW = createView(1, FLEET, ROLLOUT);
 
     @Test
@@ -47,21 +45,6 @@ class ClusterViewTest {
         assertThat(update.hasFleet()).isFalse();
         assertThat(update.getFleetChange().getAdditions().getRobotNamesList()).containsExactly("c");
         assertThat(update.getFleetChange().getMovedRobotIdsList()).containsExactly(1);
-    }
-
-    @Test
-    void planIsSentOncePerConnection() {
-        ClusterView next = createView(
-                1,
-                FLEET,
-                ROLLOUT.toBuilder().addRolledBackCohortIds(0).build(),
-                ROLLOUT.toBuilder().setRolloutId(8).build());
-
-        ViewUpdate update = checkRoundTrip(FIRST_VIEW, next);
-
-        assertThat(update.getRollouts().getRolloutsList())
-                .extracting(rollout -> rollout.getGatePlan().size())
-                .containsExactly(0, 4);
     }
 
     @Test

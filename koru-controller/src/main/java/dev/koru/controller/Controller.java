@@ -19,6 +19,7 @@ import dev.koru.controller.api.WebhookService;
 import dev.koru.controller.gate.FreezeDriver;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PartitionTracker;
+import dev.koru.controller.gate.RolloutAdopter;
 import dev.koru.controller.model.ModelCopies;
 import dev.koru.controller.model.ModelReplicator;
 import dev.koru.controller.model.UploadArea;
@@ -149,6 +150,7 @@ public final class Controller {
         RequestExecutor requests = new RequestExecutor(environment, replica);
 
         PartitionCaller partitions = new PartitionCaller(context, peerLoop);
+        new RolloutAdopter(replica, partitions, requests.getBulkWorker()).start();
         ModelCopies modelCopies = new ModelCopies(nodes, replica);
         return new Controller(
                 replica,

@@ -135,7 +135,6 @@ public final class Gateway {
         public NodeHeartbeat createHeartbeat() {
             return NodeHeartbeat.newBuilder()
                     .setConnectedRobotCount(services.sessions().getActiveCount())
-                    .setOmitGatePlans(true)
                     .build();
         }
     }

@@ -1,5 +1,9 @@
 package dev.koru.ingest;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.gate.count.FleetCounts;
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ControllerHeartbeat;
 import dev.koru.protocol.wire.ControllerRequest;
@@ -13,6 +17,7 @@ import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.Environment;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,6 +27,7 @@ final class FakeController {
     final ViewUpdate.Builder view = ViewUpdate.newBuilder()
             .setStamp(Stamp.newBuilder().setGeneration(1))
             .setFleet(TestFleet.createFleet());
+    FleetCounts counts = new FleetCounts();
     PartitionUpdate lastUpdate = PartitionUpdate.getDefaultInstance();
     ObservedModels observedModels = ObservedModels.getDefaultInstance();
 
@@ -46,6 +52,21 @@ final class FakeController {
     void publishView() {
         view.getStampBuilder().setIndex(view.getStamp().getIndex() + 1);
         subscribers.forEach(this::sendView);
+    }
+
+    /** Forgets the counts and closes the connections. */
+    void restart() {
+        counts = new FleetCounts();
+        subscribers.forEach(Connection::close);
+    }
+
+    private void applyCounts(ByteString encoded) {
+        try {
+            CountUpdate update = CountUpdate.parseFrom(encoded);
+            counts.applyUpdate(0, update, update.getTimeMillis());
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void sendView(Connection<ControllerResponse> connection) {
@@ -73,6 +94,7 @@ final class FakeController {
                         .build());
             } else if (request.hasPartitionUpdate()) {
                 lastUpdate = request.getPartitionUpdate();
+                applyCounts(lastUpdate.getCounts());
                 observedModels = lastUpdate.hasObservedModels() ? lastUpdate.getObservedModels() : observedModels;
             }
         }

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.HistoryQuery;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ObservedModels;
-import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.StoredReport;
@@ -64,46 +64,36 @@ class IngestNodeTest {
     }
 
     @Test
-    void publishesScoresWithTheAcknowledgement() {
-        cluster.controller.view.getRolloutsBuilder().addRollouts(TestFleet.createRollout(TestFleet.ROLLOUT_ID));
-        cluster.controller.publishView();
+    void publishesCountsWithTheAcknowledgement() {
         IntStream.range(0, TestFleet.ROBOT_COUNT)
                 .forEach(robotId -> sendSummary(TestFleet.createSummaryFrame(robotId, 1, 0)));
         cluster.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(TestFleet.countScoredEvents(cluster.controller.lastUpdate.getRollouts(0)))
-                .isZero();
+        assertThat(TestFleet.countEvents(cluster.controller.counts)).isZero();
 
         IngestResponse response = sendSummary(
                 TestFleet.createSummaryFrame(TestFleet.findCanaryRobot(), 2, 1).setWaitMillis(30));
         cluster.simulation.runFor(Duration.ofMillis(25));
 
         assertThat(response.getGateReachable()).isTrue();
-        assertThat(TestFleet.countScoredEvents(cluster.controller.lastUpdate.getRollouts(0)))
-                .isPositive();
+        assertThat(TestFleet.countEvents(cluster.controller.counts)).isPositive();
         assertThat(cluster.controller.lastUpdate.getDataAgeMillis()).isBetween(30, 100);
         assertThat(cluster.registry.timer("koru.ingest.summary.freshness").max(TimeUnit.MILLISECONDS))
                 .isBetween(30.0, 100.0);
     }
 
     @Test
-    void monitorsRolloutsThatAppearInOneView() {
-        cluster.controller
-                .view
-                .getRolloutsBuilder()
-                .addRollouts(TestFleet.createRollout(1))
-                .addRollouts(TestFleet.createRollout(2));
-        cluster.controller.publishView();
+    void sendsAllCountsToARestartedControllerAndThenOnlyChanges() throws IOException {
+        sendSummary(TestFleet.createSummaryFrame(0, 1, 2));
+        sendSummary(TestFleet.createSummaryFrame(50, 1, 3));
         cluster.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(cluster.controller.lastUpdate.getRolloutsList())
-                .extracting(PartitionUpdate.Scores::getRolloutId)
-                .containsExactly(1L, 2L);
 
-        cluster.controller.view.getRolloutsBuilder().removeRollouts(0);
-        cluster.controller.publishView();
+        cluster.controller.restart();
         cluster.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(cluster.controller.lastUpdate.getRolloutsList())
-                .extracting(PartitionUpdate.Scores::getRolloutId)
-                .containsExactly(2L);
+
+        assertThat(TestFleet.countEvents(cluster.controller.counts)).isEqualTo(5);
+        assertThat(CountUpdate.parseFrom(cluster.controller.lastUpdate.getCounts())
+                        .getCohortsList())
+                .isEmpty();
     }
 
     @Test

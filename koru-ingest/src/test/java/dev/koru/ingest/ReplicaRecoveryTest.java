@@ -192,7 +192,7 @@ class ReplicaRecoveryTest {
     @Test
     void recoversFromOneSurvivor() throws IOException {
         cluster.waitForFullReplication();
-        long publishedIndex = cluster.controller.lastUpdate.getLogIndex();
+
         destroyNode("a");
         destroyNode("b");
         cluster.getMachine("c").kill();
@@ -205,7 +205,10 @@ class ReplicaRecoveryTest {
         destroyNode("c");
 
         cluster.verifyStoredReports(reportCount);
-        assertThat(cluster.controller.lastUpdate.getLogIndex()).isGreaterThan(publishedIndex);
+        cluster.sendRequest(IngestRequest.newBuilder()
+                .setSummaryBatch(TestFleet.createSummaryBatch(1, TestFleet.createSummaryFrame(0, 1, 1))));
+        cluster.simulation.runFor(Duration.ofMillis(50));
+        assertThat(TestFleet.countEvents(cluster.controller.counts)).isEqualTo(1);
     }
 
     @Test

@@ -1,13 +1,9 @@
 package dev.koru.ingest;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.history.HistoryRow;
-import dev.koru.gate.plan.CohortProfile;
-import dev.koru.gate.plan.GatePlan;
-import dev.koru.gate.plan.GatePlanner;
-import dev.koru.gate.plan.StageSpec;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
@@ -18,12 +14,10 @@ import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.FleetTable;
-import dev.koru.protocol.wire.MonitoredRollout;
-import dev.koru.protocol.wire.PartitionUpdate;
+import dev.koru.protocol.wire.MetricDefinition;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -34,7 +28,7 @@ public final class TestFleet {
     public static final int COHORT_COUNT = 20;
     public static final int COHORT_SIZE = 5;
     public static final long BOOT_ID = -7;
-    public static final long ROLLOUT_ID = 99;
+    public static final int CANARY_COHORT_ID = 7;
     public static final String KNOWN_GOOD_DIGEST = "a".repeat(64);
     public static final String CANDIDATE_DIGEST = "b".repeat(64);
     public static final long KNOWN_GOOD_ID = ModelDigests.toModelId(KNOWN_GOOD_DIGEST);
@@ -43,14 +37,15 @@ public final class TestFleet {
             .mapToObj(id -> new HistoryRow(id, 0, 400_000, 100, 100, 100, 100, 0, 20))
             .toList());
 
-    private static final GatePlan PLAN = GatePlanner.createPlan(
-            IntStream.range(0, COHORT_COUNT)
-                    .mapToObj(id -> new CohortProfile(id, id / 2, "r" + id % 2, "pick", COHORT_SIZE, true, true))
-                    .toList(),
-            HISTORY,
-            StageSpec.DEFAULTS,
-            false,
-            1);
+    public static final MetricDefinition COLLISION = MetricDefinition.newBuilder()
+            .setId(BuiltInMetrics.FIRST_CUSTOM_ID)
+            .setName("collision_count")
+            .build();
+    public static final MetricDefinition CYCLE_TIME = MetricDefinition.newBuilder()
+            .setId(BuiltInMetrics.FIRST_CUSTOM_ID + 1)
+            .setName("cycle_time")
+            .setKind(MetricDefinition.Kind.KIND_VALUES)
+            .build();
 
     private TestFleet() {}
 
@@ -68,24 +63,12 @@ public final class TestFleet {
         return fleet.build();
     }
 
-    public static MonitoredRollout createRollout(long rolloutId) {
-        return MonitoredRollout.newBuilder()
-                .setRolloutId(rolloutId)
-                .setCandidateModelId(CANDIDATE_ID)
-                .setGatePlan(ByteString.copyFrom(PLAN.toBytes()))
-                .build();
-    }
-
     public static boolean isCanaryCohort(int cohortId) {
-        return PLAN.getCanaryCohortIds(0).contains(cohortId);
+        return cohortId == CANARY_COHORT_ID;
     }
 
     public static int findCanaryRobot() {
-        return IntStream.range(0, COHORT_COUNT)
-                        .filter(TestFleet::isCanaryCohort)
-                        .findFirst()
-                        .orElseThrow()
-                * COHORT_SIZE;
+        return CANARY_COHORT_ID * COHORT_SIZE;
     }
 
     public static long getModelId(int cohortId) {
@@ -161,14 +144,12 @@ public final class TestFleet {
         return Batch.newBuilder().setGeneration(1).setBody(batch.finishBatch());
     }
 
-    /** Returns the number of scored events, summed over all of the gate's tests. */
-    public static long countScoredEvents(PartitionUpdate.Scores scores) {
-        try {
-            return dev.koru.gate.proto.Scores.parseFrom(scores.getScores()).getPooledScoresList().stream()
-                    .mapToLong(score -> score.getCounts().getEventCount())
-                    .sum();
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** Returns the number of raw events of all cohorts and metrics. */
+    public static long countEvents(FleetCounts counts) {
+        return IntStream.range(0, COHORT_COUNT)
+                .mapToObj(counts::getCohort)
+                .flatMapToLong(
+                        cohort -> IntStream.rangeClosed(0, COLLISION.getId()).mapToLong(cohort::getRawCount))
+                .sum();
     }
 }

@@ -2,7 +2,6 @@ package dev.koru.api.endpoint;
 
 import static dev.koru.api.access.Role.VIEWER;
 import static dev.koru.api.endpoint.Endpoint.Kind.READ;
-import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
 
 import dev.koru.api.robot.LiveRobotPage;
 import dev.koru.api.robot.LiveRobotQuery;
@@ -18,21 +17,16 @@ public final class RobotEndpoints {
     public static final Endpoint<RobotCountsQuery, ItemList<RobotCounts>> COUNT_ROBOTS = Endpoint.ofList(
             READ, "/fleet/live", VIEWER, RobotCountsQuery.class, RobotCounts.class, "Count robots by state and model");
     public static final Endpoint<LiveRobotQuery, LiveRobotPage> LIST_LIVE_ROBOTS = Endpoint.of(
-            SLOW_READ,
+            READ,
             "/fleet/live/robots",
             VIEWER,
             LiveRobotQuery.class,
             LiveRobotPage.class,
             "Get a page of robot states");
     public static final Endpoint<TimelineQuery, RobotTimeline> GET_TIMELINE = Endpoint.of(
-            SLOW_READ,
-            "/fleet/timeline",
-            VIEWER,
-            TimelineQuery.class,
-            RobotTimeline.class,
-            "Get a robot's model changes");
+            READ, "/fleet/timeline", VIEWER, TimelineQuery.class, RobotTimeline.class, "Get a robot's model changes");
     public static final Endpoint<WorstRobotQuery, ItemList<WorstRobot>> LIST_WORST_ROBOTS = Endpoint.ofList(
-            SLOW_READ,
+            READ,
             "/rollouts/{name}/robots",
             VIEWER,
             WorstRobotQuery.class,

@@ -1,36 +1,78 @@
 package dev.koru.api.rollout;
 
+import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The comparison of canaries with controls for one metric in one scope.
  *
  * @param metric a reported metric such as {@code takeover}, or a derived one such as {@code silence}
- * @param scopeName the hardware revision, task or cohort; empty for the fleet
- * @param rateRatio canary rate over control rate, adjusted for their baselines
- * @param rateRatioLower lower end of the always-valid interval
- * @param rateRatioUpper upper end of the always-valid interval; absent while unbounded
+ * @param scopeName the hardware revision, task, site or cohort; empty for the fleet
+ * @param rule the rule that raised an alarm, such as {@code look} or {@code probe}; absent if none did
+ * @param canaryEventCount counted events; a burst from one robot counts once
+ * @param canaryRawEventCount events as the robots reported them
+ * @param canaryValue completions per working hour, the mean value, or the share beyond the limit; absent for incidents
+ * @param rateRatio canary over control, each relative to its baseline; without controls, canary over baseline
+ * @param rateRatioLower lower end of a descriptive 99% interval, which no decision uses
+ * @param rateRatioUpper upper end of that interval; absent while unbounded
  * @param rollbackEvidence evidence of harm, scaled so that the gate rolls back at 1
  * @param advanceEvidence evidence of no harm, scaled so that the test passes at 1; absent if there is no such test
+ * @param rateRatioLimit the ratio that the test of no harm must exclude
+ * @param onsetAt the estimated start of the harm
+ * @param worstSites at most 5, worst first
+ * @param worstCohorts at most 5, worst first
+ * @param series canary against control over time, oldest first
  */
 public record Evidence(
         String metric,
         Scope scope,
         String scopeName,
+        @Nullable String rule,
         long canaryEventCount,
+        @Nullable Long canaryRawEventCount,
         double canaryExposureSeconds,
+        @Nullable Double canaryValue,
         long controlEventCount,
+        @Nullable Long controlRawEventCount,
         double controlExposureSeconds,
+        @Nullable Double controlValue,
         @Nullable Double rateRatio,
         @Nullable Double rateRatioLower,
         @Nullable Double rateRatioUpper,
         double rollbackEvidence,
-        @Nullable Double advanceEvidence) {
+        @Nullable Double advanceEvidence,
+        @Nullable Double rateRatioLimit,
+        @Nullable Instant onsetAt,
+        @Nullable Double rateRatioSinceOnset,
+        List<Contribution> worstSites,
+        List<Contribution> worstCohorts,
+        List<Point> series,
+        List<String> notes) {
+
     /** The kind of cohort set that a test covers. */
     public enum Scope {
         FLEET,
         HARDWARE_REVISION,
         TASK,
-        COHORT
+        COHORT,
+        SITE
     }
+
+    /**
+     * The events on the candidate in one site or cohort since the onset.
+     *
+     * @param cohortId absent for a site
+     */
+    public record Contribution(
+            String name, @Nullable Integer cohortId, long eventCount, double expectedCount, double rateRatio) {}
+
+    /** One interval of a chart. A ratio is observed over baseline, and is absent if no robot of the arm worked. */
+    public record Point(
+            Instant startAt,
+            Instant endAt,
+            @Nullable Double canaryRatio,
+            @Nullable Double controlRatio,
+            long canaryEventCount,
+            long controlEventCount) {}
 }

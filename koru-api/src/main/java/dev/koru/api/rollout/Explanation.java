@@ -1,5 +1,6 @@
 package dev.koru.api.rollout;
 
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,15 @@ public record Explanation(
         Verdict verdict,
         List<String> reasons,
         @Nullable Long dataAgeMillis,
-        List<Evidence> evidence) {
+        List<Evidence> evidence,
+        List<Probe> probes) {
+
+    /**
+     * An open probe: a temporary revert of random cohorts that confirms or clears a suspicion.
+     *
+     * @param oldModelCohortCount how many of the cohorts run the old model now
+     */
+    public record Probe(Instant startedAt, int cohortCount, int oldModelCohortCount, Evidence evidence) {}
     /** What the gate recommends. */
     public enum Verdict {
         ADVANCE,

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The assignment of cohorts to stages, and what the gate expects to detect.
  *
- * @param unwatchedCohorts target cohorts that the gate cannot compare with controls
- * @param estimatedFalseRollbackRate probability that a good model is rolled back; absent without enough history
+ * @param unwatchedCohorts cohorts that a plan of feature level 1 left out; otherwise empty
+ * @param testsLeftToWatch tests that have too few events for any stage to certify
+ * @param estimatedFalseRollbackRate the probability of rolling back a good model that the randomization tests share
  * @param notes calibration results and limitations, in operators' terms
  */
 public record RolloutPlan(
@@ -18,13 +19,14 @@ public record RolloutPlan(
         int targetRobotCount,
         List<PlannedStage> stages,
         List<UnwatchedCohort> unwatchedCohorts,
+        List<PlannedTest> testsLeftToWatch,
         @Nullable Double estimatedFalseRollbackRate,
         List<String> notes) {
     /**
      * One stage of a plan.
      *
      * @param stage counted from 1
-     * @param addedCohortIds cohorts that receive the candidate when the stage begins
+     * @param addedCohortIds cohorts that receive the candidate when the stage begins; empty if they are drawn only then
      * @param cohortCount canary cohorts, including those of earlier stages
      * @param detectableRateRatio smallest fleet-wide takeover rate ratio that the stage is expected to detect
      */
@@ -36,7 +38,19 @@ public record RolloutPlan(
             int siteCount,
             @Nullable Double expectedDurationSeconds,
             @Nullable Double detectableRateRatio,
-            List<Detection> detections) {}
+            List<Detection> detections,
+            List<PlannedTest> limits) {}
+
+    /**
+     * One metric in one scope.
+     *
+     * @param rateRatioLimit the stage passes once the ratio is shown to be better than this; absent if no stage certifies it
+     */
+    public record PlannedTest(
+            String metric,
+            Evidence.Scope scope,
+            String scopeName,
+            @Nullable Double rateRatioLimit) {}
 
     /**
      * The expected time to detect a takeover rate multiplied by {@code rateRatio} in a typical scope of one kind.

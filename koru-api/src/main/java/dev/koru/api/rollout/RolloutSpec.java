@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.koru.api.Metric;
 import dev.koru.api.Validation;
 import dev.koru.api.fleet.Selector;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param model name or digest of a registered model
  * @param selector target cohorts; all of them by default
  * @param stages {@link StageSpec#DEFAULT_STAGES} if empty
- * @param metrics gated metrics; all of them if empty
+ * @param metrics names of the gated metrics; all of them if empty
  * @param seed seed of the canary selection; random if absent
  * @param shadow whether the gate only records its verdicts, leaving advances and rollbacks to the operator
- * @param allowUnwatched whether cohorts with no controls or no history may become canaries
+ * @param allowUnwatched has no effect, because the gate watches every cohort
  * @param warmUpSeconds time after a switch in which the model is expected to perform worse; the gate does not count it
  * @param probes whether the gate may return cohorts to the old model to test a suspicion; true if absent
  * @param watchSeconds time for which the gate monitors the model after its promotion; 7 days if absent
@@ -34,7 +33,7 @@ public record RolloutSpec(
         String model,
         @JsonSetter(nulls = Nulls.SET) Selector selector,
         List<StageSpec> stages,
-        List<Metric> metrics,
+        List<String> metrics,
         @Nullable Long seed,
         boolean shadow,
         boolean allowUnwatched,
@@ -68,7 +67,10 @@ public record RolloutSpec(
         Validation.requireName("model", model);
         selector = requireNonNullElse(selector, Selector.ALL);
         stages = stages.isEmpty() ? StageSpec.DEFAULT_STAGES : List.copyOf(stages);
-        metrics = List.copyOf(metrics.isEmpty() ? EnumSet.allOf(Metric.class) : EnumSet.copyOf(metrics));
+        metrics = metrics.stream()
+                .map(metric -> metric.toLowerCase(Locale.ROOT))
+                .distinct()
+                .toList();
         probes = requireNonNullElse(probes, true);
         watchSeconds = requireNonNullElse(watchSeconds, DEFAULT_WATCH_SECONDS);
         maxSwitches = requireNonNullElse(maxSwitches, DEFAULT_MAX_SWITCHES);
@@ -86,7 +88,7 @@ public record RolloutSpec(
             String model,
             Selector selector,
             List<StageSpec> stages,
-            List<Metric> metrics,
+            List<String> metrics,
             @Nullable Long seed,
             boolean shadow,
             boolean allowUnwatched,

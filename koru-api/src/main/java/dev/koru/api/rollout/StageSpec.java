@@ -29,7 +29,7 @@ public record StageSpec(
     private static final long MAX_RATE_RATIO = 100;
 
     public static final List<StageSpec> DEFAULT_STAGES =
-            List.of(of(1, false, null), of(10, false, null), of(100, true, null), of(100, false, null));
+            List.of(of(1, false, null), of(10, false, null), of(50, false, null), of(100, false, null));
 
     public StageSpec {
         Validation.require(percent > 0 && percent <= 100, "percent must be above 0 and at most 100, but is " + percent);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.api.ApiException;
-import dev.koru.api.Metric;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.json.Json;
 import dev.koru.api.json.Yaml;
@@ -27,7 +26,7 @@ class RolloutSpecTest {
         RolloutSpec spec = readSpec(MINIMAL);
         assertThat(spec.model()).isEqualTo("1.10");
         assertThat(spec.stages()).isEqualTo(StageSpec.DEFAULT_STAGES);
-        assertThat(spec.metrics()).containsExactly(Metric.values());
+        assertThat(spec.metrics()).isEmpty();
         assertThat(spec.selector()).isEqualTo(Selector.ALL);
     }
 
@@ -61,7 +60,6 @@ class RolloutSpecTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            metrics: [takeovers]                  | metrics[0]: expected one of takeover, stuck, safety_stop, pick_failure
             stagse: []                            | stagse: unknown field; expected one of
             stages: 5                             | stages: expected a list
             stages: [{percent: 10%}]              | stages[0].percent: expected a number, but found '10%'

@@ -23,7 +23,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "report",
         description = "Query and export robot reports, and post incidents.",
-        subcommands = {ReportCommand.Totals.class, ReportCommand.Query.class, ExportCommand.class})
+        subcommands = {
+            ReportCommand.Totals.class,
+            ReportCommand.Query.class,
+            ExportCommand.class,
+            PostIncidentsCommand.class
+        })
 public final class ReportCommand {
     private static <T> TextTable<T> addEventColumns(TextTable<T> table, Function<T, EventCounts> events) {
         return table.addColumn("TAKEOVERS", item -> events.apply(item).takeovers())

@@ -28,7 +28,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "robot",
         description = "Show what robots run, and why one is stuck.",
-        subcommands = {RobotCommand.Summary.class, RobotCommand.ListRobots.class, RobotCommand.Timeline.class})
+        subcommands = {
+            RobotCommand.Summary.class,
+            RobotCommand.ListRobots.class,
+            RobotCommand.Timeline.class,
+            RobotCommand.Worst.class
+        })
 public final class RobotCommand {
     private static String formatRobots(List<LiveRobot> robots) {
         return new TextTable<LiveRobot>()

@@ -9,6 +9,7 @@ import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,14 +17,13 @@ import picocli.CommandLine.Option;
 @Command(name = "explain", description = "Explain the gate's verdict with the counts behind it.")
 final class ExplainCommand extends RolloutTargetCommand {
     /** Class and cohort tests with less evidence than this share of the rollback threshold need {@code --all}. */
-    private static final double NOTABLE_EVIDENCE = 0.01;
+    private static final double NOTABLE_EVIDENCE = 0.5;
 
     private static final String LEGEND = """
 
-            CANARY and CONTROL are counted events in working robot-time. Controls are the cohorts at the canaries' sites
-            that run the known-good model. RATE RATIO is canary over control, adjusted for their history; its INTERVAL stays
-            valid however often it is read. The gate rolls back when HARM reaches 100%, and advances only when every
-            NO HARM has reached 100%.
+            CANARY and CONTROL are counted (and reported) events in working robot-time, or the metric's value. RATE RATIO
+            is canary over control, each relative to its baseline, with a descriptive 99% INTERVAL. The gate rolls back when
+            HARM reaches 100%. A stage with limits passes only when every NO HARM has reached 100%.
             """;
 
     @Option(names = "--all", description = "Also show the class and cohort tests that have little evidence of harm.")
@@ -36,8 +36,10 @@ final class ExplainCommand extends RolloutTargetCommand {
 
     private String formatExplanation(Explanation explanation) {
         List<Evidence> shown = explanation.evidence().stream()
-                .filter(test ->
-                        all || test.scope() == Evidence.Scope.FLEET || test.rollbackEvidence() >= NOTABLE_EVIDENCE)
+                .filter(test -> all
+                        || test.rule() != null
+                        || test.scope() == Evidence.Scope.FLEET
+                        || test.rollbackEvidence() >= NOTABLE_EVIDENCE)
                 .sorted(Comparator.comparingDouble(Evidence::rollbackEvidence).reversed())
                 .toList();
         return "Rollout " + explanation.rollout() + " is " + TextFormats.formatValue(explanation.state()) + " in stage "
@@ -47,26 +49,72 @@ final class ExplainCommand extends RolloutTargetCommand {
                         : " Data age: " + TextFormats.formatMillis(explanation.dataAgeMillis()) + ".")
                 + "\n"
                 + TextFormats.formatSection("Reasons", explanation.reasons())
+                + TextFormats.formatSection(
+                        "Open probes",
+                        RolloutText.truncateList(explanation.probes().stream()
+                                .map(ExplainCommand::formatProbe)
+                                .toList()))
+                + shown.stream()
+                        .filter(test -> test.rule() != null)
+                        .map(ExplainCommand::formatAlarm)
+                        .collect(Collectors.joining())
                 + (shown.isEmpty() ? "" : "\n" + formatEvidence(shown) + LEGEND);
     }
 
     private static String formatEvidence(List<Evidence> tests) {
         return new TextTable<Evidence>()
                 .addColumn("METRIC", Evidence::metric)
-                .addColumn("SCOPE", test -> (TextFormats.formatValue(test.scope()) + " " + test.scopeName()).strip())
+                .addColumn("SCOPE", ExplainCommand::formatScope)
                 .addColumn(
                         "CANARY",
-                        test -> test.canaryEventCount() + " in "
-                                + TextFormats.formatSeconds(test.canaryExposureSeconds()))
+                        test -> formatArm(
+                                test.canaryValue(),
+                                test.canaryEventCount(),
+                                test.canaryRawEventCount(),
+                                test.canaryExposureSeconds()))
                 .addColumn(
                         "CONTROL",
-                        test -> test.controlEventCount() + " in "
-                                + TextFormats.formatSeconds(test.controlExposureSeconds()))
+                        test -> formatArm(
+                                test.controlValue(),
+                                test.controlEventCount(),
+                                test.controlRawEventCount(),
+                                test.controlExposureSeconds()))
                 .addColumn("RATE RATIO", test -> TextFormats.formatNumber("x%.2f", test.rateRatio()))
                 .addColumn("INTERVAL", ExplainCommand::formatInterval)
                 .addColumn("HARM", test -> formatThresholdShare(test.rollbackEvidence()))
                 .addColumn("NO HARM", test -> formatThresholdShare(test.advanceEvidence()))
                 .format(tests);
+    }
+
+    private static String formatScope(Evidence test) {
+        return (TextFormats.formatValue(test.scope()) + " " + test.scopeName()).strip();
+    }
+
+    private static String formatArm(
+            @Nullable Double value, long eventCount, @Nullable Long rawEventCount, double exposureSeconds) {
+        return value != null
+                ? TextFormats.formatNumber("%.4g", value)
+                : eventCount + (rawEventCount == null ? "" : " (" + rawEventCount + ")") + " in "
+                        + TextFormats.formatSeconds(exposureSeconds);
+    }
+
+    private static String formatProbe(Explanation.Probe probe) {
+        return probe.evidence().metric() + " in " + formatScope(probe.evidence()) + ", since "
+                + TextFormats.formatValue(probe.startedAt()) + ": " + probe.oldModelCohortCount() + " of "
+                + probe.cohortCount() + " cohorts on the old model";
+    }
+
+    private static String formatAlarm(Evidence test) {
+        return TextFormats.formatSection("Worst sites for " + test.metric(), formatContributions(test.worstSites()))
+                + TextFormats.formatSection(
+                        "Worst cohorts for " + test.metric(), formatContributions(test.worstCohorts()));
+    }
+
+    private static List<String> formatContributions(List<Evidence.Contribution> contributions) {
+        return contributions.stream()
+                .map(item -> item.name() + ": " + item.eventCount() + " events, "
+                        + TextFormats.formatNumber("%.1f expected", item.expectedCount()))
+                .toList();
     }
 
     private static String formatInterval(Evidence test) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -52,6 +53,21 @@ final class PlanCommand extends ApiCommand {
                 : "\nExpected time to detect a regression:\n" + table.format(List.copyOf(delaysByEffect.entrySet()));
     }
 
+    private static String formatLimits(RolloutPlan plan) {
+        return plan.stages().stream()
+                .map(stage -> TextFormats.formatSection(
+                        "Stage " + stage.stage() + " certifies ratios better than",
+                        RolloutText.truncateList(stage.limits().stream()
+                                .map(test ->
+                                        formatTest(test) + TextFormats.formatNumber(": x%.2f", test.rateRatioLimit()))
+                                .toList())))
+                .collect(Collectors.joining());
+    }
+
+    private static String formatTest(RolloutPlan.PlannedTest test) {
+        return (test.metric() + ", " + TextFormats.formatValue(test.scope()) + " " + test.scopeName()).strip();
+    }
+
     private static String formatPlan(RolloutPlan plan) {
         String stages = new TextTable<RolloutPlan.PlannedStage>()
                 .addColumn("STAGE", RolloutPlan.PlannedStage::stage)
@@ -63,19 +79,16 @@ final class PlanCommand extends ApiCommand {
                         "DETECTABLE TAKEOVER RATIO",
                         stage -> TextFormats.formatNumber("x%.2f", stage.detectableRateRatio()))
                 .format(plan.stages());
-        Double falseRollbackRate = plan.estimatedFalseRollbackRate();
+        Double budget = plan.estimatedFalseRollbackRate();
         return "Rollout " + plan.name() + ": model " + TextFormats.formatDigest(plan.modelDigest()) + " to "
                 + plan.targetRobotCount() + " robots in " + plan.targetCohortCount() + " cohorts (seed " + plan.seed()
                 + ")\n\n"
-                + stages + formatDetections(plan) + "\nEstimated false rollback rate: "
-                + (falseRollbackRate == null
-                        ? "unknown (see the notes)"
-                        : TextFormats.formatNumber("%.2f%%", 100 * falseRollbackRate))
-                + "\n"
+                + stages + formatDetections(plan) + formatLimits(plan) + "\nFalse rollback budget: "
+                + TextFormats.formatNumber("%.2f%%", budget == null ? null : 100 * budget) + "\n"
                 + TextFormats.formatSection(
-                        "Cohorts that the gate cannot watch",
-                        RolloutText.truncateList(plan.unwatchedCohorts().stream()
-                                .map(cohort -> cohort.cohort() + ": " + cohort.reason())
+                        "Too rare to certify, and left to the watch",
+                        RolloutText.truncateList(plan.testsLeftToWatch().stream()
+                                .map(PlanCommand::formatTest)
                                 .toList()))
                 + TextFormats.formatSection("Notes", plan.notes());
     }

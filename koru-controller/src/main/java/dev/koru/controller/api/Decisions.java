@@ -3,11 +3,11 @@ package dev.koru.controller.api;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.DecisionQuery;
+import dev.koru.controller.gate.EvidenceDescriber;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.controller.state.EvidenceRecords;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.Stamp;
 import java.time.Instant;
@@ -56,8 +56,6 @@ final class Decisions {
                 rollout.getModel().getDigest(),
                 decision.getCohortIdsList(),
                 decision.getReason(),
-                decision.getEvidenceList().stream()
-                        .map(EvidenceRecords::toEvidence)
-                        .toList());
+                new EvidenceDescriber(state.getInventory().getTable()).describeDecision(decision));
     }
 }

@@ -44,7 +44,7 @@ public final class RequestExecutor {
     }
 
     /** Returns the thread for work that can take seconds, which must not delay status queries. */
-    Executor getBulkWorker() {
+    public Executor getBulkWorker() {
         return bulkWorker;
     }
 

@@ -4,33 +4,33 @@ import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.ApprovalRequest;
-import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.PauseRequest;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.gate.FreezeDriver;
 import dev.koru.controller.gate.FreezeWindows;
+import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.Command;
-import dev.koru.controller.proto.EvidenceRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StepRollout;
-import dev.koru.controller.state.EvidenceRecords;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredJson;
-import dev.koru.protocol.wire.GateStep;
-import java.util.List;
-import java.util.Optional;
+import dev.koru.protocol.wire.FleetTable;
 import java.util.concurrent.CompletableFuture;
 
 /** An operator's decisions on an active rollout. */
 final class RolloutCommands {
     private final RequestExecutor requests;
     private final RolloutQueries queries;
+    private final GateRunner gateRunner;
 
-    RolloutCommands(RequestExecutor requests, RolloutQueries queries) {
+    RolloutCommands(RequestExecutor requests, RolloutQueries queries, GateRunner gateRunner) {
         this.requests = requests;
         this.queries = queries;
+        this.gateRunner = gateRunner;
     }
 
     CompletableFuture<RolloutStatus> pauseRollout(MutationContext context, String rollout, PauseRequest request) {
@@ -66,59 +66,43 @@ final class RolloutCommands {
                 requests.prepareAndSave(
                         command,
                         state -> queries.readRollouts()
-                                .thenApply(
-                                        describer -> command.addAllEvidence(checkAdvance(describer, rollout, request))
-                                                .setStepRollout(createAdvance(describer, rollout, request)))));
+                                .thenCompose(describer -> prepareAdvance(describer, rollout, request))
+                                .thenApply(command::setStepRollout)));
     }
 
-    /** Returns the fleet-wide evidence that the operator's advance is saved with. */
-    private static List<EvidenceRecord> checkAdvance(
+    private CompletableFuture<StepRollout.Builder> prepareAdvance(
             RolloutDescriber describer, String nameOrId, AdvanceRequest request) {
         RolloutRecord rollout = Rollouts.getRollout(describer.state(), nameOrId);
         // The state machine checks the revision again, so the verdict below belongs to the stage that the advance ends.
         Rollouts.checkAdvance(rollout, request.expectedRevision());
         Explanation explanation = describer.explainRollout(nameOrId);
-        Optional<String> freeze = FreezeWindows.findFreeze(
-                StoredJson.parseSpec(rollout),
-                describer.state().getInventory().getTable(),
-                Rollouts.getNextCohorts(rollout),
-                describer.time());
-        if (freeze.isPresent() && !request.ignoreFreeze()) {
-            throw ApiException.conflict(
-                    "the stage is held, so an advance needs --override and --ignore-freeze. " + freeze.get());
-        }
         if (!request.override() && explanation.verdict() != Explanation.Verdict.ADVANCE) {
             throw ApiException.conflict("the stage is held, so an advance needs an override with a reason. "
                     + String.join(" ", explanation.reasons()));
         }
-        return explanation.evidence().stream()
-                .filter(evidence -> evidence.scope() == Evidence.Scope.FLEET)
-                .map(EvidenceRecords::toRecord)
-                .toList();
+        return requests.startOnReplica(() -> gateRunner.prepareAdvance(rollout))
+                .thenApply(advance -> applyFreezeWindows(describer, rollout, request, advance)
+                        .setExpectedRevision(request.expectedRevision()));
     }
 
-    private static StepRollout.Builder createAdvance(
-            RolloutDescriber describer, String nameOrId, AdvanceRequest request) {
-        RolloutRecord rollout = Rollouts.getRollout(describer.state(), nameOrId);
-        StepRollout.Builder advance = StepRollout.newBuilder()
-                .setRolloutId(rollout.getId())
-                .setExpectedRevision(request.expectedRevision())
-                .setStep(createStep(rollout));
+    private static StepRollout.Builder applyFreezeWindows(
+            RolloutDescriber describer, RolloutRecord rollout, AdvanceRequest request, StepRollout.Builder advance) {
+        RolloutSpec spec = StoredJson.parseSpec(rollout);
+        FleetTable table = describer.state().getInventory().getTable();
         if (request.ignoreFreeze()) {
-            advance.addAllUnfrozenSiteIds(FreezeDriver.listFrozenSites(
-                    StoredJson.parseSpec(rollout).freezeWindows(),
-                    describer.state().getInventory().getTable(),
-                    describer.time()));
+            return advance.addAllUnfrozenSiteIds(
+                    FreezeDriver.listFrozenSites(spec.freezeWindows(), table, describer.time()));
         }
+        FreezeWindows.findFreeze(
+                        spec,
+                        table,
+                        Cohorts.toSet(advance.getStep().getAdvance().getAddedCohortIdsList()),
+                        describer.time())
+                .ifPresent(freeze -> {
+                    throw ApiException.conflict(
+                            "the stage is held, so an advance needs --override and --ignore-freeze. " + freeze);
+                });
         return advance;
-    }
-
-    private static GateStep.Builder createStep(RolloutRecord rollout) {
-        GateStep.Builder step = GateStep.newBuilder().setExpectedStepCount(rollout.getGateStepCount());
-        int nextIndex = rollout.getStageIndex() + 1;
-        return nextIndex == rollout.getStagesCount()
-                ? step.setPromote(true)
-                : step.setAdvance(GateStep.Advance.newBuilder().setStageIndex(nextIndex));
     }
 
     private static ChangeRollout.Builder beginChange(String rollout, PauseRequest request) {

@@ -21,7 +21,7 @@ import java.util.Map;
 /**
  * Builds the API's descriptions of rollouts from one consistent observation.
  *
- * @param explanations the verdict of each rollout that is active in {@code state}, by rollout id
+ * @param explanations the verdict of each rollout that is active or watched in {@code state}, by rollout id
  */
 record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanations, Instant time) {
     RolloutStatus describeStatus(String nameOrId) {
@@ -54,7 +54,7 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
                 rolledBack.cardinality(),
                 Rollouts.isAwaitingApproval(rollout),
                 StageTimeouts.isOverdue(rollout, spec, time),
-                explanation == null ? List.of() : explanation.reasons(),
+                explanation == null || !Rollouts.isActive(rollout) ? List.of() : explanation.reasons(),
                 explanation == null ? null : explanation.dataAgeMillis(),
                 Instant.ofEpochMilli(rollout.getStartEpochMillis()),
                 Instant.ofEpochMilli(rollout.getStageStartEpochMillis()),
@@ -87,6 +87,7 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
                 promoted ? Explanation.Verdict.ADVANCE : Explanation.Verdict.ROLL_BACK,
                 List.of(reason),
                 null,
-                last.evidence());
+                last.evidence(),
+                List.of());
     }
 }

@@ -12,10 +12,12 @@ import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredJson;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The read-only rollout operations. */
 final class RolloutQueries {
@@ -63,7 +65,9 @@ final class RolloutQueries {
     }
 
     CompletableFuture<Explanation> explainRollout(String rollout) {
-        return readRollouts().thenApply(describer -> describer.explainRollout(rollout));
+        return readRollouts(record -> record.getName().equals(rollout)
+                        || Rollouts.formatId(record).equals(rollout))
+                .thenApply(describer -> describer.explainRollout(rollout));
     }
 
     CompletableFuture<List<Decision>> listDecisions(DecisionQuery query) {
@@ -72,17 +76,23 @@ final class RolloutQueries {
 
     /** Needs no second confirmation, whose failure would report a saved mutation as refused. */
     CompletableFuture<RolloutStatus> describeResult(String rollout, CompletableFuture<ControllerState> mutation) {
-        return mutation.thenCompose(saved -> requests.callOnReplica(this::observeRollouts))
+        return mutation.thenCompose(saved -> requests.callOnReplica(() -> observeRollouts(record -> false)))
                 .thenApply(describer -> describer.describeStatus(rollout));
     }
 
     CompletableFuture<RolloutDescriber> readRollouts() {
-        return requests.startOnReplica(
-                () -> requests.getReplica().confirmState().thenApply(confirmed -> observeRollouts()));
+        return readRollouts(record -> false);
     }
 
-    private RolloutDescriber observeRollouts() {
+    private CompletableFuture<RolloutDescriber> readRollouts(Predicate<RolloutRecord> needsEvidence) {
+        return requests.startOnReplica(
+                () -> requests.getReplica().confirmState().thenApply(confirmed -> observeRollouts(needsEvidence)));
+    }
+
+    private RolloutDescriber observeRollouts(Predicate<RolloutRecord> needsEvidence) {
         return new RolloutDescriber(
-                requests.getReplica().publishState(), gateRunner.explainRollouts(), requests.getWallTime());
+                requests.getReplica().publishState(),
+                gateRunner.explainRollouts(needsEvidence),
+                requests.getWallTime());
     }
 }

@@ -31,8 +31,8 @@ public final class RolloutService implements RolloutApi {
     public RolloutService(
             RequestExecutor requests, GateRunner gateRunner, PartitionCaller partitions, PartitionTracker tracker) {
         queries = new RolloutQueries(requests, gateRunner, partitions, tracker);
-        starter = new RolloutStarter(requests, queries, partitions);
-        commands = new RolloutCommands(requests, queries);
+        starter = new RolloutStarter(requests, queries, gateRunner, partitions);
+        commands = new RolloutCommands(requests, queries, gateRunner);
         reverts = new RevertService(requests, queries);
     }
 

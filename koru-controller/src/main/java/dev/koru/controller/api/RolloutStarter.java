@@ -8,21 +8,22 @@ import dev.koru.api.rollout.RolloutPlan;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.gate.FreezeWindows;
+import dev.koru.controller.gate.GatePlans;
+import dev.koru.controller.gate.GateRunner;
+import dev.koru.controller.gate.PlanDescriber;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StartRollout;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredJson;
-import dev.koru.gate.history.FleetHistory;
-import dev.koru.protocol.wire.HistoryQuery;
-import dev.koru.protocol.wire.IngestRequest;
-import dev.koru.protocol.wire.IngestResponse;
-import java.util.List;
+import dev.koru.gate.proto.GatePlan;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** The operations that plan and start rollouts. */
 final class RolloutStarter {
@@ -31,18 +32,21 @@ final class RolloutStarter {
 
     private final RequestExecutor requests;
     private final RolloutQueries queries;
+    private final GateRunner gateRunner;
     private final PartitionCaller partitions;
 
-    RolloutStarter(RequestExecutor requests, RolloutQueries queries, PartitionCaller partitions) {
+    RolloutStarter(
+            RequestExecutor requests, RolloutQueries queries, GateRunner gateRunner, PartitionCaller partitions) {
         this.requests = requests;
         this.queries = queries;
+        this.gateRunner = gateRunner;
         this.partitions = partitions;
     }
 
     CompletableFuture<RolloutPlan> planRollout(RolloutSpec spec) {
         return requests.readState()
                 .thenCompose(state -> createRollout(state, spec, false))
-                .thenApply(StoredJson::parsePlan);
+                .thenApply(start -> StoredJson.parsePlan(start.getRollout()));
     }
 
     CompletableFuture<RolloutStatus> startRollout(MutationContext context, RolloutSpec spec) {
@@ -87,37 +91,39 @@ final class RolloutStarter {
     }
 
     private CompletableFuture<StartRollout> prepareStart(ControllerState state, RolloutSpec spec, boolean retry) {
-        return createRollout(state, spec, retry).thenApply(rollout -> {
+        return createRollout(state, spec, retry).thenApply(start -> {
             FreezeWindows.findFreeze(
                             spec,
                             state.getInventory().getTable(),
-                            Rollouts.getCanaryCohorts(rollout),
+                            Cohorts.toSet(start.getFirstStep().getAdvance().getAddedCohortIdsList()),
                             requests.getWallTime())
                     .ifPresent(freeze -> {
                         throw ApiException.conflict("the first stage cannot start. " + freeze);
                     });
-            return StartRollout.newBuilder()
-                    .setRollout(rollout)
-                    .setRetry(retry)
-                    .setTakeOver(spec.takeOver())
-                    .build();
+            return start.setRetry(retry).setTakeOver(spec.takeOver()).build();
         });
     }
 
-    private CompletableFuture<RolloutRecord> createRollout(ControllerState state, RolloutSpec spec, boolean retry) {
+    private CompletableFuture<StartRollout.Builder> createRollout(
+            ControllerState state, RolloutSpec spec, boolean retry) {
         RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
         long seed = spec.seed() == null ? requests.generateNumber(MAX_GENERATED_SEED) : spec.seed();
-        return partitions
-                .sendToAll(state, IngestRequest.newBuilder().setHistoryQuery(HistoryQuery.getDefaultInstance()))
-                .thenApplyAsync(
-                        responses -> planner.createRollout(
-                                mergeHistories(responses), requests.generateNumber(Long.MAX_VALUE), seed),
-                        requests.getBulkWorker());
+        Executor worker = requests.getBulkWorker();
+        return GatePlans.fetchHistory(partitions, state, worker)
+                .thenComposeAsync(
+                        history -> {
+                            GatePlan plan = planner.createPlan(history, seed);
+                            RolloutRecord rollout =
+                                    planner.createRollout(plan, requests.generateNumber(Long.MAX_VALUE));
+                            return requests.callOnReplica(() -> gateRunner.prepareStart(state, rollout))
+                                    .thenApplyAsync(start -> addDescription(start, plan), worker);
+                        },
+                        worker);
     }
 
-    private static FleetHistory mergeHistories(List<IngestResponse> responses) {
-        return FleetHistory.merge(responses.stream()
-                .map(response -> FleetHistory.fromBytes(response.getHistory().toByteArray()))
-                .toList());
+    private static StartRollout.Builder addDescription(StartRollout.Builder start, GatePlan plan) {
+        RolloutPlan description = PlanDescriber.describePlan(
+                start.getRollout(), plan, start.getFirstStep().getAdvance().getAddedCohortIdsList());
+        return start.setRollout(start.getRollout().toBuilder().setPlanJson(StoredJson.formatDocument(description)));
     }
 }

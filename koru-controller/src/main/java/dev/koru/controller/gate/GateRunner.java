@@ -1,115 +1,119 @@
 package dev.koru.controller.gate;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.api.ApiException;
 import dev.koru.api.rollout.Explanation;
-import dev.koru.api.rollout.RolloutState;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.proto.StartRollout;
+import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Rollouts;
+import dev.koru.gate.count.FleetCounts;
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.Environment;
-import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a gate for each active rollout. Followers score too, so a new leader already has the evidence. Call it on the
- * replica's event loop, which runs neither planning nor API queries.
+ * Keeps a gate for each active or watched rollout. Followers run the tests too, so a new leader already has the evidence.
+ * Call it on the replica's event loop, which runs no planning.
  */
 public final class GateRunner {
-    /** Advances and notices are considered at this period. Rollbacks are proposed as the scores arrive. */
-    private static final Duration REVIEW_PERIOD = Duration.ofMillis(250);
+    private static final Logger LOG = LoggerFactory.getLogger(GateRunner.class);
 
-    private final Environment environment;
-    private final Replica replica;
-    private final PartitionTracker partitions;
+    /** The gates also run whenever counts arrive. */
+    private static final Duration REVIEW_PERIOD = Duration.ofMillis(50);
+
+    private final GateInputs inputs;
     private final Map<Long, RolloutDriver> drivers = new LinkedHashMap<>();
-    private final Executor loader;
-    private List<RolloutRecord> activeRollouts = List.of();
+    private boolean reviewScheduled;
 
     public GateRunner(Environment environment, Replica replica, PartitionTracker partitions) {
-        this.environment = environment;
-        this.replica = replica;
-        this.partitions = partitions;
-        loader = environment.createWorker("controller-gate-loader");
+        inputs = new GateInputs(
+                environment,
+                replica,
+                new GateClock(environment, replica.getEventLoop()),
+                environment.createRandom(),
+                new FleetCounts(),
+                partitions);
     }
 
     /** Thread-safe. */
     public void start() {
-        replica.getEventLoop()
-                .scheduleRepeating(
-                        REVIEW_PERIOD, () -> List.copyOf(drivers.values()).forEach(RolloutDriver::reviewRollout));
+        inputs.replica().getEventLoop().scheduleRepeating(REVIEW_PERIOD, this::reviewRollouts);
     }
 
     public void onState(ControllerState state) {
-        List<RolloutRecord> previouslyActive = activeRollouts;
-        activeRollouts = Rollouts.listActive(state);
-        drivers.keySet()
-                .retainAll(activeRollouts.stream().map(RolloutRecord::getId).toList());
-        for (RolloutRecord rollout : activeRollouts) {
-            RolloutDriver driver = drivers.get(rollout.getId());
-            if (driver != null) {
-                driver.getEvaluator().setSavedState(state, rollout);
-                driver.checkAlarm();
-            } else if (previouslyActive.stream().noneMatch(previous -> previous.getId() == rollout.getId())) {
-                loadGate(state, rollout);
-            }
+        List<RolloutRecord> rollouts = Rollouts.listMonitored(state);
+        Set<Long> endedIds = new HashSet<>(drivers.keySet());
+        rollouts.forEach(rollout -> endedIds.remove(rollout.getId()));
+        endedIds.stream().map(drivers::remove).forEach(RolloutDriver::close);
+        for (RolloutRecord rollout : rollouts) {
+            inputs.clock().advanceTo(rollout.getGateTimeMillis());
+            drivers.computeIfAbsent(
+                            rollout.getId(), id -> new RolloutDriver(inputs, new RolloutGate(inputs, state, rollout)))
+                    .onState(state, rollout);
         }
     }
 
-    /** Scores {@code update}, which was sent at {@code sentTimeMillis} on this process's clock. */
+    /** Applies {@code update}, which was sent at {@code sentTimeMillis} on this process's clock. */
     public void acceptUpdate(PartitionUpdate update, long sentTimeMillis) {
-        long dataTimeMillis = sentTimeMillis - Integer.toUnsignedLong(update.getDataAgeMillis());
-        partitions.recordUpdate(update, dataTimeMillis);
-        for (PartitionUpdate.Scores scores : update.getRolloutsList()) {
-            RolloutDriver driver = drivers.get(scores.getRolloutId());
-            if (driver != null) {
-                driver.getEvaluator()
-                        .acceptScores(
-                                update.getPartitionId(), update.getLogIndex(), scores.getScores(), dataTimeMillis);
-                driver.checkAlarm();
-            }
+        try {
+            inputs.counts()
+                    .applyUpdate(
+                            update.getPartitionId(),
+                            CountUpdate.parseFrom(update.getCounts()),
+                            inputs.clock().getTimeMillis());
+        } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+            LOG.warn("Ignoring malformed counts of partition {}: {}", update.getPartitionId(), e.getMessage());
+            return;
+        }
+        inputs.partitions().recordUpdate(update, sentTimeMillis - Integer.toUnsignedLong(update.getDataAgeMillis()));
+        if (!reviewScheduled) {
+            reviewScheduled = true;
+            inputs.replica().getEventLoop().execute(this::reviewRollouts);
         }
     }
 
-    /** Returns the current verdict of each active rollout, by rollout id. */
-    public Map<Long, Explanation> explainRollouts() {
-        Map<Long, Explanation> explanations = new HashMap<>();
-        for (RolloutRecord rollout : activeRollouts) {
-            RolloutDriver driver = drivers.get(rollout.getId());
-            explanations.put(
-                    rollout.getId(),
-                    driver == null
-                            ? explainLoading(rollout)
-                            : driver.getEvaluator().explainVerdict());
+    /** Returns the command that starts the planned {@code rollout} with its first draw. Changes nothing. */
+    public StartRollout.Builder prepareStart(ControllerState state, RolloutRecord rollout) {
+        try (RolloutGate gate = new RolloutGate(inputs, state, rollout)) {
+            return StartRollout.newBuilder()
+                    .setFirstStep(gate.drawFirstStage())
+                    .setRollout(
+                            rollout.toBuilder().setGateTimeMillis(inputs.clock().getTimeMillis()));
         }
+    }
+
+    /** Returns the step of an operator's advance, whatever the holds. The caller must propose it at once. */
+    public CompletableFuture<StepRollout.Builder> prepareAdvance(RolloutRecord rollout) {
+        RolloutDriver driver = drivers.get(rollout.getId());
+        return driver == null
+                ? CompletableFuture.failedFuture(ApiException.conflict("rollout '" + rollout.getName() + "' has ended"))
+                : driver.prepareAdvance();
+    }
+
+    /** Returns the current verdict of each active or watched rollout, by id. Only those of {@code needsEvidence} have rows. */
+    public Map<Long, Explanation> explainRollouts(Predicate<RolloutRecord> needsEvidence) {
+        Map<Long, Explanation> explanations = new HashMap<>();
+        drivers.forEach(
+                (id, driver) -> explanations.put(id, driver.getExplainer().explainVerdict(needsEvidence)));
         return explanations;
     }
 
-    /** Parses the plan, which can have megabytes, on the worker. Scores are cumulative, so those that arrive meanwhile are dropped. */
-    private void loadGate(ControllerState state, RolloutRecord rollout) {
-        EventLoop eventLoop = replica.getEventLoop();
-        loader.execute(() -> {
-            RolloutEvaluator evaluator = new RolloutEvaluator(environment, eventLoop, state, rollout);
-            eventLoop.execute(() -> {
-                drivers.put(rollout.getId(), new RolloutDriver(replica, evaluator));
-                onState(replica.publishState());
-            });
-        });
-    }
-
-    private static Explanation explainLoading(RolloutRecord rollout) {
-        return new Explanation(
-                rollout.getName(),
-                RolloutState.valueOf(rollout.getState().name()),
-                rollout.getStageIndex() + 1,
-                Explanation.Verdict.HOLD,
-                List.of("The gate is loading its plan."),
-                null,
-                List.of());
+    private void reviewRollouts() {
+        reviewScheduled = false;
+        List.copyOf(drivers.values()).forEach(RolloutDriver::reviewRollout);
     }
 }

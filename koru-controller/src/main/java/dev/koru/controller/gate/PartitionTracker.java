@@ -3,12 +3,13 @@ package dev.koru.controller.gate;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.EventLoop;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** What each partition last published, for display. Call it on the replica's event loop. */
+/** What each partition last published. Call it on the replica's event loop. */
 public final class PartitionTracker {
     private final EventLoop eventLoop;
     private final Map<Integer, Long> dataTimesMillis = new TreeMap<>();
@@ -22,6 +23,13 @@ public final class PartitionTracker {
     public Optional<Long> findDataAgeMillis(int partitionId) {
         return Optional.ofNullable(dataTimesMillis.get(partitionId))
                 .map(timeMillis -> eventLoop.getTimeMillis() - timeMillis);
+    }
+
+    /** Returns the age of the least current partition, or empty if one has published nothing. */
+    Optional<Long> findMaxDataAgeMillis(int partitionCount) {
+        return dataTimesMillis.size() < partitionCount
+                ? Optional.empty()
+                : Optional.of(eventLoop.getTimeMillis() - Collections.min(dataTimesMillis.values()));
     }
 
     public List<ObservedModels> listObservedModels() {

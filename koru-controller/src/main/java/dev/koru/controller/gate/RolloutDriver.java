@@ -1,138 +1,189 @@
 package dev.koru.controller.gate;
 
-import com.google.protobuf.ByteString;
+import dev.koru.api.ApiException;
 import dev.koru.api.rollout.Decision;
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Commands;
-import dev.koru.controller.state.EvidenceRecords;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.gate.decision.Verdict;
-import java.util.Collections;
-import java.util.Map;
+import dev.koru.protocol.wire.GateStep;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Proposes the verdicts of one rollout's gate while this replica leads. At most one rollback and one other command are
- * pending; after a failure the verdict is evaluated again. Runs on the replica's event loop.
+ * Acts on one rollout's gate. The leader saves its steps, one at a time. A rollback does not wait for that: it goes out as
+ * a revert order, also while a step is pending or the replica has no leader. Runs on the replica's event loop.
  */
-final class RolloutDriver {
+final class RolloutDriver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RolloutDriver.class);
-    private static final long CHECKPOINT_PERIOD_MILLIS = 10_000;
 
+    /**
+     * A follower's windows differ from the leader's, so each alarm that only it raises adds to the false rollbacks. It
+     * therefore acts only on those that the leader may have had no time for.
+     */
+    private static final long MAX_ALARM_AGE_MILLIS = 1000;
+
+    /** The gate makes no step for this long after it has prepared one for an operator, which would become outdated. */
+    private static final long OPERATOR_STEP_TIMEOUT_MILLIS = 1000;
+
+    private final GateInputs inputs;
     private final Replica replica;
-    private final RolloutEvaluator evaluator;
-    private CompletableFuture<?> pendingRollback = CompletableFuture.allOf();
-    private CompletableFuture<?> pendingChange = CompletableFuture.allOf();
-    private long lastCheckpointMillis;
+    private final RolloutGate gate;
+    private final VerdictExplainer explainer;
+    private final Set<List<Integer>> orderedCohortLists = new HashSet<>();
+    private CompletableFuture<?> pendingStep = CompletableFuture.allOf();
+    private CompletableFuture<?> pendingNotice = CompletableFuture.allOf();
+    private long operatorStepCount = -1;
+    private long operatorStepDeadlineMillis;
+    private boolean closed;
 
-    RolloutDriver(Replica replica, RolloutEvaluator evaluator) {
-        this.replica = replica;
-        this.evaluator = evaluator;
-        lastCheckpointMillis = replica.getEventLoop().getTimeMillis();
+    RolloutDriver(GateInputs inputs, RolloutGate gate) {
+        this.inputs = inputs;
+        this.gate = gate;
+        replica = inputs.replica();
+        explainer = new VerdictExplainer(inputs, gate);
     }
 
-    RolloutEvaluator getEvaluator() {
-        return evaluator;
+    VerdictExplainer getExplainer() {
+        return explainer;
     }
 
-    /** Proposes a rollback if the gate has an alarm. It may be held for the takeover wait: an alarm never goes stale. */
-    void checkAlarm() {
-        if (!replica.isLeader()
-                || evaluator.isShadow()
-                || !pendingRollback.isDone()
-                || !evaluator.getGate().hasAlarm()) {
+    void onState(ControllerState state, RolloutRecord rollout) {
+        gate.setSavedState(state, rollout);
+        if (pendingStep.isDone()) {
+            gate.restoreChanges();
+        }
+    }
+
+    void reviewRollout() {
+        long nowMillis = inputs.clock().getTimeMillis();
+        if (canSaveStep(nowMillis)) {
+            gate.callGate(open -> open.decide(
+                            nowMillis, gate.getConditions(), inputs.random().nextLong()))
+                    .flatMap(step -> step)
+                    .ifPresent(this::saveStep);
+            saveNotices();
             return;
         }
-        Verdict verdict = evaluator.getGate().evaluate(evaluator.getFreshness());
-        RollBack.Builder rollBack = RollBack.newBuilder().setRollout(Rollouts.formatId(evaluator.getRollout()));
-        if (verdict instanceof Verdict.RollBackCohort alarm) {
-            rollBack.addCohortIds(alarm.cohortId());
+        gate.callGate(open -> {
+                    open.observe(nowMillis);
+                    return replica.mayActOnAlarm()
+                            ? open.listRollbacks(nowMillis - MAX_ALARM_AGE_MILLIS)
+                            : List.<GateStep.Rollback>of();
+                })
+                .ifPresent(this::sendOrders);
+    }
+
+    CompletableFuture<StepRollout.Builder> prepareAdvance() {
+        return pendingStep.thenApply(finished -> {
+            Rollouts.checkAdvance(gate.getRollout(), gate.getRollout().getRevision());
+            long nowMillis = inputs.clock().getTimeMillis();
+            operatorStepCount = gate.getRollout().getGateStepCount();
+            operatorStepDeadlineMillis = nowMillis + OPERATOR_STEP_TIMEOUT_MILLIS;
+            Optional<GateStep> step = closed
+                    ? Optional.empty()
+                    : gate.callGate(open -> open.forceAdvance(
+                            nowMillis, gate.getConditions(), inputs.random().nextLong()));
+            return createStepCommand(step.orElseThrow(() -> ApiException.conflict("the gate of rollout '"
+                    + gate.getRollout().getName() + "' is not running; see 'koru rollout explain'")));
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        gate.close();
+    }
+
+    /** A step is never held for the takeover wait, so an advance rests on current data. */
+    private boolean canSaveStep(long nowMillis) {
+        boolean awaitsOperator =
+                gate.getRollout().getGateStepCount() == operatorStepCount && nowMillis < operatorStepDeadlineMillis;
+        return replica.canAppend() && pendingStep.isDone() && !awaitsOperator;
+    }
+
+    /** The step repeats the rollbacks of its orders, so that the gate's records are never saved without them. */
+    private void saveStep(GateStep step) {
+        sendOrders(step.getRollbacksList());
+        StepRollout.Builder stepCommand = createStepCommand(step);
+        step.getRollbacksList().forEach(rollback -> stepCommand.addRollbackReasons(describeRollback(rollback)));
+        Command.Builder command = Commands.createCommand(Decision.GATE_ACTOR);
+        if (step.hasAdvance() || step.getPromote()) {
+            command = createDecision(
+                    "rollout.advance", "Stage " + (gate.getRollout().getStageIndex() + 1) + " passed the gate.");
+            stepCommand.setExpectedRevision(gate.getRollout().getRevision());
         }
-        Finding finding = evaluator.describeVerdict(verdict);
-        pendingRollback = replica.propose(createDecision("rollout.rollback", finding)
-                .setRollBack(rollBack)
-                .build());
-        pendingRollback.thenRun(() -> {
-            LOG.warn(
-                    "Saved a rollback in rollout {}: {}", evaluator.getRollout().getName(), finding.reason());
-            // The evaluator sees a rolled-back cohort only if the rollout continues. Another cohort may have an alarm.
-            if (!Collections.disjoint(
-                    evaluator.getRollout().getRolledBackCohortIdsList(), rollBack.getCohortIdsList())) {
-                checkAlarm();
+        pendingStep = replica.propose(command.setStepRollout(stepCommand).build())
+                .handle((state, failure) -> {
+                    if (failure != null) {
+                        LOG.info(
+                                "A step of rollout {} may not be saved: {}",
+                                gate.getRollout().getName(),
+                                failure.getMessage());
+                    }
+                    if (!closed) {
+                        gate.finishStep();
+                    }
+                    return true;
+                });
+    }
+
+    private void sendOrders(List<GateStep.Rollback> rollbacks) {
+        for (GateStep.Rollback rollback : rollbacks) {
+            if (!rollback.getUndecided() && orderedCohortLists.add(rollback.getCohortIdsList())) {
+                replica.revert(createDecision("rollout.rollback", describeRollback(rollback))
+                        .addGateEvidence(rollback.getEvidence())
+                        .setRollBack(RollBack.newBuilder()
+                                .setRollout(Rollouts.formatId(gate.getRollout()))
+                                .addAllCohortIds(rollback.getCohortIdsList()))
+                        .build());
+            }
+        }
+    }
+
+    private void saveNotices() {
+        explainer.collectNotices().forEach((key, message) -> {
+            if (pendingNotice.isDone()
+                    && Rollouts.isActive(gate.getRollout())
+                    && !gate.getRollout().getNoticeKeysList().contains(key)) {
+                pendingNotice = replica.propose(createDecision("rollout.notice", message)
+                        .setChangeRollout(ChangeRollout.newBuilder()
+                                .setRollout(Rollouts.formatId(gate.getRollout()))
+                                .setNoticeKey(key))
+                        .build());
             }
         });
     }
 
-    /** Proposes an advance, a notice or a checkpoint. These are never held, so an advance rests on current data. */
-    void reviewRollout() {
-        checkAlarm();
-        if (!replica.canAppend() || !pendingChange.isDone()) {
-            return;
-        }
-        var explanation = evaluator.getGate().explain(evaluator.getFreshness());
-        Verdict verdict = explanation.verdict();
-        if (verdict instanceof Verdict.Advance && evaluator.listOperatorHolds().isEmpty()) {
-            proposeChange(
-                    createDecision("rollout.advance", evaluator.describeVerdict(verdict)),
-                    ChangeRollout.newBuilder()
-                            .setAdvanceFromRevision(evaluator.getRollout().getRevision()));
-            return;
-        }
-        Map<String, Finding> notices = evaluator.collectNotices(explanation);
-        if (evaluator.isShadow() && !(verdict instanceof Verdict.Hold)) {
-            addShadowNotice(notices, verdict);
-        }
-        evaluator.getRollout().getNoticeKeysList().forEach(notices::remove);
-        notices.entrySet().stream()
-                .findFirst()
-                .ifPresentOrElse(
-                        notice -> proposeChange(
-                                createDecision("rollout.notice", notice.getValue()),
-                                ChangeRollout.newBuilder().setNoticeKey(notice.getKey())),
-                        this::saveCheckpointIfDue);
+    private String describeRollback(GateStep.Rollback rollback) {
+        return (rollback.getUndecided()
+                        ? "A probe ended without a verdict, so its cohorts stay on the old model. "
+                        : "")
+                + EvidenceText.summarizeEvidence(
+                        new EvidenceDescriber(gate.getState().getInventory().getTable())
+                                .describeEvidence(rollback.getEvidence()));
     }
 
-    private void addShadowNotice(Map<String, Finding> notices, Verdict verdict) {
-        String action = verdict instanceof Verdict.Advance ? "advance" : "roll back";
-        if (verdict instanceof Verdict.RollBackCohort alarm) {
-            action += " cohort " + alarm.cohortId();
-        }
-        Finding finding = evaluator.describeVerdict(verdict);
-        notices.put(
-                "shadow:" + evaluator.getRollout().getStageIndex() + ":" + action,
-                new Finding("Shadow mode: the gate would " + action + ". " + finding.reason(), finding.evidence()));
+    private StepRollout.Builder createStepCommand(GateStep step) {
+        return StepRollout.newBuilder()
+                .setRolloutId(gate.getRollout().getId())
+                .setStep(step)
+                .setGateTimeMillis(inputs.clock().getTimeMillis());
     }
 
-    private void saveCheckpointIfDue() {
-        long nowMillis = replica.getEventLoop().getTimeMillis();
-        if (nowMillis - lastCheckpointMillis >= CHECKPOINT_PERIOD_MILLIS) {
-            lastCheckpointMillis = nowMillis;
-            proposeChange(
-                    Commands.createCommand(Decision.GATE_ACTOR),
-                    ChangeRollout.newBuilder()
-                            .setGateCheckpoint(
-                                    ByteString.copyFrom(evaluator.getGate().createCheckpoint())));
-        }
-    }
-
-    private void proposeChange(Command.Builder command, ChangeRollout.Builder change) {
-        pendingChange =
-                replica.propose(command.setChangeRollout(change.setRollout(Rollouts.formatId(evaluator.getRollout())))
-                        .build());
-    }
-
-    private Command.Builder createDecision(String action, Finding finding) {
+    private Command.Builder createDecision(String action, String reason) {
         return Commands.createCommand(Decision.GATE_ACTOR)
-                .setOperation(
-                        Commands.createOperation(action, evaluator.getRollout().getName(), finding.reason()))
-                .setReason(finding.reason())
-                .addAllEvidence(finding.evidence().stream()
-                        .map(EvidenceRecords::toRecord)
-                        .toList());
+                .setOperation(Commands.createOperation(action, gate.getRollout().getName(), reason))
+                .setReason(reason);
     }
 }

@@ -31,7 +31,7 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
     private ClusterView sentView = ClusterView.EMPTY;
     private int unreadResponseCount;
     private long echoedTimeMillis;
-    private boolean omitGatePlans;
+
     private boolean storedViewSent;
 
     NodeSession(Connection<ControllerResponse> connection, EventLoop replicaLoop, NodeService service) {
@@ -88,7 +88,7 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
 
     @Override
     public void onMessage(ControllerRequest request) {
-        omitGatePlans |= request.getHeartbeat().getOmitGatePlans();
+
         if (request.getHeartbeat().hasEchoedTimeMillis()) {
             echoedTimeMillis = request.getHeartbeat().getEchoedTimeMillis();
         }
@@ -117,7 +117,7 @@ final class NodeSession implements ConnectionListener<ControllerRequest> {
         if (latestView.getView().stamp().equals(sentView.stamp())) {
             return false;
         }
-        orderedResponses.addAll(latestView.getUpdate(sentView, omitGatePlans));
+        orderedResponses.addAll(latestView.getUpdate(sentView));
         sentView = latestView.getView();
         return true;
     }

@@ -5,7 +5,6 @@ import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.ResponseChunk;
 import dev.koru.protocol.wire.Stamp;
-import dev.koru.protocol.wire.ViewUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +16,8 @@ final class PublishedView {
 
     private static final int CHUNK_BYTES = 256 << 10;
 
-    private record Subscription(Stamp knownStamp, boolean omitGatePlans) {}
-
     private final ClusterView view;
-    private final Map<Subscription, List<ControllerResponse>> updates = new ConcurrentHashMap<>();
+    private final Map<Stamp, List<ControllerResponse>> updates = new ConcurrentHashMap<>();
 
     PublishedView(ClusterView view) {
         this.view = view;
@@ -30,27 +27,19 @@ final class PublishedView {
         return view;
     }
 
-    List<ControllerResponse> getUpdate(ClusterView known, boolean omitGatePlans) {
+    List<ControllerResponse> getUpdate(ClusterView known) {
         return updates.computeIfAbsent(
-                new Subscription(known.stamp(), omitGatePlans),
+                known.stamp(),
                 absent -> splitResponse(ControllerResponse.newBuilder()
-                        .setViewUpdate(computeUpdate(known, omitGatePlans))
+                        .setViewUpdate(known.computeUpdate(view))
                         .build()));
     }
 
     /** Returns the messages that give a gateway this view although no leader has confirmed it. */
     List<ControllerResponse> createStoredView() {
         return splitResponse(ControllerResponse.newBuilder()
-                .setStoredView(computeUpdate(ClusterView.EMPTY, true))
+                .setStoredView(ClusterView.EMPTY.computeUpdate(view))
                 .build());
-    }
-
-    private ViewUpdate.Builder computeUpdate(ClusterView known, boolean omitGatePlans) {
-        ViewUpdate.Builder update = known.computeUpdate(view).toBuilder();
-        if (omitGatePlans && update.hasRollouts()) {
-            update.getRolloutsBuilder().getRolloutsBuilderList().forEach(rollout -> rollout.clearGatePlan());
-        }
-        return update;
     }
 
     private static List<ControllerResponse> splitResponse(ControllerResponse response) {

@@ -40,7 +40,6 @@ final class ViewBuilder {
                     .setName(rollout.getName())
                     .setCandidateModelId(
                             ModelDigests.toModelId(rollout.getModel().getDigest()))
-                    .setGatePlan(rollout.getGatePlan())
                     .setStageIndex(rollout.getStageIndex())
                     .addAllRolledBackCohortIds(rollout.getRolledBackCohortIdsList()));
         }

@@ -35,6 +35,10 @@ final class GateStepControl {
         if (Rollouts.isMonitored(rollout)) {
             rollout.addAllUnfrozenSiteIds(
                     Lists.removeMatches(command.getUnfrozenSiteIdsList(), rollout.getUnfrozenSiteIdsList()::contains));
+            rollout.setGateTimeMillis(command.getGateTimeMillis());
+            if (command.hasGatePlan()) {
+                rollout.setGatePlan(command.getGatePlan());
+            }
             applyAssignments(transaction, index, rollout, step);
             RolloutReconciler.reconcileRollouts(transaction);
         }

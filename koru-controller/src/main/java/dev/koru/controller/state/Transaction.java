@@ -20,7 +20,7 @@ final class Transaction {
     private final List<Evidence> evidence;
 
     Transaction(ControllerState state, Command command) {
-        this(state, state.toBuilder(), command, command.getReason(), List.of());
+        this(state, state.toBuilder(), command, command.getReason(), command.getGateEvidenceList());
     }
 
     private Transaction(

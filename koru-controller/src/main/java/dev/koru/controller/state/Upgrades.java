@@ -7,6 +7,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.FeatureLevels;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,10 @@ import java.util.Set;
 
 /** Refuses data of later feature levels, and migrates the state from earlier ones. */
 final class Upgrades {
+    /** Level 1 stored the default, all metrics, as this list. */
+    private static final String FIRST_LEVEL_DEFAULT_METRICS =
+            "\"metrics\":[\"takeover\",\"stuck\",\"safety_stop\",\"pick_failure\"]";
+
     private Upgrades() {}
 
     /** Throws {@link UnreadableDataException} if {@code message} has a feature level or a field that this release lacks. */
@@ -48,10 +53,21 @@ final class Upgrades {
                 .build();
     }
 
+    /** Level 1 selected the canaries of all stages at the start, and its gate had other formats. */
     private static RolloutRecord.Builder migrateRollout(ControllerState state, RolloutRecord rollout) {
-        return rollout.toBuilder()
+        RolloutRecord.Builder migrated = rollout.toBuilder()
                 .addAllTargetCohortIds(Cohorts.toList(Rollouts.getTargetCohorts(rollout)))
-                .setCanaryRobotCount(Cohorts.countRobots(state.getInventory(), Rollouts.getCanaryCohorts(rollout)));
+                .setCanaryRobotCount(Cohorts.countRobots(state.getInventory(), Rollouts.getCanaryCohorts(rollout)))
+                .setSpecJson(rollout.getSpecJson().replace(FIRST_LEVEL_DEFAULT_METRICS, "\"metrics\":[]"))
+                .clearGatePlan()
+                .clearGateCheckpoint();
+        if (Rollouts.isActive(rollout)) {
+            migrated.setWatchMillis(Duration.ofDays(7).toMillis());
+            migrated.getStagesBuilderList().stream()
+                    .skip(rollout.getStageIndex() + 1L)
+                    .forEach(RolloutRecord.Stage.Builder::clearAddedCohortIds);
+        }
+        return migrated;
     }
 
     /** Level 1 kept 32 revocations per cohort. The decisions and the registry have the others. */

@@ -2,6 +2,7 @@ package dev.koru.controller.api;
 
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
@@ -47,20 +48,26 @@ class RolloutServiceTest {
     }
 
     @Test
-    void planNamesUnwatchedCohortAndLeavesItOut() {
+    void planIncludesCohortWithoutControlsOrHistory() {
         InventoryImport newSite =
                 new InventoryImport(List.of(new InventoryRow("solo", "new-site", "rev-0", "pick")), false);
         cluster.mutate((api, context) -> api.fleet().importInventory(context, newSite));
 
         RolloutPlan plan = cluster.call(api -> api.rollouts().planRollout(createSpec("release", "v2", List.of())));
 
-        assertThat(plan.unwatchedCohorts())
-                .extracting(RolloutPlan.UnwatchedCohort::cohort)
-                .containsOnly("new-site/rev-0/pick");
+        assertThat(plan.unwatchedCohorts()).isEmpty();
         assertThat(plan.stages())
-                .flatExtracting(RolloutPlan.PlannedStage::addedCohortIds)
-                .hasSize(40)
-                .doesNotContain(40);
+                .last()
+                .extracting(RolloutPlan.PlannedStage::cohortCount)
+                .isEqualTo(41);
+    }
+
+    @Test
+    void undefinedMetricIsRefused() {
+        RolloutSpec spec = new RolloutSpec(
+                "release", "v2", Selector.ALL, List.of(), List.of("takeovers"), 1L, false, false, List.of());
+
+        assertThatThrownBy(() -> cluster.startRollout(spec)).hasMessageContainingAll("takeovers", "koru metric list");
     }
 
     @Test

@@ -14,19 +14,18 @@ import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.FreezeWindow;
 import dev.koru.api.rollout.PauseRequest;
-import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
+import dev.koru.controller.testing.Inventories;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.PartitionUpdate;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
-import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,10 +40,10 @@ class GateRunnerTest {
 
         cluster.awaitRelease(status -> !status.state().isActive());
 
-        assertThat(cluster.listDecisions())
+        assertThat(listDecisionsExceptSwaps())
                 .extracting(Decision::kind)
                 .containsExactly(DecisionKind.START, DecisionKind.ADVANCE, DecisionKind.PROMOTE);
-        assertThat(cluster.listDecisions().get(1).evidence()).isNotEmpty();
+        assertThat(listDecisionsExceptSwaps().get(1).evidence()).isNotEmpty();
         assertThat(cluster.callForList(api -> api.fleet().listCohorts()))
                 .extracting(Cohort::knownGoodModel)
                 .containsOnly(ControllerCluster.getDigest("v2"));
@@ -72,31 +71,76 @@ class GateRunnerTest {
     void rollsBackOnlyTheHarmedCohort() {
         startPausedRelease();
         int cohortId = edge.listCanaries().get(0);
-        edge.setTakeoverFactors(id -> id == cohortId ? 12 : 1);
+        edge.setTakeoverFactors(id -> id == cohortId && edge.isCanary(id) ? 12 : 1);
 
-        cluster.runUntil(() -> !edge.isCanary(cohortId));
+        cluster.awaitRelease(status -> status.rolledBackCohortCount() > 0);
 
-        assertThat(edge.listCanaries()).hasSize(9);
-        assertThat(cluster.listDecisions().get(2).evidence())
+        assertThat(edge.listCanaries()).hasSize(9).doesNotContain(cohortId);
+        assertThat(cluster.listDecisions())
+                .filteredOn(decision -> decision.kind() == DecisionKind.COHORT_ROLLBACK)
+                .flatExtracting(Decision::evidence)
                 .extracting(Evidence::scope)
                 .containsExactly(Evidence.Scope.COHORT);
     }
 
     @Test
-    void reportsLocalCauseIfRateStaysHighAfterCohortRollback() {
-        startPausedRelease();
-        int cohortId = edge.listCanaries().get(0);
-        cluster.mutate((api, context) ->
-                api.rollouts().rollBack(context, "release", new RollbackRequest(List.of(cohortId), null)));
-        edge.setTakeoverFactors(id -> id == cohortId ? 12 : 1);
+    void probeConfirmsHarmAfterPromotionDespiteLeaderFailure() {
+        promoteRelease();
+        edge.setTakeoverFactors(id -> id < Inventories.COHORTS_PER_SITE && runsNewModel(id) ? 12 : 1);
+        awaitDecision(DecisionKind.PROBE_START);
+        assertThat(explainRelease().probes()).isNotEmpty();
 
-        cluster.awaitRelease(
-                status -> status.holdReasons().stream().anyMatch(reason -> reason.contains("probably local")));
-        cluster.runSeconds(5);
+        cluster.getMachine(cluster.awaitLeader()).kill();
+        cluster.awaitRelease(status -> status.rolledBackCohortCount() > 0);
 
         assertThat(cluster.listDecisions())
-                .extracting(Decision::kind)
-                .endsWith(DecisionKind.COHORT_ROLLBACK, DecisionKind.NOTICE);
+                .filteredOn(decision -> decision.kind() == DecisionKind.COHORT_ROLLBACK)
+                .flatExtracting(Decision::cohortIds)
+                .isNotEmpty()
+                .allMatch(id -> id < Inventories.COHORTS_PER_SITE && !runsNewModel(id));
+    }
+
+    @Test
+    void probeClearsRiseThatBothModelsHave() {
+        promoteRelease();
+        edge.setTakeoverFactors(id -> id < Inventories.COHORTS_PER_SITE ? 12 : 1);
+
+        awaitDecision(DecisionKind.PROBE_CLEAR);
+
+        assertThat(cluster.getReleaseStatus().rolledBackCohortCount()).isZero();
+    }
+
+    @Test
+    void replicaWithoutMajoritySendsRevertOrder() {
+        cluster.startRelease();
+        cluster.runSeconds(10);
+        String leader = cluster.awaitLeader();
+        ControllerCluster.NAMES.stream()
+                .filter(name -> !name.equals(leader))
+                .limit(1)
+                .forEach(name -> cluster.getMachine(name).kill());
+        cluster.getMachine(leader).kill();
+
+        edge.harmCanaries();
+        cluster.runSeconds(60);
+
+        assertThat(edge.getReceivedOrders())
+                .anyMatch(order ->
+                        order.getDigest().equals(ControllerCluster.getDigest("v2")) && order.getCohortIdsCount() == 0);
+    }
+
+    @Test
+    void wallClocksThatAreBehindAfterRestartDoNotSuspendTheTests() {
+        cluster.startRelease();
+        for (String name : ControllerCluster.NAMES) {
+            cluster.getMachine(name).losePower();
+            cluster.getMachine(name).setWallClockOffset(Duration.ofDays(-365));
+        }
+        ControllerCluster.NAMES.forEach(cluster::startController);
+
+        cluster.awaitRelease(status -> status.stage() == 2);
+        edge.setTakeoverFactors(id -> runsNewModel(id) ? 30 : 1);
+        cluster.awaitRelease(status -> status.state() == RolloutState.ROLLED_BACK);
     }
 
     @Test
@@ -115,28 +159,38 @@ class GateRunnerTest {
     }
 
     @Test
-    void restoresEvidenceFromCheckpointAfterAllReplicasRestart() {
+    void keepsEvidenceAfterAllReplicasRestart() {
         startPausedRelease();
         cluster.runSeconds(60);
-        edge.setPublishing(false);
+        edge.setTakeoverFactors(id -> 0);
         cluster.runSeconds(15);
-        List<Evidence> expected = explainRelease().evidence();
-        assertThat(expected.get(0).controlEventCount()).isPositive();
+        Evidence expected = explainRelease().evidence().get(0);
+        assertThat(expected.controlEventCount()).isPositive();
 
         ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).losePower());
         ControllerCluster.NAMES.forEach(cluster::startController);
+        cluster.awaitRelease(status -> status.dataAgeMillis() != null);
 
-        assertThat(explainRelease().evidence()).isEqualTo(expected);
+        assertThat(explainRelease().evidence().get(0))
+                .usingRecursiveComparison()
+                .comparingOnlyFields(
+                        "metric",
+                        "canaryEventCount",
+                        "canaryRawEventCount",
+                        "controlEventCount",
+                        "controlRawEventCount",
+                        "advanceEvidence")
+                .isEqualTo(expected);
     }
 
     @Test
     void staleDataNeverAdvances() {
-        startPausedRelease();
+        startReleaseWithApproval(null);
         awaitPassingGate();
         edge.setPublishing(false);
         cluster.runSeconds(10);
 
-        resumeRelease();
+        approveRelease();
         cluster.runSeconds(30);
         assertThat(cluster.getReleaseStatus().stage()).isEqualTo(1);
 
@@ -146,7 +200,7 @@ class GateRunnerTest {
 
     @Test
     void scoresThatWereDelayedInTransitAreStale() {
-        startPausedRelease();
+        startReleaseWithApproval(null);
         awaitPassingGate();
         // The delay grows gradually, so that the connections do not time out.
         for (int delaySeconds = 2; delaySeconds <= 14; delaySeconds += 2) {
@@ -157,7 +211,7 @@ class GateRunnerTest {
         }
         List<Evidence> earlierEvidence = explainRelease().evidence();
 
-        resumeRelease();
+        approveRelease();
         cluster.runSeconds(30);
 
         assertThat(explainRelease().evidence()).as("scores still arrive").isNotEqualTo(earlierEvidence);
@@ -166,18 +220,16 @@ class GateRunnerTest {
 
     @Test
     void waitsForApprovalAndReportsTimeoutOnce() {
-        StageSpec stage = new StageSpec(25, false, null, 5L, true, 4.0, 6.0);
-        cluster.startRollout(RolloutSpec.of("release", "v2", List.of(stage, LAST_STAGE), 1L));
+        startReleaseWithApproval(5L);
         awaitPassingGate();
         cluster.runSeconds(5);
         RolloutStatus held = cluster.getReleaseStatus();
         assertThat(held).matches(status -> status.stage() == 1 && status.awaitingApproval() && status.overdue());
 
-        cluster.mutate((api, context) ->
-                api.rollouts().approveStage(context, "release", new ApprovalRequest(held.revision(), null)));
+        approveRelease();
 
         cluster.awaitRelease(status -> status.stage() == 2);
-        assertThat(cluster.listDecisions())
+        assertThat(listDecisionsExceptSwaps())
                 .extracting(Decision::kind)
                 .containsExactly(DecisionKind.START, DecisionKind.NOTICE, DecisionKind.APPROVE, DecisionKind.ADVANCE);
     }
@@ -210,20 +262,19 @@ class GateRunnerTest {
         assertThat(edge.listCanaries()).hasSize(10);
         assertThat(explainRelease().verdict()).isEqualTo(Explanation.Verdict.ROLL_BACK);
         assertThat(cluster.listDecisions())
-                .filteredOn(decision -> decision.reason().contains("the gate would roll back."))
-                .hasSize(1);
+                .filteredOn(decision -> decision.reason().contains("The gate would roll this back"))
+                .extracting(decision -> decision.evidence().get(0))
+                .extracting(Evidence::rule, Evidence::scope, Evidence::scopeName, Evidence::metric)
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
     }
 
     @Test
-    void ignoresMalformedScores() {
-        long rolloutId = HexFormat.fromHexDigitsToLong(cluster.startRelease().id());
-        for (ByteString scores : List.of(ByteString.EMPTY, ByteString.copyFromUtf8("malformed"))) {
+    void ignoresMalformedCounts() {
+        cluster.startRelease();
+        for (ByteString counts : List.of(ByteString.EMPTY, ByteString.copyFromUtf8("malformed"))) {
             edge.broadcast(ControllerRequest.newBuilder()
-                    .setPartitionUpdate(PartitionUpdate.newBuilder()
-                            .setLogIndex(1_000_000)
-                            .addRollouts(PartitionUpdate.Scores.newBuilder()
-                                    .setRolloutId(rolloutId)
-                                    .setScores(scores))));
+                    .setPartitionUpdate(PartitionUpdate.newBuilder().setCounts(counts)));
         }
         edge.harmCanaries();
 
@@ -240,9 +291,34 @@ class GateRunnerTest {
         cluster.mutate((api, context) -> api.rollouts().pauseRollout(context, "release", new PauseRequest(null, null)));
     }
 
-    private void resumeRelease() {
-        cluster.mutate(
-                (api, context) -> api.rollouts().resumeRollout(context, "release", new PauseRequest(null, null)));
+    private void startReleaseWithApproval(Long timeoutSeconds) {
+        StageSpec stage = new StageSpec(25, false, 10L, timeoutSeconds, true, 4.0, 6.0);
+        cluster.startRollout(RolloutSpec.of("release", "v2", List.of(stage, LAST_STAGE), 1L));
+    }
+
+    private void approveRelease() {
+        ApprovalRequest request = new ApprovalRequest(cluster.getReleaseStatus().revision(), null);
+        cluster.mutate((api, context) -> api.rollouts().approveStage(context, "release", request));
+    }
+
+    private void promoteRelease() {
+        cluster.startRelease();
+        cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);
+        cluster.runSeconds(120);
+    }
+
+    private boolean runsNewModel(int cohortId) {
+        return edge.getDesiredDigest(cohortId).equals(ControllerCluster.getDigest("v2"));
+    }
+
+    private void awaitDecision(DecisionKind kind) {
+        cluster.awaitRelease(status -> cluster.listDecisions().stream().anyMatch(decision -> decision.kind() == kind));
+    }
+
+    private List<Decision> listDecisionsExceptSwaps() {
+        return cluster.listDecisions().stream()
+                .filter(decision -> decision.kind() != DecisionKind.SWAP_START && decision.kind() != DecisionKind.DRAW)
+                .toList();
     }
 
     private void awaitPassingGate() {

@@ -7,21 +7,15 @@ import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RolloutState;
-import dev.koru.cluster.ClusterView;
-import dev.koru.cluster.ControllerClient;
-import dev.koru.cluster.NodeContext;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.ControllerRequest;
-import dev.koru.protocol.wire.MonitoredRollout;
-import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Identity;
 import dev.koru.security.OrderSignatures;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -74,35 +68,6 @@ class NodeServiceTest {
         cluster.runSeconds(1);
 
         assertThat(edge.listCanaries()).isEmpty();
-    }
-
-    @Test
-    void omitsGatePlansOnlyForSubscribersThatAskForIt() {
-        List<ClusterView> views = new ArrayList<>();
-        NodeContext gateway = cluster.startProcess("gateway");
-        new ControllerClient(
-                        gateway, gateway.environment().createEventLoop("control"), new ControllerClient.Listener() {
-                            @Override
-                            public void onView(ClusterView view) {
-                                views.add(view);
-                            }
-
-                            @Override
-                            public NodeHeartbeat createHeartbeat() {
-                                return NodeHeartbeat.newBuilder()
-                                        .setOmitGatePlans(true)
-                                        .build();
-                            }
-                        })
-                .start();
-
-        cluster.startRelease();
-        cluster.runSeconds(1);
-
-        MonitoredRollout rollout = edge.getView().rollouts().getRollouts(0);
-        assertThat(rollout.getGatePlan()).isNotEmpty();
-        assertThat(views.get(views.size() - 1).rollouts().getRolloutsList())
-                .containsExactly(rollout.toBuilder().clearGatePlan().build());
     }
 
     @Test

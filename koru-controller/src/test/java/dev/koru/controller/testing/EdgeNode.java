@@ -5,11 +5,9 @@ import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.gate.count.CountedCohort;
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.history.FleetHistory;
-import dev.koru.gate.monitor.MonitoredCohort;
-import dev.koru.gate.monitor.MonitoredRollout;
-import dev.koru.gate.monitor.PartitionMonitor;
-import dev.koru.gate.plan.GatePlan;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ConfirmationRequest;
@@ -17,8 +15,10 @@ import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.PartitionUpdate;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
@@ -27,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -35,7 +34,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Stands in for the gateways, the only partition and all robots. It uses the real controller client and the real scoring,
+ * Stands in for the gateways, the only partition and all robots. It uses the real controller client and the real counter,
  * and its robots switch models as soon as the view changes.
  */
 public final class EdgeNode implements ControllerClient.Listener {
@@ -44,11 +43,12 @@ public final class EdgeNode implements ControllerClient.Listener {
     private final EventLoop eventLoop;
     private final ControllerClient client;
     private final RandomGenerator random;
-    private final PartitionMonitor monitor = new PartitionMonitor();
+    private final PartitionCounter counter = new PartitionCounter();
     private final List<ClusterView> views = new ArrayList<>();
+    private final List<RevertOrder> orders = new ArrayList<>();
     private final Map<Long, ClusterView> confirmedViews = new HashMap<>();
     private ClusterView view = ClusterView.EMPTY;
-    private List<MonitoredCohort> cohorts = List.of();
+    private List<CountedCohort> cohorts = List.of();
     private IntToDoubleFunction takeoverFactors = cohortId -> 1;
     private Function<IngestRequest, IngestResponse.Builder> queryHandler = request -> IngestResponse.newBuilder();
     private boolean publishing = true;
@@ -86,6 +86,10 @@ public final class EdgeNode implements ControllerClient.Listener {
 
     public boolean isCanary(int cohortId) {
         return view.getDesiredState(cohortId).hasCandidate();
+    }
+
+    public String getDesiredDigest(int cohortId) {
+        return DesiredStates.findDesiredDigest(view.getDesiredState(cohortId)).orElse("");
     }
 
     public List<Integer> listCanaries() {
@@ -128,6 +132,22 @@ public final class EdgeNode implements ControllerClient.Listener {
         return Optional.ofNullable(confirmedViews.get(requestId));
     }
 
+    public List<RevertOrder> getReceivedOrders() {
+        return orders;
+    }
+
+    @Override
+    public NodeHeartbeat createHeartbeat() {
+        return NodeHeartbeat.newBuilder()
+                .setConnectedRobotCount(view.fleet().getRobotNamesCount())
+                .build();
+    }
+
+    @Override
+    public void onOrder(RevertOrder order) {
+        orders.add(order);
+    }
+
     @Override
     public void onConfirmation(long requestId) {
         confirmedViews.putIfAbsent(requestId, view);
@@ -142,23 +162,9 @@ public final class EdgeNode implements ControllerClient.Listener {
                 .boxed()
                 .collect(Collectors.groupingBy(fleet::getRobotCohortIds));
         cohorts = IntStream.range(0, fleet.getCohortsCount())
-                .mapToObj(id -> new MonitoredCohort(
-                        id,
-                        fleet.getCohorts(id).getSiteId(),
-                        ModelDigests.toModelId(DesiredStates.findDesiredDigest(view.getDesiredState(id))
-                                .orElse("")),
-                        robotIds.getOrDefault(id, List.of())))
+                .mapToObj(id -> new CountedCohort(id, CountedCohort.ANY_MODEL, robotIds.getOrDefault(id, List.of())))
                 .toList();
-        monitor.configure(
-                cohorts,
-                view.rollouts().getRolloutsList().stream()
-                        .map(rollout -> new MonitoredRollout(
-                                rollout.getRolloutId(),
-                                GatePlan.fromBytes(rollout.getGatePlan().toByteArray()),
-                                rollout.getCandidateModelId(),
-                                rollout.getStageIndex(),
-                                new TreeSet<>(rollout.getRolledBackCohortIdsList())))
-                        .toList());
+        counter.configure(cohorts, List.of());
     }
 
     private IngestResponse.Builder answerRequest(IngestRequest request) {
@@ -166,9 +172,10 @@ public final class EdgeNode implements ControllerClient.Listener {
         return switch (request.getBodyCase()) {
             case BODY_NOT_SET -> response;
             case HISTORY_QUERY ->
-                response.setHistory(ByteString.copyFrom(monitor.exportHistory().toBytes()));
+                response.setHistory(
+                        ByteString.copyFrom(counter.captureHistory().get().toBytes()));
             case HISTORY_IMPORT -> {
-                monitor.importHistory(
+                counter.importHistory(
                         FleetHistory.fromBytes(request.getHistoryImport().toByteArray()));
                 yield response;
             }
@@ -182,29 +189,28 @@ public final class EdgeNode implements ControllerClient.Listener {
 
     private void simulateSecond() {
         long nowMillis = 1000 * ++secondCount;
-        for (MonitoredCohort cohort : cohorts) {
+        counter.advanceTime(nowMillis);
+        for (CountedCohort cohort : cohorts) {
             double factor = takeoverFactors.applyAsDouble(cohort.id());
+            long modelId = ModelDigests.toModelId(getDesiredDigest(cohort.id()));
             for (int robotId : cohort.robotIds()) {
-                monitor.addSummary(
+                counter.addSummary(
                         robotId,
+                        modelId,
                         nowMillis,
                         1000,
-                        cohort.desiredModelId(),
+                        1000,
                         drawEvent(factor),
                         drawEvent(1),
                         drawEvent(1),
                         drawEvent(1),
                         0,
-                        false);
+                        0);
             }
         }
-        monitor.advanceWatermark(nowMillis);
-        PartitionUpdate.Builder update = PartitionUpdate.newBuilder().setLogIndex(secondCount);
-        view.rollouts()
-                .getRolloutsList()
-                .forEach(rollout -> update.addRollouts(PartitionUpdate.Scores.newBuilder()
-                        .setRolloutId(rollout.getRolloutId())
-                        .setScores(monitor.getScores(rollout.getRolloutId()).toByteString())));
+        counter.advanceWatermark(nowMillis);
+        PartitionUpdate.Builder update =
+                PartitionUpdate.newBuilder().setCounts(counter.createUpdate(0).toByteString());
         if (publishing) {
             broadcast(ControllerRequest.newBuilder().setPartitionUpdate(update));
         }

@@ -11,5 +11,6 @@ final class RobotRoutes {
         router.bindList(RobotEndpoints.COUNT_ROBOTS, call -> robots.countRobots(call.request()));
         router.bind(RobotEndpoints.LIST_LIVE_ROBOTS, call -> robots.listRobots(call.request()));
         router.bind(RobotEndpoints.GET_TIMELINE, call -> robots.getTimeline(call.request()));
+        router.bindList(RobotEndpoints.LIST_WORST_ROBOTS, call -> robots.listWorstRobots(call.name(), call.request()));
     }
 }

@@ -5,17 +5,13 @@ import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
-import dev.koru.ingest.state.PartitionQueries;
 import dev.koru.ingest.state.RobotQueries;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Stamps;
-import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetTable;
-import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.Stamp;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +40,7 @@ final class ConfigurationProposer {
         return !Stamps.isOlder(appliedView.stamp(), stamp);
     }
 
-    /** Returns true if the last proposal failed, so that a new rollout may be unmonitored. */
+    /** Returns true if the last proposal failed, so that new robots or metrics may be uncounted. */
     boolean hasFailed() {
         return failed;
     }
@@ -81,8 +77,8 @@ final class ConfigurationProposer {
         }
         proposing = true;
         log.proposeEntry(PartitionEntry.newBuilder()
-                        .setConfiguration(
-                                Compression.compress(omitAppliedParts(target).toByteString())))
+                        .setConfiguration(Compression.compress(
+                                omitInventory(target, applied).toByteString())))
                 .whenCompleteAsync((result, failure) -> completeProposal(failure), context.eventLoop());
     }
 
@@ -103,11 +99,10 @@ final class ConfigurationProposer {
                 .setStamp(view.stamp())
                 .setRetentionDays(retentionDays > 0 ? retentionDays : DEFAULT_RETENTION_DAYS)
                 .setInventory(inventory)
-                .addAllRollouts(view.rollouts().getRolloutsList());
+                .addAllMetrics(view.settings().getMetricsList());
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {
-            DesiredState desired = view.getDesiredState(cohort.getId());
-            configuration.addDesiredModelIds(ModelDigests.toModelId(
-                    (desired.hasCandidate() ? desired.getCandidate() : desired.getKnownGood()).getDigest()));
+            configuration.addKnownGoodModelIds(ModelDigests.toModelId(
+                    view.getDesiredState(cohort.getId()).getKnownGood().getDigest()));
         }
         return configuration.build();
     }
@@ -132,26 +127,9 @@ final class ConfigurationProposer {
         return view.stamp().getGeneration() == applied.getStamp().getGeneration();
     }
 
-    /** Plans are large, so an entry carries one new plan at most. The next entries add the other rollouts. */
-    private PartitionConfiguration omitAppliedParts(PartitionConfiguration target) {
-        PartitionQueries state = log.getState();
-        PartitionConfiguration.Builder change = target.toBuilder().clearRollouts();
-        if (state.getConfiguration().hasInventory()
-                && target.getInventory().equals(state.getConfiguration().getInventory())) {
-            change.clearInventory();
-        }
-        boolean hasNewPlan = false;
-        for (MonitoredRollout rollout : target.getRolloutsList()) {
-            Optional<MonitoredRollout> applied = state.findRollout(rollout.getRolloutId());
-            if (applied.isPresent() && applied.get().getGatePlan().equals(rollout.getGatePlan())) {
-                change.addRollouts(rollout.toBuilder().clearGatePlan());
-            } else if (!hasNewPlan) {
-                hasNewPlan = true;
-                change.addRollouts(rollout);
-            } else {
-                applied.ifPresent(change::addRollouts);
-            }
-        }
-        return change.build();
+    private static PartitionConfiguration omitInventory(PartitionConfiguration target, PartitionConfiguration applied) {
+        return applied.hasInventory() && target.getInventory().equals(applied.getInventory())
+                ? target.toBuilder().clearInventory().build()
+                : target;
     }
 }

@@ -3,39 +3,39 @@ package dev.koru.ingest.replica;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
-import dev.koru.ingest.state.GatePlanCache;
 import dev.koru.protocol.wire.ControllerRequest;
-import dev.koru.protocol.wire.PartitionUpdate;
+import dev.koru.runtime.Connection;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A node's connections to the controllers, on their own event loop so that no report delays them. Thread-safe. */
 public final class ControllerLink {
-    private static final Duration REACHABILITY_PERIOD = Duration.ofMillis(250);
+    private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
     private final EventLoop eventLoop;
     private final ControllerClient client;
-    private final Executor viewWorker;
-    private final GatePlanCache plans = new GatePlanCache();
-    private volatile ClusterView receivedView = ClusterView.EMPTY;
+    private volatile List<Connection<ControllerRequest>> writableConnections = List.of();
     private Consumer<ClusterView> viewListener = changed -> {};
     private volatile ClusterView view = ClusterView.EMPTY;
     private volatile boolean leaderReachable;
 
     public ControllerLink(NodeContext context) {
         eventLoop = context.environment().createEventLoop("ingest-controllers");
-        viewWorker = context.environment().createWorker("ingest-views");
+
         client = new ControllerClient(context, eventLoop, this::onView);
     }
 
-    /** Starts connecting. {@code listener} runs on a worker thread. */
+    /** Starts connecting. {@code listener} runs on the link's event loop. */
     public void start(Consumer<ClusterView> listener) {
         viewListener = listener;
         client.start();
-        eventLoop.scheduleRepeating(REACHABILITY_PERIOD, () -> leaderReachable = client.isLeaderReachable());
+        eventLoop.scheduleRepeating(POLL_PERIOD, () -> {
+            leaderReachable = client.isLeaderReachable();
+            writableConnections = client.listWritableConnections();
+        });
     }
 
     /** Returns the latest view, or empty until the first one arrives. */
@@ -43,28 +43,21 @@ public final class ControllerLink {
         return Optional.of(view).filter(latest -> latest.stamp().getGeneration() > 0);
     }
 
-    GatePlanCache getPlans() {
-        return plans;
-    }
-
     boolean isLeaderReachable() {
         return leaderReachable;
     }
 
-    void publishUpdate(PartitionUpdate update) {
-        eventLoop.execute(() -> client.broadcast(
-                ControllerRequest.newBuilder().setPartitionUpdate(update).build()));
+    /** Returns the connections that could take another update when they were last polled. */
+    List<Connection<ControllerRequest>> listWritableConnections() {
+        return writableConnections;
+    }
+
+    void sendRequest(Connection<ControllerRequest> connection, ControllerRequest request) {
+        eventLoop.execute(() -> connection.send(request));
     }
 
     private void onView(ClusterView changed) {
-        receivedView = changed;
-        viewWorker.execute(this::publishView);
-    }
-
-    private void publishView() {
-        ClusterView latest = receivedView;
-        plans.preparePlans(latest.rollouts().getRolloutsList());
-        view = latest;
-        viewListener.accept(latest);
+        view = changed;
+        viewListener.accept(changed);
     }
 }

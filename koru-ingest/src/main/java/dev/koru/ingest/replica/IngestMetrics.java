@@ -1,6 +1,9 @@
 package dev.koru.ingest.replica;
 
 import dev.koru.ingest.state.ApplyResult;
+import dev.koru.ingest.state.EventTally;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.MetricDefinition;
 import dev.koru.protocol.wire.ReplicaStatus;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** The meters of an ingest node. Only leaders count summaries and reports, so sums over nodes count each once. */
 public final class IngestMetrics {
@@ -60,6 +64,17 @@ public final class IngestMetrics {
     void recordReportBatch(ApplyResult result) {
         reports.addResult(result);
         refusedRobots.increment(result.refusedRobotIds().size());
+    }
+
+    void recordTally(EventTally tally, List<MetricDefinition> definedMetrics) {
+        registry.counter("koru.ingest.working.seconds").increment((double) tally.getWorkingMillis() / 1000);
+        Stream.concat(
+                        BuiltInMetrics.ALL.stream(),
+                        definedMetrics.stream().filter(metric -> metric.getId() >= BuiltInMetrics.FIRST_CUSTOM_ID))
+                // Only the gate's counter detects silences.
+                .filter(metric -> EventTally.countsEvents(metric) && metric.getId() != BuiltInMetrics.SILENCE)
+                .forEach(metric -> registry.counter("koru.ingest.incidents", "metric", metric.getName())
+                        .increment((double) tally.getEventCount(metric.getId())));
     }
 
     void recordDeferredRequest() {

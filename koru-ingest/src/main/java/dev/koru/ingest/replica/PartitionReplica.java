@@ -4,6 +4,7 @@ import dev.koru.consensus.LogStatus;
 import dev.koru.ingest.segment.SegmentArchiver;
 import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentStore;
+import dev.koru.ingest.state.EventTally;
 import dev.koru.ingest.state.PartitionStateMachine;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     private final Optional<SegmentArchiver> archiver;
     private final PartitionLog log;
     private final ConfigurationProposer configuration;
-    private final ScorePublisher publisher;
+    private final CountPublisher publisher;
     private final ReplicaStatuses statuses;
     private final ReplicaPlacement placement;
     private final SegmentFetcher fetcher;
@@ -30,13 +31,10 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         StorageServices storage = context.services().storage();
         store = storage.createStore(context.getGroupName(), context.eventLoop(), this::fetchFromLeader);
         archiver = storage.createArchiver(store, context.getGroupName(), context.eventLoop());
-        log = new PartitionLog(
-                context,
-                new PartitionStateMachine(
-                        store, context.services().controllers().getPlans(), this));
+        log = new PartitionLog(context, new PartitionStateMachine(store, this));
         configuration = new ConfigurationProposer(context, log);
-        publisher = new ScorePublisher(context, log);
         statuses = new ReplicaStatuses(context, log, store, archiver);
+        publisher = new CountPublisher(context, log);
         placement = new ReplicaPlacement(context, log, statuses);
         fetcher = new SegmentFetcher(context, store, statuses);
         ReportExporter exporter =
@@ -56,14 +54,14 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     @Override
     public void onStateChanged() {
         log.onStateChanged();
-        publisher.publishNewEvidence();
+        publisher.scheduleChanges();
     }
 
     @Override
     public void onLeadershipGained() {
         log.setLeader(true);
         configuration.proposeChanges();
-        publisher.publishScores();
+        publisher.restartStreams();
     }
 
     @Override
@@ -103,7 +101,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         if (log.isLeader()) {
             configuration.proposeChanges();
             log.advanceIdleClock();
-            publisher.publishScores();
+            publisher.publishCounts();
         }
         long nowMillis = context.eventLoop().getTimeMillis();
         if (nowMillis >= nextMaintenanceMillis) {
@@ -139,6 +137,12 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         placement.followTopology();
         fetcher.repairSegments();
         statuses.pollPeers();
+        EventTally tally = log.getState().drainTally();
+        if (log.isLeader()) {
+            context.services()
+                    .metrics()
+                    .recordTally(tally, log.getState().getConfiguration().getMetricsList());
+        }
         gauges.recordStatus(statuses.getLocalStatus(), log.isLeader());
     }
 }

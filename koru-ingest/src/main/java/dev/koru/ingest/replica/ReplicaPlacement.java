@@ -82,7 +82,7 @@ final class ReplicaPlacement {
                 .build();
     }
 
-    /** Prefers the first assigned node that can deliver scores to the controllers. */
+    /** Prefers the first assigned node that can deliver counts to the controllers. */
     private void balanceLeadership() {
         String bestName = getAssignedStatuses()
                 .filter(status -> log.isLeader()

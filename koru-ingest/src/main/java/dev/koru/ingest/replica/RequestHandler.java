@@ -10,6 +10,7 @@ import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.ingest.state.ApplyResult;
 import dev.koru.ingest.state.PartitionQueries;
 import dev.koru.protocol.wire.Batch;
+import dev.koru.protocol.wire.IncidentReceipt;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.SegmentQuery;
@@ -91,6 +92,15 @@ final class RequestHandler {
                 log.proposeEntry(PartitionEntry.newBuilder()
                                 .setHistoryImport(Compression.compress(request.getHistoryImport())))
                         .thenApply(Responses::fromResult);
+            case INCIDENT_POSTING ->
+                log.proposeEntry(PartitionEntry.newBuilder().setIncidentPosting(request.getIncidentPosting()))
+                        .thenApply(result -> Responses.fromResult(result)
+                                .setIncidentReceipt(IncidentReceipt.newBuilder()
+                                        .setCountedCount((int) result.acceptedCount())
+                                        .setDuplicateCount((int) result.duplicateCount())));
+            case WORST_ROBOTS_QUERY ->
+                readState(state ->
+                        response.setWorstRobots(state.getRobots().findWorstRobots(request.getWorstRobotsQuery())));
             case HISTORY_QUERY ->
                 readState(PartitionQueries::captureHistory)
                         .thenCompose(history -> exportWorker.submitTask(() ->

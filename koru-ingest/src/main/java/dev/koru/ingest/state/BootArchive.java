@@ -18,10 +18,11 @@ record BootArchive(ByteString records) {
     private static final int REPORT_SEQUENCE_BITS = 36;
     private static final long MAX_REPORT_SEQUENCE = (1L << REPORT_SEQUENCE_BITS) - 1;
 
-    /** Returns true if a record can describe {@code boot} exactly: no report before its last stored one is missing. */
+    /** Returns true if a record can describe {@code boot} exactly: no report before its last stored or scored one is missing. */
     static boolean canArchive(BootState boot) {
         long lastSequence = boot.storedSequences.getLastOrZero();
         return lastSequence <= MAX_REPORT_SEQUENCE
+                && boot.scoredSequences.getLastOrZero() <= lastSequence
                 && boot.summarySequence < 1L << (Long.SIZE - REPORT_SEQUENCE_BITS)
                 && boot.storedSequences.findMissingRanges(1, lastSequence).isEmpty();
     }
@@ -54,10 +55,12 @@ record BootArchive(ByteString records) {
         long id = buffer.getLong();
         long sequences = buffer.getLong();
         long lastSequence = sequences & MAX_REPORT_SEQUENCE;
+        List<Long> bounds = lastSequence == 0 ? List.of() : List.of(1L, lastSequence);
         return RobotSnapshot.Boot.newBuilder()
                 .setId(id)
                 .setSummarySequence(sequences >>> REPORT_SEQUENCE_BITS)
-                .addAllRangeBounds(lastSequence == 0 ? List.of() : List.of(1L, lastSequence))
+                .addAllRangeBounds(bounds)
+                .addAllScoredRangeBounds(bounds)
                 .build();
     }
 

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 final class BootState {
     final long id;
     final RangeSet storedSequences;
+
+    /** The reports that the gate has counted, through a summary or by themselves. */
+    final RangeSet scoredSequences;
+
     long summarySequence;
     long firstSeenMillis;
     long lastSeenMillis;
@@ -19,6 +23,7 @@ final class BootState {
     BootState(RobotSnapshot.Boot snapshot) {
         id = snapshot.getId();
         storedSequences = RangeSet.fromBounds(snapshot.getRangeBoundsList());
+        scoredSequences = RangeSet.fromBounds(snapshot.getScoredRangeBoundsList());
         summarySequence = snapshot.getSummarySequence();
         firstSeenMillis = snapshot.hasFirstSeenMillis() ? snapshot.getFirstSeenMillis() : Long.MAX_VALUE;
         lastSeenMillis = snapshot.getLastSeenMillis();
@@ -29,6 +34,7 @@ final class BootState {
         RobotSnapshot.Boot.Builder snapshot = RobotSnapshot.Boot.newBuilder()
                 .setId(id)
                 .addAllRangeBounds(storedSequences.toBounds())
+                .addAllScoredRangeBounds(scoredSequences.toBounds())
                 .setLastSeenMillis(lastSeenMillis)
                 .setSummarySequence(summarySequence);
         if (firstSeenMillis != Long.MAX_VALUE) {

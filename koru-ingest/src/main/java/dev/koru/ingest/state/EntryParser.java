@@ -23,6 +23,7 @@ import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.PackedColumns;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.SummaryBatch;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -30,6 +31,12 @@ import java.util.Locale;
  * committed entry that does not parse means a damaged or an outdated replica. Not thread-safe.
  */
 public final class EntryParser {
+    private static final List<SummaryColumn> LEVEL_1_EVENT_FLAGS = List.of(
+            SummaryColumn.TAKEOVER_COUNT,
+            SummaryColumn.STUCK_COUNT,
+            SummaryColumn.SAFETY_STOP_COUNT,
+            SummaryColumn.PICK_FAILURE_COUNT);
+
     private final ColumnReader<SummaryColumn> summaryColumns = new ColumnReader<>(SummaryColumn.class);
     private final ColumnReader<ReportColumn> reportColumns = new ColumnReader<>(ReportColumn.class);
 
@@ -89,10 +96,11 @@ public final class EntryParser {
                 case HISTORY_IMPORT -> {
                     FleetHistory history = FleetHistory.fromBytes(Compression.decompress(entry.getHistoryImport()));
                     yield state -> {
-                        state.monitor.importHistory(history);
+                        state.counter.importHistory(history);
                         return ApplyResult.APPLIED;
                     };
                 }
+                case INCIDENT_POSTING -> state -> IncidentApplier.applyPosting(state, entry.getIncidentPosting());
                 case BODY_NOT_SET -> state -> ApplyResult.APPLIED;
             };
         } catch (InvalidProtocolBufferException | IllegalArgumentException | ZstdException e) {
@@ -105,6 +113,9 @@ public final class EntryParser {
         SummaryBatch batch =
                 parseMessage(SummaryBatch.parser(), entry.getSummaryBatch().getBody());
         unpackColumns(entry, batch.getColumns(), summaryColumns, SummaryColumn.INTERVAL_MILLIS);
+        if (entry.getFeatureLevel() == FeatureLevels.FIRST) {
+            expandEventFlags();
+        }
         BatchRows<SummaryColumn> rows = new BatchRows<>(
                 summaryColumns,
                 batch.getModelIdsCount(),
@@ -118,6 +129,19 @@ public final class EntryParser {
             offset += sizeBytes;
         }
         return state -> new SummaryApplier(state, entry.getSummaryBatch(), batch, rows).applyBatch();
+    }
+
+    private void expandEventFlags() {
+        for (int row = 0; row < summaryColumns.getRowCount(); row++) {
+            summaryColumns.set(
+                    row, SummaryColumn.INTERVAL_MILLIS, summaryColumns.getLong(row, SummaryColumn.WORKING_MILLIS));
+            for (int bit = 0; bit < LEVEL_1_EVENT_FLAGS.size(); bit++) {
+                summaryColumns.set(
+                        row,
+                        LEVEL_1_EVENT_FLAGS.get(bit),
+                        (summaryColumns.getLong(row, SummaryColumn.FLAGS) >> bit) & 1);
+            }
+        }
     }
 
     private Change parseReports(PartitionEntry entry, boolean decodesPayload) throws InvalidProtocolBufferException {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** When one robot changed its model, to the second. Immutable, so a snapshot shares it. */
 record ModelTimeline(ByteString encoded) {
@@ -31,6 +32,13 @@ record ModelTimeline(ByteString encoded) {
             changes.add(createChange(epochSeconds, stored.getModelIds(stored.getModelIndexes(index))));
         }
         return changes;
+    }
+
+    Optional<Long> findModelId(long epochSeconds) {
+        return listChanges().stream()
+                .takeWhile(change -> change.getEpochSeconds() <= epochSeconds)
+                .reduce((earlier, later) -> later)
+                .map(RobotStatusPage.ModelChange::getModelId);
     }
 
     ModelTimeline withCurrentModel(long epochSeconds, long modelId) {

@@ -1,12 +1,9 @@
 package dev.koru.ingest.state;
 
 import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.ingest.proto.PartitionConfiguration;
-import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.PartitionStatus;
-import dev.koru.protocol.wire.PartitionUpdate;
-import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Read access to the state of a partition, on its event loop. */
@@ -29,6 +26,13 @@ public final class PartitionQueries {
         return state.clockMillis;
     }
 
+    /** Returns what was applied since the last call. */
+    public EventTally drainTally() {
+        EventTally drained = state.tally;
+        state.tally = new EventTally();
+        return drained;
+    }
+
     public long getWatermarkMillis() {
         return state.gateways.getWatermarkMillis();
     }
@@ -37,29 +41,19 @@ public final class PartitionQueries {
         return state.configuration;
     }
 
-    public Optional<MonitoredRollout> findRollout(long rolloutId) {
-        return state.configuration.getRolloutsList().stream()
-                .filter(rollout -> rollout.getRolloutId() == rolloutId)
-                .findFirst();
+    /** See {@link PartitionCounter#getVersion}. */
+    public long getCountVersion() {
+        return state.counter.getVersion();
     }
 
-    public long getEvidenceVersion() {
-        return state.monitor.getEvidenceVersion();
-    }
-
-    public List<PartitionUpdate.Scores> getScores() {
-        return state.configuration.getRolloutsList().stream()
-                .map(rollout -> PartitionUpdate.Scores.newBuilder()
-                        .setRolloutId(rollout.getRolloutId())
-                        .setScores(
-                                state.monitor.getScores(rollout.getRolloutId()).toByteString())
-                        .build())
-                .toList();
+    /** See {@link PartitionCounter#createUpdate}. */
+    public CountUpdate createCountUpdate(long sinceVersion) {
+        return state.counter.createUpdate(sinceVersion);
     }
 
     /** Any thread may call the result. */
     public Supplier<FleetHistory> captureHistory() {
-        return state.monitor.captureHistory();
+        return state.counter.captureHistory();
     }
 
     public boolean hasUnsealedArrivalBefore(long epochMillis) {

@@ -4,16 +4,17 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import dev.koru.consensus.SnapshotWriter;
-import dev.koru.gate.monitor.PartitionMonitor;
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.PartitionSnapshot;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.ingest.segment.OpenSegment;
 import dev.koru.ingest.segment.SegmentCatalog;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Batch;
-import dev.koru.protocol.wire.MonitoredRollout;
+import dev.koru.protocol.wire.MetricDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -22,7 +23,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 
 /** The data of a partition and its snapshot format. */
 final class PartitionState {
@@ -37,7 +40,14 @@ final class PartitionState {
 
     final MetricTotals metricTotals;
     final GatewayWatermarks gateways;
-    final PartitionMonitor monitor;
+    final PartitionCounter counter;
+    final IncidentKeys incidentKeys;
+    EventTally tally = new EventTally();
+    RobotIncidents robotIncidents = new RobotIncidents();
+
+    /** The ids of the defined metrics that count events, by name. */
+    Map<String, Integer> incidentMetricIds = Map.of();
+
     PartitionConfiguration configuration;
     SegmentCatalog catalog;
     OpenSegment openSegment;
@@ -55,19 +65,14 @@ final class PartitionState {
 
     private final BitSet siteIds = new BitSet();
     private final Map<Integer, List<Integer>> cohortIdsBySite = new HashMap<>();
-    private final GatePlanCache plans;
 
     private PartitionState(
-            PartitionSnapshot snapshot,
-            PartitionMonitor monitor,
-            OpenSegment openSegment,
-            RobotRows rows,
-            GatePlanCache plans) {
-        this.plans = plans;
+            PartitionSnapshot snapshot, PartitionCounter counter, OpenSegment openSegment, RobotRows rows) {
+        incidentKeys = new IncidentKeys(snapshot);
         featureLevel = Math.max(FeatureLevels.MIN_WRITTEN, snapshot.getFeatureLevel());
         metricTotals = new MetricTotals(snapshot);
         robots = new RobotTable(rows);
-        this.monitor = monitor;
+        this.counter = counter;
         this.openSegment = openSegment;
         gateways = new GatewayWatermarks(snapshot);
         configuration = snapshot.getConfiguration();
@@ -76,25 +81,20 @@ final class PartitionState {
         term = snapshot.getTerm();
     }
 
-    static PartitionState createEmpty(GatePlanCache plans) {
+    static PartitionState createEmpty() {
         return new PartitionState(
-                PartitionSnapshot.getDefaultInstance(),
-                new PartitionMonitor(),
-                new OpenSegment(),
-                new RobotRows(0),
-                plans);
+                PartitionSnapshot.getDefaultInstance(), new PartitionCounter(), new OpenSegment(), new RobotRows(0));
     }
 
-    static PartitionState readSnapshot(InputStream input, GatePlanCache plans) throws IOException {
+    static PartitionState readSnapshot(InputStream input) throws IOException {
         CodedInputStream messages = CodedInputStream.newInstance(input);
         PartitionSnapshot snapshot = PartitionSnapshot.parseFrom(messages.readByteArray());
         EntryParser.checkFeatureLevel(snapshot.getFeatureLevel());
         PartitionState state = new PartitionState(
                 snapshot,
-                PartitionMonitor.fromSnapshot(snapshot.getMonitor().toByteArray()),
+                PartitionCounter.fromSnapshot(snapshot.getCounter().toByteArray()),
                 OpenSegment.fromRows(snapshot.getOpenSegment()),
-                RobotRows.readFrom(messages, snapshot.getRobotCount(), snapshot.getFeatureLevel()),
-                plans);
+                RobotRows.readFrom(messages, snapshot.getRobotCount(), snapshot.getFeatureLevel()));
         Arrays.setAll(state.totals, snapshot::getTotals);
         for (int index = 0; index < snapshot.getRobotCount(); index++) {
             RobotSnapshot saved = RobotSnapshot.parseFrom(messages.readByteArray());
@@ -103,6 +103,12 @@ final class PartitionState {
             robot.restoreSnapshot(saved);
         }
         state.indexInventory(state.configuration.getInventory());
+        state.indexMetrics();
+        if (snapshot.getFeatureLevel() == FeatureLevels.FIRST) {
+            CounterConfigurer.configureCounter(state.counter, state.configuration, state.configuration);
+        } else {
+            state.robotIncidents = RobotIncidents.readFrom(messages);
+        }
         return state;
     }
 
@@ -121,15 +127,19 @@ final class PartitionState {
         Arrays.stream(totals).forEach(builder::addTotals);
         gateways.writeTo(builder);
         metricTotals.writeTo(builder);
-        MessageLite monitorSnapshot = monitor.createSnapshot();
+        MessageLite counterSnapshot = counter.createSnapshot();
+        Consumer<PartitionSnapshot.Builder> keyWriter = incidentKeys.captureKeys();
+        RobotIncidents incidents = robotIncidents.createCopy();
         return output -> {
+            PartitionSnapshot.Builder header = builder.clone().setCounter(counterSnapshot.toByteString());
+            keyWriter.accept(header);
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
-            messages.writeMessageNoTag(
-                    builder.setMonitor(monitorSnapshot.toByteString()).build());
+            messages.writeMessageNoTag(header.build());
             rows.writeTo(messages);
             for (RobotSnapshot robot : robotSnapshots) {
                 messages.writeMessageNoTag(robot);
             }
+            incidents.writeTo(messages);
             messages.flush();
         };
     }
@@ -157,17 +167,19 @@ final class PartitionState {
         } else {
             merged.setInventory(previous.getInventory());
         }
-        for (MonitoredRollout.Builder rollout : merged.getRolloutsBuilderList()) {
-            if (rollout.getGatePlan().isEmpty()) {
-                rollout.setGatePlan(new PartitionQueries(this)
-                        .findRollout(rollout.getRolloutId())
-                        .orElseThrow()
-                        .getGatePlan());
-            }
-        }
         configuration = merged.build();
-        MonitorConfigurer.configureMonitor(monitor, plans, previous, configuration);
+        indexMetrics();
+        CounterConfigurer.configureCounter(counter, previous, configuration);
         return ApplyResult.APPLIED;
+    }
+
+    private void indexMetrics() {
+        List<MetricDefinition> metrics = configuration.getMetricsList();
+        metricTotals.setDefinedNames(
+                metrics.stream().map(MetricDefinition::getName).collect(Collectors.toSet()));
+        incidentMetricIds = metrics.stream()
+                .filter(metric -> metric.getId() >= BuiltInMetrics.FIRST_CUSTOM_ID && EventTally.countsEvents(metric))
+                .collect(Collectors.toMap(MetricDefinition::getName, MetricDefinition::getId));
     }
 
     private void indexInventory(PartitionInventory inventory) {
@@ -202,7 +214,15 @@ final class PartitionState {
         return hasSite(siteId) ? configuration.getInventory().getSiteNames(siteId) : "";
     }
 
+    /** Counts raw events for operators. The gate has its own counts. */
+    void recordEvents(int slot, long modelId, int metricId, int count) {
+        if (count > 0) {
+            robotIncidents.addEvents(slot, modelId, metricId, count);
+            tally.addEvents(metricId, count);
+        }
+    }
+
     void maskSilence() {
-        monitor.maskSilence(clockMillis + SILENCE_MASK_MILLIS);
+        counter.maskSilence(clockMillis + SILENCE_MASK_MILLIS);
     }
 }

@@ -36,18 +36,16 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
 
     private final SegmentSink segments;
 
-    private final GatePlanCache plans;
     private final Listener listener;
     private final EntryParser parser = new EntryParser();
-    private PartitionState state;
+    private PartitionState state = PartitionState.createEmpty();
     private LogPosition position = new LogPosition(0, 0, 0);
 
-    public PartitionStateMachine(SegmentSink segments, GatePlanCache plans, Listener listener) {
-        this.plans = plans;
+    public PartitionStateMachine(SegmentSink segments, Listener listener) {
+
         this.segments = segments;
 
         this.listener = listener;
-        state = PartitionState.createEmpty(plans);
     }
 
     /** Returns read access to the current state, valid until the current task ends. */
@@ -89,7 +87,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
 
     @Override
     public Runnable readSnapshot(LogPosition snapshotPosition, InputStream input) throws IOException {
-        PartitionState restored = PartitionState.readSnapshot(input, plans);
+        PartitionState restored = PartitionState.readSnapshot(input);
         return () -> {
             state = restored;
             position = snapshotPosition;
@@ -124,6 +122,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         }
         state.clockMillis = clockMillis;
         state.term = position.term();
+        state.counter.advanceTime(clockMillis);
         if (state.gateways.removeSilentGateways(clockMillis) || stalled) {
             state.maskSilence();
         }

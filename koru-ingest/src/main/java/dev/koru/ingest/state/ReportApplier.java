@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies one report batch: stores and counts the reports whose sequence numbers are new, and flags the late ones. */
 final class ReportApplier {
 
-    private static final long MAX_SEQUENCE = 1L << 62;
+    static final long MAX_SEQUENCE = 1L << 62;
 
     private final PartitionState state;
     private final RobotRows robotRows;
@@ -35,12 +35,14 @@ final class ReportApplier {
     private final long batchAgeMillis;
     private final List<MetricNames> metricNames;
     private final int[] namesNumbers;
+    private final EvidenceRecorder recorder;
     private final List<TagCache<MetricTotals.Series>> metricSeries;
 
     ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, BatchRows<ReportColumn> rows) {
         this.state = state;
         this.batch = batch;
         metricNames = rows.metricNames();
+        recorder = new EvidenceRecorder(state, metricNames);
         namesNumbers =
                 metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
         metricSeries = metricNames.stream()
@@ -103,6 +105,7 @@ final class ReportApplier {
                 && robotRows.get(slot, Field.TAIL_NEXT_SEQUENCE) == block.firstSequence()) {
             robotRows.set(slot, Field.TAIL_NEXT_SEQUENCE, block.getLastSequence() + 1);
             storeBlock(row, block, readTotals(row));
+            scoreIfLate(row, block);
             return true;
         }
         // A second instance lets the compiler remove the allocation of the first.
@@ -127,7 +130,36 @@ final class ReportApplier {
         } else {
             storeBlock(row, block, totals);
         }
+        if (!newRanges.isEmpty()) {
+            scoreIfLate(row, block);
+        }
         return true;
+    }
+
+    /** The summaries of a timely block are on their way. Those of a late one may have expired. */
+    private void scoreIfLate(int row, EncodedBlock block) {
+        int slot = slots[row];
+        long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
+        if (block.ageMillis() + columns.getInt(row, ReportColumn.SPAN_MILLIS) > getMaxTimelyAge(row)
+                && columns.getInt(row, ReportColumn.SCORABLE) != 0
+                && !robotRows.isScored(slot, bootId, block)
+                && !state.robots.getRobot(slot).hasUnmatchedSummaries(bootId)) {
+            scoreBlock(row, readBlock(row, block.offset()), bootId);
+        }
+    }
+
+    private void scoreBlock(int row, EncodedBlock block, long bootId) {
+        RobotState robot = state.robots.getRobotForChange(slots[row]);
+        List<RangeSet.Range> ranges =
+                robot.markScored(bootId, new RangeSet.Range(block.firstSequence(), block.getLastSequence()));
+        recorder.selectSource(
+                robot.slot,
+                robot.id,
+                batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)),
+                columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX));
+        for (EncodedBlock part : BlockSplitter.splitBlock(block, block.isGap() ? List.of() : ranges, Long.MAX_VALUE)) {
+            new BacklogScorer(recorder).scoreReports(part, state.clockMillis - getMillisSinceArrival(row));
+        }
     }
 
     /** Robots that were made from one disk image send the same spooled reports. Those belong to the first that had the boot. */

@@ -8,6 +8,8 @@ import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.TotalsQuery;
+import dev.koru.protocol.wire.WorstRobots;
+import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -77,6 +79,23 @@ public final class RobotQueries {
                         robot -> page.addRobots(describeStatus(robot, query)))
                 .ifPresent(page::setNextRobotId);
         return page.build();
+    }
+
+    public WorstRobots findWorstRobots(WorstRobotsQuery query) {
+        HealthReport.checkRange("limit", query.getLimit(), MAX_PAGE_SIZE);
+        WorstRobots.Builder worst = WorstRobots.newBuilder();
+        query.getCohortIdsList().stream()
+                .flatMap(cohortId -> state.robots.getGroups().listRobots(cohortId).stream())
+                .map(robot -> WorstRobots.Robot.newBuilder()
+                        .setRobotId(robot.id)
+                        .setCohortId(robot.cohortId)
+                        .setEventCount(state.robotIncidents.getEventCount(
+                                robot.slot, query.getModelId(), query.getMetricId())))
+                .filter(robot -> robot.getEventCount() > 0)
+                .sorted(Comparator.comparingInt(robot -> -robot.getEventCount()))
+                .limit(query.getLimit())
+                .forEach(worst::addRobots);
+        return worst.build();
     }
 
     public ObservedModels countObservedModels() {

@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ReportCounts;
 import java.io.IOException;
@@ -22,6 +23,9 @@ final class RobotRows {
         CURRENT_BOOT_ID,
         /** The highest summary sequence number of the current boot. */
         SUMMARY_SEQUENCE,
+        /** The current boot's last range of scored reports starts here, and ends before the next field. 0 if unknown. */
+        SCORED_FIRST_SEQUENCE,
+        SCORED_NEXT_SEQUENCE,
         LAST_SEEN_MILLIS,
         GATEWAY_BOOT_ID,
         /** The boot of the last block. */
@@ -43,7 +47,8 @@ final class RobotRows {
     static final long CONNECTED = 1;
     static final long DISCONNECTED = 2;
 
-    private static final Set<Field> LEVEL_2_FIELDS = EnumSet.of(Field.STREAM_NAMES_NUMBER);
+    private static final Set<Field> LEVEL_2_FIELDS =
+            EnumSet.of(Field.SCORED_FIRST_SEQUENCE, Field.SCORED_NEXT_SEQUENCE, Field.STREAM_NAMES_NUMBER);
     private static final int COUNTERS_OFFSET = Field.values().length;
     private static final int ROW_LENGTH = COUNTERS_OFFSET + ReportCounters.FIELD_COUNT;
     private static final int FIELDS_PER_CACHE_LINE = 8;
@@ -95,6 +100,13 @@ final class RobotRows {
 
     boolean isCurrentBoot(int slot, long bootId) {
         return get(slot, Field.CURRENT_BOOT_ID) == bootId && get(slot, Field.CONNECTION) != NEVER_CONNECTED;
+    }
+
+    /** Returns true if the row alone shows that the gate has counted {@code block}. */
+    boolean isScored(int slot, long bootId, EncodedBlock block) {
+        return isCurrentBoot(slot, bootId)
+                && block.firstSequence() >= get(slot, Field.SCORED_FIRST_SEQUENCE)
+                && block.getLastSequence() < get(slot, Field.SCORED_NEXT_SEQUENCE);
     }
 
     boolean isTailBoot(int slot, long bootId) {

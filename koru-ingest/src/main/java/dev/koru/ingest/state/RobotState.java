@@ -15,11 +15,17 @@ import org.jspecify.annotations.Nullable;
 /** The part of a robot's state that rarely changes: its boots, their ranges and statuses. {@link RobotRows} has the rest. */
 final class RobotState {
     static final int NO_COHORT = -1;
+
+    /** The id of a robot that a restore from backup has removed from the inventory. */
+    static final int NO_ID = -1;
     /** A boot is never forgotten, so the frames of further boots are refused. */
     static final int MAX_BOOT_COUNT = 65_536;
 
     /** Excludes the ranges of archived boots. */
     static final int MAX_RANGE_COUNT = 16_384;
+
+    /** Beyond this, the oldest reports of a boot that the gate has not counted are given up. */
+    private static final int MAX_SCORED_RANGE_COUNT = 256;
 
     /** The archive has no statuses, and frames of consecutive boots can overtake each other. */
     private static final int UNARCHIVED_BOOT_COUNT = 2;
@@ -32,7 +38,7 @@ final class RobotState {
 
     final String name;
     int slot = RobotRows.NO_SLOT;
-    int id;
+    int id = NO_ID;
     int cohortId = NO_COHORT;
     ModelTimeline timeline = ModelTimeline.EMPTY;
     boolean hasOtherSites;
@@ -91,7 +97,43 @@ final class RobotState {
         rows.set(slot, Field.TAIL_NEXT_SEQUENCE, boot.storedSequences.getLastOrZero() + 1);
     }
 
+    /** Records that the gate counts {@code range}, and returns the parts that it has not counted before. */
+    List<RangeSet.Range> markScored(long bootId, RangeSet.Range range) {
+        BootState boot = useBoot(bootId);
+        if (boot == null) {
+            return List.of();
+        }
+        mergeScoredTail();
+        RangeSet scored = boot.scoredSequences;
+        List<RangeSet.Range> newRanges = scored.findMissingRanges(range.first(), range.last());
+        scored.addRange(range.first(), range.last());
+        if (scored.getRangeCount() > MAX_SCORED_RANGE_COUNT) {
+            scored.addRange(1, scored.getRanges().get(1).last());
+        }
+        if (boot.equals(currentBoot)) {
+            rows.set(
+                    slot,
+                    Field.SCORED_FIRST_SEQUENCE,
+                    scored.getRanges().get(scored.getRangeCount() - 1).first());
+            rows.set(slot, Field.SCORED_NEXT_SEQUENCE, scored.getLastOrZero() + 1);
+        }
+        return newRanges;
+    }
+
+    /** Returns true if an agent of the first release sent the boot's summaries, which do not name their reports. */
+    boolean hasUnmatchedSummaries(long bootId) {
+        return !rows.isCurrentBoot(slot, bootId)
+                && boots.stream()
+                        .anyMatch(boot -> boot.id == bootId
+                                && boot.summarySequence > 0
+                                && boot.scoredSequences.getRangeCount() == 0);
+    }
+
     void setCurrentBoot(BootState boot, long arrivalMillis) {
+        mergeScoredTail();
+        if (!boot.equals(currentBoot)) {
+            rows.set(slot, Field.SCORED_NEXT_SEQUENCE, 0);
+        }
         if (currentBoot != null) {
             currentBoot.lastSeenMillis = rows.get(slot, Field.LAST_SEEN_MILLIS);
             currentBoot.summarySequence = rows.get(slot, Field.SUMMARY_SEQUENCE);
@@ -166,6 +208,13 @@ final class RobotState {
     private void mergeTail(long bootId, RangeSet sequences) {
         if (rows.isTailBoot(slot, bootId)) {
             sequences.addRange(sequences.getLastOrZero(), rows.get(slot, Field.TAIL_NEXT_SEQUENCE) - 1);
+        }
+    }
+
+    private void mergeScoredTail() {
+        if (currentBoot != null && rows.get(slot, Field.SCORED_NEXT_SEQUENCE) != 0) {
+            currentBoot.scoredSequences.addRange(
+                    rows.get(slot, Field.SCORED_FIRST_SEQUENCE), rows.get(slot, Field.SCORED_NEXT_SEQUENCE) - 1);
         }
     }
 

@@ -46,6 +46,7 @@ final class RobotTable {
     }
 
     void assignIds(PartitionInventory inventory) {
+        identifiedRobots.forEach(robot -> robot.id = RobotState.NO_ID);
         int robotCount = inventory.getRobotIdsCount();
         slotsById = new int[robotCount == 0 ? 0 : inventory.getRobotIds(robotCount - 1) + 1];
         robotsById = new RobotState[slotsById.length];

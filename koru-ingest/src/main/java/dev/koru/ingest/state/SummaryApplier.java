@@ -1,7 +1,11 @@
 package dev.koru.ingest.state;
 
+import dev.koru.gate.count.PartitionCounter;
+import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.state.RobotRows.Field;
 import dev.koru.protocol.report.ColumnReader;
+import dev.koru.protocol.report.MetricSummaryReader;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.Batch;
@@ -11,15 +15,18 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Applies one summary batch: deduplicates its summaries, passes them to the gate's monitor and advances the watermark. */
+/** Applies one summary batch: deduplicates its summaries, passes them to the gate's counter and advances the watermark. */
 final class SummaryApplier {
     private final PartitionState state;
     private final RobotRows robotRows;
     private final SummaryBatch batch;
     private final ColumnReader<SummaryColumn> columns;
+    private final BatchRows<SummaryColumn> rows;
+    private final EvidenceRecorder recorder;
     private final int[] slots;
     private final long sealMillis;
     private final Set<Integer> refusedRobotIds = new TreeSet<>();
+    private int metricsOffset;
     private boolean gatewayFault;
     private long acceptedCount;
     private long lateCount;
@@ -29,6 +36,8 @@ final class SummaryApplier {
         this.state = state;
         this.batch = batch;
         robotRows = state.robots.rows;
+        this.rows = rows;
+        recorder = new EvidenceRecorder(state, rows.metricNames());
         columns = rows.columns();
         slots = state.useSlots(envelope, columns.getRowCount(), row -> columns.getInt(row, SummaryColumn.ROBOT_ID));
         sealMillis = state.clockMillis - Integer.toUnsignedLong(envelope.getAgeMillis());
@@ -46,7 +55,7 @@ final class SummaryApplier {
                 batch.getGatewayBootId(),
                 slots.length == 0 ? sealMillis : getArrivalMillis(slots.length - 1),
                 state.clockMillis);
-        state.monitor.advanceWatermark(state.gateways.getWatermarkMillis());
+        state.counter.advanceWatermark(state.gateways.getWatermarkMillis());
         return new ApplyResult("", refusedRobotIds, acceptedCount, lateCount, duplicateCount, waitMillis);
     }
 
@@ -56,7 +65,7 @@ final class SummaryApplier {
         for (int row = 0; row < slots.length; row++) {
             if (slots[row] != RobotRows.NO_SLOT) {
                 checksum += robotRows.touchSummaryFields(slots[row])
-                        + state.monitor.touchRobot(columns.getInt(row, SummaryColumn.ROBOT_ID));
+                        + state.counter.touchRobot(columns.getInt(row, SummaryColumn.ROBOT_ID));
             }
         }
         state.prefetchChecksum = checksum;
@@ -75,6 +84,7 @@ final class SummaryApplier {
                     hasChange ? batch.getChanges(changeIndex++) : SummaryBatch.ConnectionChange.getDefaultInstance())) {
                 refusedRobotIds.add(columns.getInt(row, SummaryColumn.ROBOT_ID));
             }
+            metricsOffset += columns.getInt(row, SummaryColumn.METRICS_BYTES);
             if (columns.getLong(row, SummaryColumn.SEQUENCE) != 0) {
                 waitMillis[summaryCount++] = columns.getInt(row, SummaryColumn.WAIT_MILLIS);
             }
@@ -150,25 +160,62 @@ final class SummaryApplier {
             return highestSequence;
         }
         acceptedCount++;
-        if (!scoreSummary(row) && state.robots.getRobot(slots[row]).cohortId != RobotState.NO_COHORT) {
-            lateCount++;
+        long endMillis = getArrivalMillis(row) - Integer.toUnsignedLong(columns.getInt(row, SummaryColumn.AGE_MILLIS));
+        lateCount += endMillis < state.gateways.getWatermarkMillis() - RobotLimits.LATE_AGE_MILLIS ? 1 : 0;
+        recorder.selectSource(
+                slots[row],
+                columns.getInt(row, SummaryColumn.ROBOT_ID),
+                batch.getModelIds(columns.getInt(row, SummaryColumn.MODEL_INDEX)),
+                columns.getInt(row, SummaryColumn.METRIC_NAMES_INDEX));
+        if (markScored(row)) {
+            scoreSummary(row, endMillis);
+        } else if (getCounterFlags(row) != 0) {
+            recorder.addSummary(endMillis, 0, 0, 0, 0, 0, 0, 0, getCounterFlags(row));
         }
         return sequence;
     }
 
-    private boolean scoreSummary(int row) {
-        int flags = columns.getInt(row, SummaryColumn.FLAGS);
-        return state.monitor.addSummary(
-                columns.getInt(row, SummaryColumn.ROBOT_ID),
-                getArrivalMillis(row) - Integer.toUnsignedLong(columns.getInt(row, SummaryColumn.AGE_MILLIS)),
+    /** Returns false if the bulk lane has already scored the summary's reports. */
+    private boolean markScored(int row) {
+        int slot = slots[row];
+        long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
+        long first = columns.getLong(row, SummaryColumn.FIRST_REPORT_SEQUENCE);
+        int reportCount = columns.getInt(row, SummaryColumn.REPORT_COUNT);
+        if (first <= 0 || first > ReportApplier.MAX_SEQUENCE || reportCount <= 0) {
+            return true;
+        }
+        if (robotRows.isCurrentBoot(slot, bootId) && robotRows.get(slot, Field.SCORED_NEXT_SEQUENCE) == first) {
+            robotRows.set(slot, Field.SCORED_NEXT_SEQUENCE, first + reportCount);
+            return true;
+        }
+        RangeSet.Range range = new RangeSet.Range(first, first + reportCount - 1);
+        return state.robots.getRobotForChange(slot).markScored(bootId, range).contains(range);
+    }
+
+    private void scoreSummary(int row, long endMillis) {
+        recorder.addSummary(
+                endMillis,
+                columns.getInt(row, SummaryColumn.INTERVAL_MILLIS),
                 columns.getInt(row, SummaryColumn.WORKING_MILLIS),
-                batch.getModelIds(columns.getInt(row, SummaryColumn.MODEL_INDEX)),
                 columns.getInt(row, SummaryColumn.TAKEOVER_COUNT),
                 columns.getInt(row, SummaryColumn.STUCK_COUNT),
                 columns.getInt(row, SummaryColumn.SAFETY_STOP_COUNT),
                 columns.getInt(row, SummaryColumn.PICK_FAILURE_COUNT),
                 columns.getInt(row, SummaryColumn.PICK_ATTEMPT_COUNT),
-                (flags & SummaryBatchWriter.CRASH_FLAG) != 0);
+                getCounterFlags(row));
+        MetricSummaryReader.readMetrics(
+                rows.payload(),
+                metricsOffset,
+                columns.getInt(row, SummaryColumn.METRICS_BYTES),
+                rows.countNames(row, SummaryColumn.METRIC_NAMES_INDEX),
+                recorder);
+    }
+
+    private int getCounterFlags(int row) {
+        int flags = columns.getInt(row, SummaryColumn.FLAGS);
+        return ((flags & SummaryBatchWriter.CRASH_FLAG) == 0 ? 0 : PartitionCounter.CRASHED)
+                | ((flags & SummaryBatchWriter.STOPPED_FLAG) == 0 ? 0 : PartitionCounter.STOPPED)
+                | ((flags & SummaryBatchWriter.UNCLEAN_RESTART_FLAG) == 0 ? 0 : PartitionCounter.UNCLEAN_RESTART);
     }
 
     private long getArrivalMillis(int row) {

@@ -3,10 +3,13 @@ package dev.koru.ingest.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.consensus.LogPosition;
+import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.CohortDay;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.segment.ReportFilter;
 import dev.koru.ingest.segment.SegmentReader;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.StoredReport;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -63,8 +66,18 @@ class FirstReleaseDataTest {
 
     @Test
     void keepsHistory() {
-        assertThat(partition.stateMachine.getQueries().captureHistory().get().getCohortCount())
-                .isEqualTo(TestFleet.COHORT_COUNT);
+        FleetHistory history =
+                partition.stateMachine.getQueries().captureHistory().get();
+
+        assertThat(history.getCohortCount()).isEqualTo(TestFleet.COHORT_COUNT);
+        assertThat(history.getDays(7))
+                .extracting(CohortDay::getPickAttemptCount)
+                .containsExactly(4000L);
+        // 100 imported takeovers, one in the snapshot and one in the log.
+        assertThat(history.getDays(0).stream()
+                        .mapToLong(day -> day.getEventCounts(BuiltInMetrics.TAKEOVER))
+                        .sum())
+                .isEqualTo(102);
     }
 
     private static ByteArrayInputStream openResource(String name) throws IOException {

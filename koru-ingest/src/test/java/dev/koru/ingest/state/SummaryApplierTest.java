@@ -2,12 +2,30 @@ package dev.koru.ingest.state;
 
 import static dev.koru.ingest.TestFleet.createSummaryFrame;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.koru.gate.count.ModelCounts;
+import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.report.MetricReading;
+import dev.koru.protocol.report.MetricSummaryWriter;
+import dev.koru.protocol.wire.IncidentPosting;
+import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.WorstRobots;
+import dev.koru.protocol.wire.WorstRobotsQuery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 class SummaryApplierTest {
@@ -94,12 +112,134 @@ class SummaryApplierTest {
     }
 
     @Test
-    void doesNotScoreReplayedSummary() {
+    void scoresAndFlagsReplayedSummary() {
         SummaryRow.Builder frame = createSummaryFrame(CANARY, sequence + 1, 1);
         frame.getSummariesBuilder(0).setAgeMillis(200_000);
 
         assertThat(partition.applySummaries(CANARY_GATEWAY, frame).lateCount()).isEqualTo(1);
-        assertThat(partition.countScoredEvents()).isZero();
+        assertThat(partition.countScoredEvents()).isEqualTo(1);
+    }
+
+    @Test
+    void countsTheTimeOfAFirstReportAndATakeoverAfterAHalt() {
+        SummaryRow.Builder first = createSummaryFrame(0, sequence + 1, 1);
+        first.getSummariesBuilder(0).setModelId(TestFleet.CANDIDATE_ID);
+        SummaryRow.Builder halted = createSummaryFrame(1, sequence + 1, 1);
+        halted.getSummariesBuilder(0).setModelId(TestFleet.CANDIDATE_ID).setWorkingMillis(0);
+
+        partition.applySummaries(FLEET_GATEWAY, first, halted);
+
+        ModelCounts candidate = partition.readGateCounts().getCohort(0).getModel(TestFleet.CANDIDATE_ID);
+        assertThat(candidate.getEventCount(BuiltInMetrics.TAKEOVER)).isEqualTo(2);
+        assertThat(candidate.getWorkingSeconds()).isEqualTo(1);
+    }
+
+    @Test
+    void scoresDefinedMetricsBesideAnUndefinedName() {
+        MetricSummaryWriter writer = new MetricSummaryWriter(new SplittableRandom(1));
+        SummaryRow.Builder[] frames = {createSummaryFrame(0, sequence + 1, 0), createSummaryFrame(1, sequence + 1, 0)};
+        for (SummaryRow.Builder frame : frames) {
+            writer.addReadings(TestFleet.createReport(0)
+                    .withReadings(List.of(
+                            MetricReading.ofCount("battery_swaps", 7),
+                            MetricReading.ofCount("collision_count", 1 + frame.getRobotId()),
+                            MetricReading.ofValue("cycle_time", 4.5 + frame.getRobotId()))));
+            writer.drainInto(frame.getSummariesBuilder(0));
+        }
+
+        partition.applySummaries(FLEET_GATEWAY, frames);
+
+        assertThat(partition.countScoredEvents()).isEqualTo(3);
+        assertThat(partition
+                        .getRobots()
+                        .findWorstRobots(WorstRobotsQuery.newBuilder()
+                                .setModelId(TestFleet.KNOWN_GOOD_ID)
+                                .setMetricId(TestFleet.COLLISION.getId())
+                                .addCohortIds(0)
+                                .setLimit(5)
+                                .build())
+                        .getRobotsList())
+                .extracting(WorstRobots.Robot::getRobotId, WorstRobots.Robot::getEventCount)
+                .containsExactly(tuple(1, 2), tuple(0, 1));
+        assertThat(partition.readGateCounts().getCohort(0).getSums().getNumerator(TestFleet.CYCLE_TIME.getId()))
+                .isEqualTo(10);
+    }
+
+    @RepeatedTest(30)
+    void scoresEachReportOnceWhicheverLaneDeliversIt(RepetitionInfo repetition) throws IOException {
+        Random random = new Random(repetition.getCurrentRepetition());
+        List<Integer> blockIndexes =
+                new ArrayList<>(IntStream.range(0, 20).boxed().toList());
+        Collections.shuffle(blockIndexes, random);
+        for (int reportSequence = 1; reportSequence <= 60; reportSequence++) {
+            SummaryRow.Builder frame =
+                    createSummaryFrame(0, reportSequence, reportSequence % 3).setBootId(9);
+            frame.getSummariesBuilder(0).setFirstReportSequence(reportSequence).setReportCount(1);
+            if (random.nextInt(4) > 0) {
+                partition.applySummaries(FLEET_GATEWAY, frame);
+            }
+            ReportRow.Builder block = TestFleet.createReportFrame(
+                            0, 1 + 3L * blockIndexes.get((reportSequence - 1) / 3), 3)
+                    .setBootId(9);
+            block.getBlockBuilder().setBootId(9).setScorable(true).setAgeMillis(20_000);
+            partition.applyReports(block);
+            if (random.nextInt(10) == 0) {
+                partition.applySummaries(
+                        FLEET_GATEWAY, createSummaryFrame(0, 1, 0).setBootId(100 + reportSequence));
+                partition.restartFromSnapshot();
+            }
+        }
+
+        assertThat(partition.countScoredEvents()).isEqualTo(60);
+    }
+
+    @Test
+    void scoresACollisionFromAnEarlierBootHoursLater() {
+        ReportRow.Builder block =
+                TestFleet.createReadingFrame(CANARY, 3, List.of(MetricReading.ofCount("collision_count", 1)));
+        block.getBlockBuilder()
+                .setBootId(9)
+                .setScorable(true)
+                .setModelId(TestFleet.CANDIDATE_ID)
+                .setAgeMillis(10_000_000);
+
+        partition.applyReports(block, block);
+
+        assertThat(partition
+                        .readGateCounts()
+                        .getCohort(TestFleet.CANARY_COHORT_ID)
+                        .getModel(TestFleet.CANDIDATE_ID)
+                        .getRawCount(TestFleet.COLLISION.getId()))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void countsPostedIncidentsOnceUnderTheModelOfTheirTime() throws IOException {
+        IncidentPosting.Builder posting = IncidentPosting.newBuilder();
+        for (long modelId : new long[] {TestFleet.CANDIDATE_ID, TestFleet.KNOWN_GOOD_ID}) {
+            partition.applySummaries(
+                    FLEET_GATEWAY,
+                    createSummaryFrame(0, 0, 0)
+                            .setStatus(RobotStatus.newBuilder().setRunningModelId(modelId)));
+            posting.addIncidentsBuilder()
+                    .setRobotName("robot-0")
+                    .setEpochMillis(1_000_500 + partition.clockMillis)
+                    .setKeyHash(modelId);
+            partition.clockMillis += 1000;
+        }
+        PartitionEntry.Builder entry = PartitionEntry.newBuilder().setIncidentPosting(posting);
+
+        assertThat(partition.applyEntry(entry).acceptedCount()).isEqualTo(2);
+        partition.restartFromSnapshot();
+
+        assertThat(partition.applyEntry(entry).duplicateCount()).isEqualTo(2);
+        assertThat(partition.countScoredEvents()).isEqualTo(2);
+        assertThat(partition
+                        .readGateCounts()
+                        .getCohort(0)
+                        .getModel(TestFleet.CANDIDATE_ID)
+                        .getRawCount(BuiltInMetrics.TAKEOVER))
+                .isEqualTo(1);
     }
 
     /** Each second, runs {@code canaryTraffic} and sends a summary for every other robot. */

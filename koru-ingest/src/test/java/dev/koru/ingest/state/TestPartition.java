@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
+import dev.koru.gate.count.FleetCounts;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
@@ -30,10 +31,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A state machine that monitors one rollout on {@link TestFleet}, with its segments in memory. */
+/** A state machine for {@link TestFleet}, with its segments in memory. */
 final class TestPartition implements SegmentSink {
-    final PartitionStateMachine stateMachine =
-            new PartitionStateMachine(this, new GatePlanCache(), new PartitionStateMachine.Listener() {});
+    final PartitionStateMachine stateMachine = new PartitionStateMachine(this, new PartitionStateMachine.Listener() {});
     SegmentCatalog catalog = SegmentCatalog.EMPTY;
     long clockMillis;
     long term = 1;
@@ -49,7 +49,8 @@ final class TestPartition implements SegmentSink {
         PartitionConfiguration.Builder configuration = PartitionConfiguration.newBuilder()
                 .setStamp(Stamp.newBuilder().setGeneration(generation))
                 .setRetentionDays(30)
-                .addRollouts(TestFleet.createRollout(TestFleet.ROLLOUT_ID));
+                .addMetrics(TestFleet.COLLISION)
+                .addMetrics(TestFleet.CYCLE_TIME);
         PartitionInventory.Builder inventory = configuration
                 .getInventoryBuilder()
                 .addAllRobotNames(fleet.getRobotNamesList())
@@ -58,7 +59,7 @@ final class TestPartition implements SegmentSink {
         fleet.getSitesList().forEach(site -> inventory.addSiteNames(site.getName()));
         for (int cohortId = 0; cohortId < TestFleet.COHORT_COUNT; cohortId++) {
             inventory.addCohortsBuilder().setId(cohortId).setAttributes(fleet.getCohorts(cohortId));
-            configuration.addDesiredModelIds(TestFleet.getModelId(cohortId));
+            configuration.addKnownGoodModelIds(TestFleet.KNOWN_GOOD_ID);
         }
         inventory
                 .getCohortsBuilder(TestFleet.COHORT_COUNT - 1)
@@ -98,7 +99,13 @@ final class TestPartition implements SegmentSink {
     }
 
     long countScoredEvents() {
-        return TestFleet.countScoredEvents(stateMachine.getQueries().getScores().get(0));
+        return TestFleet.countEvents(readGateCounts());
+    }
+
+    FleetCounts readGateCounts() {
+        FleetCounts counts = new FleetCounts();
+        counts.applyUpdate(0, stateMachine.getQueries().createCountUpdate(0), clockMillis);
+        return counts;
     }
 
     List<StoredReport> readReports() throws IOException {

@@ -56,6 +56,10 @@ public final class ColumnReader<C extends Enum<C>> {
         return (int) getLong(row, column);
     }
 
+    public void set(int row, C column, long value) {
+        columns[column.ordinal()][row] = value;
+    }
+
     private static void validateColumns(PackedColumns packed, int columnCount) throws InvalidProtocolBufferException {
         if (packed.getColumnsCount() != columnCount) {
             throw new InvalidProtocolBufferException(

@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import com.google.protobuf.TextFormat;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.cluster.ClusterStatus;
@@ -12,6 +13,7 @@ import dev.koru.simulator.history.Bounds;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.HistoryChecker;
+import dev.koru.simulator.wire.RobotHistory;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
@@ -170,6 +172,9 @@ public final class SeedRun {
                 endMillis);
         List<String> failures =
                 new ArrayList<>(HistoryChecker.checkHistory(history, BOUNDS).getExamples());
+        robots.stream()
+                .filter(robot -> failures.stream().anyMatch(failure -> failure.contains(robot.getRobotName() + " ")))
+                .forEach(SeedRun::logEvents);
         List<Decision> gateRollbacks = decisions.stream()
                 .filter(decision ->
                         DecisionLog.isRollback(decision) && decision.actor().equals(Decision.GATE_ACTOR))
@@ -189,6 +194,14 @@ public final class SeedRun {
                 decisions.size(),
                 gateRollbacks.size(),
                 failures);
+    }
+
+    private static void logEvents(RobotHistory robot) {
+        robot.getEventsList()
+                .forEach(event -> LOG.info(
+                        "{}: {}",
+                        robot.getRobotName(),
+                        TextFormat.printer().emittingSingleLine(true).printToString(event)));
     }
 
     private long countExportedReports() {

@@ -43,7 +43,7 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
             brokenRule = Rule.REVOKED_MODEL_ACTIVATED;
         } else if (robot.getActivations().stream()
                 .anyMatch(activation -> activation.revertStartMillis() == event.getTimeMillis()
-                        && activation.promotedMillis() < event.getTimeMillis() - bounds.revertMillis()
+                        && hasAccepted(robot, activation.modelId(), event.getTimeMillis() - bounds.revertMillis())
                         && activation.modelId() == directive.getKnownGoodModelId()
                         && !log.hasRollback(activation.modelId()))) {
             brokenRule = Rule.SWITCH_WITHOUT_DECISION;
@@ -55,6 +55,15 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
                             .formatted(
                                     robot.getName(), modelId, event.getTimeMillis(), DecisionLog.getStamp(directive)));
         }
+    }
+
+    /** Returns whether the robot had a grant of the model as known-good by {@code timeMillis} that was far from expired. */
+    private boolean hasAccepted(RobotTimeline robot, long modelId, long timeMillis) {
+        return robot.getEvents().stream()
+                .anyMatch(event -> event.getTimeMillis() < timeMillis
+                        && event.getGrant().getModelId() == modelId
+                        && RobotTimeline.isKnownGoodGrant(event.getGrant())
+                        && event.getTimeMillis() - event.getGrant().getNonceSentMillis() < bounds.grantTtlMillis() / 2);
     }
 
     /** A robot must leave a model that its directive no longer names, unless a later one names it again. */

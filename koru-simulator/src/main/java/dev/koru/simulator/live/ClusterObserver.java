@@ -1,15 +1,20 @@
 package dev.koru.simulator.live;
 
-import dev.koru.api.report.HistoryRow;
+import dev.koru.api.ApiException;
+import dev.koru.api.client.KoruClient;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
+import dev.koru.controller.state.StateCodec;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.measurement.ReferenceGate;
 import dev.koru.simulator.scenario.Action;
 import dev.koru.simulator.wire.HealthSignal;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
@@ -17,36 +22,45 @@ import java.util.concurrent.Executor;
 /** Follows the committed view as a gateway does, to announce stage starts and to run the reference gate. */
 final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Listener {
     private final NodeContext context;
+    private final KoruClient client;
     private final RolloutEvents events;
     private final Canaries canaries;
     private final RunClock clock;
     private final BackgroundTasks tasks;
     private final Executor gateThread;
     private final ReferenceGate referenceGate;
+    private ClusterView followedView = ClusterView.EMPTY;
+
+    /** Whether the reference gate lacks a change of the view. Confined to its thread. */
+    private boolean stateOutdated;
 
     ClusterObserver(
             NodeContext context,
             FleetLayout layout,
-            List<HistoryRow> history,
+            KoruClient client,
             RolloutEvents events,
             Canaries canaries,
             RunClock clock,
             BackgroundTasks tasks) {
         this.context = context;
         this.events = events;
+        this.client = client;
         this.canaries = canaries;
         this.clock = clock;
         this.tasks = tasks;
         gateThread = context.environment().createWorker("reference-gate");
-        referenceGate = new ReferenceGate(layout, history, (rollout, timeMillis, evidenceSummary) -> {
-            events.getTime(rollout, Action.Trigger.EVIDENCE).complete(timeMillis);
-            clock.printProgress(String.format(
-                    Locale.ROOT,
-                    "%s: the evidence crosses the threshold at %.2f s: %s",
-                    rollout,
-                    timeMillis / 1e3,
-                    evidenceSummary));
-        });
+        referenceGate = new ReferenceGate(
+                layout, System.currentTimeMillis() - clock.getMillis(), (rollout, timeMillis, evidence) -> {
+                    events.getTime(rollout, Action.Trigger.EVIDENCE).complete(timeMillis);
+                    clock.printProgress(String.format(
+                            Locale.ROOT,
+                            "%s: the evidence crosses the threshold at %.2f s: %s of %s, %d events on canaries",
+                            rollout,
+                            timeMillis / 1e3,
+                            evidence.getRule(),
+                            evidence.getMetricName(),
+                            evidence.getCanary().getEventCount()));
+                });
     }
 
     void start() {
@@ -55,7 +69,11 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
 
     @Override
     public void onView(ClusterView view) {
-        gateThread.execute(() -> referenceGate.applyView(view));
+        if (!view.assignments().equals(followedView.assignments())
+                || !view.fleet().equals(followedView.fleet())) {
+            followedView = view;
+            gateThread.execute(() -> stateOutdated = true);
+        }
         for (MonitoredRollout rollout : view.rollouts().getRolloutsList()) {
             for (int stage = 1; stage <= rollout.getStageIndex() + 1; stage++) {
                 canaries.recordStage(rollout.getName(), stage, view);
@@ -67,11 +85,29 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
 
     @Override
     public void onSignals(List<HealthSignal> signals, long watermarkMillis) {
-        gateThread.execute(() -> referenceGate.addSignals(signals, watermarkMillis));
+        gateThread.execute(() -> {
+            refreshState();
+            referenceGate.addSignals(signals, watermarkMillis);
+        });
     }
 
     @Override
     public void onWorkerLost(String reason) {
         tasks.failRun(new IllegalStateException("lost a robot worker: " + reason));
+    }
+
+    /** Only a backup has the gate's draws. If the controllers are unavailable, the next signals try again. */
+    private void refreshState() {
+        try {
+            if (stateOutdated) {
+                referenceGate.applyState(
+                        StateCodec.readState(new ByteArrayInputStream(client.call(ClusterEndpoints.CREATE_BACKUP))));
+                stateOutdated = false;
+            }
+        } catch (ApiException e) {
+            clock.printProgress("The reference gate cannot read the cluster's state: " + e.getMessage());
+        } catch (IOException e) {
+            tasks.failRun(e);
+        }
     }
 }

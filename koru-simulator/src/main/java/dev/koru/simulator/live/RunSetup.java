@@ -84,8 +84,8 @@ record RunSetup(
                 credentials);
         RolloutEvents events = new RolloutEvents();
         Canaries canaries = new Canaries(model.getLayout());
-        ClusterObserver observer =
-                new ClusterObserver(nodeContext, model.getLayout(), historyRows.join(), events, canaries, clock, tasks);
+        ClusterObserver observer = new ClusterObserver(
+                nodeContext, model.getLayout(), directory.connect(), events, canaries, clock, tasks);
         WorkerPool workers = createWorkerPool(environment, description.cluster(), observer);
         if (options.listenAddress() == null) {
             LocalWorkers.startWorkers(

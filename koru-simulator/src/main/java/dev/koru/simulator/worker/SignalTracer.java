@@ -1,7 +1,7 @@
 package dev.koru.simulator.worker;
 
-import dev.koru.gate.Metric;
-import dev.koru.gate.monitor.PartitionMonitor;
+import dev.koru.gate.count.PartitionCounter;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.simulator.wire.HealthSignal;
 import java.util.ArrayDeque;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * robot's link could have carried it. It ignores the agent and the cluster, so their delays do not affect the result.
  */
 final class SignalTracer {
-    private static final long TIMEOUT_MILLIS = PartitionMonitor.SILENCE_TIMEOUT_MILLIS;
+    private static final long TIMEOUT_MILLIS = PartitionCounter.SILENCE_TIMEOUT_MILLIS;
 
     private final int robotIndex;
     private final Consumer<HealthSignal> output;
@@ -30,22 +30,22 @@ final class SignalTracer {
     }
 
     void addReport(long timeMillis, HealthReport report, long runningModelId) {
-        int metrics = getBit(Metric.TAKEOVER, report.takeoverCount())
-                | getBit(Metric.STUCK, report.stuckCount())
-                | getBit(Metric.SAFETY_STOP, report.safetyStopCount())
-                | getBit(Metric.PICK_FAILURE, report.pickFailureCount());
-        boolean stateChanged = silent || working != report.working() || modelId != runningModelId;
+        int metrics = getBit(BuiltInMetrics.TAKEOVER, report.takeoverCount())
+                | getBit(BuiltInMetrics.STUCK, report.stuckCount())
+                | getBit(BuiltInMetrics.SAFETY_STOP, report.safetyStopCount())
+                | getBit(BuiltInMetrics.PICK_FAILURE, report.pickFailureCount());
+        boolean stateChanged = (silent && linkUp) || working != report.working() || modelId != runningModelId;
         working = report.working();
         modelId = runningModelId;
-        if (stateChanged || metrics != 0 || report.pickAttemptCount() > 0 || !linkUp) {
+        if (stateChanged || metrics != 0 || report.pickAttemptCount() > 0 || (!linkUp && unsentSignals.isEmpty())) {
             addSignal(timeMillis, metrics, report.pickAttemptCount());
-        } else {
+        } else if (linkUp) {
             lastSentMillis = timeMillis;
         }
     }
 
     void addCrash(long timeMillis) {
-        addSignal(timeMillis, getBit(Metric.CRASH, 1), 0);
+        addSignal(timeMillis, getBit(BuiltInMetrics.CRASH, 1), 0);
     }
 
     void setLinkUp(long timeMillis, boolean up) {
@@ -76,17 +76,18 @@ final class SignalTracer {
     }
 
     private void sendSignals(long timeMillis) {
-        while (!unsentSignals.isEmpty() && timeMillis - unsentSignals.getFirst().getTimeMillis() > TIMEOUT_MILLIS) {
-            unsentSignals.removeFirst();
-        }
+
         while (linkUp && !unsentSignals.isEmpty()) {
             silent = false;
-            lastSentMillis = unsentSignals.getFirst().getTimeMillis();
-            output.accept(unsentSignals.removeFirst().setTimeMillis(timeMillis).build());
+            lastSentMillis = timeMillis;
+            HealthSignal.Builder signal = unsentSignals.removeFirst();
+            output.accept(signal.setAgeMillis(timeMillis - signal.getTimeMillis())
+                    .setTimeMillis(timeMillis)
+                    .build());
         }
     }
 
-    private static int getBit(Metric metric, int eventCount) {
-        return eventCount > 0 ? 1 << metric.ordinal() : 0;
+    private static int getBit(int metricId, int eventCount) {
+        return eventCount > 0 ? 1 << metricId : 0;
     }
 }

@@ -25,7 +25,7 @@ class SignalTracerTest {
     }
 
     @Test
-    void anOutageCausesSilenceAndDelaysTheEventsThatAreNotLate() {
+    void anOutageCausesSilenceAndDelaysTheEvents() {
         tracer.addReport(1_000, QUIET, 1);
         tracer.setLinkUp(1_500, false);
         for (long timeMillis = 2_000; timeMillis <= 20_000; timeMillis += 1_000) {
@@ -39,7 +39,7 @@ class SignalTracerTest {
                 .containsExactly(12_000L);
         assertThat(signals)
                 .filteredOn(signal -> signal.getMetrics() != 0)
-                .extracting(HealthSignal::getTimeMillis)
-                .containsExactly(20_500L);
+                .extracting(signal -> List.of(signal.getTimeMillis(), signal.getAgeMillis()))
+                .containsExactly(List.of(20_500L, 17_500L), List.of(20_500L, 5_500L));
     }
 }

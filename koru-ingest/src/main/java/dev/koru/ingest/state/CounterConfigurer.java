@@ -1,8 +1,7 @@
 package dev.koru.ingest.state;
 
-import dev.koru.gate.monitor.MonitoredCohort;
-import dev.koru.gate.monitor.MonitoredRollout;
-import dev.koru.gate.monitor.PartitionMonitor;
+import dev.koru.gate.count.CountedCohort;
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.protocol.wire.FleetTable;
@@ -11,31 +10,33 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** Translates a partition's configuration for the gate's monitor. */
-final class MonitorConfigurer {
-    private MonitorConfigurer() {}
+/** Translates a partition's configuration for the gate's counter. */
+final class CounterConfigurer {
+    /** No robot runs this model, so a cohort that has it as known-good records no history. */
+    private static final long UNKNOWN_MODEL_ID = -1;
 
-    static void configureMonitor(
-            PartitionMonitor monitor,
-            GatePlanCache plans,
-            PartitionConfiguration previous,
-            PartitionConfiguration next) {
-        Set<Integer> reassignedIds = findReassignedCohortIds(previous.getInventory(), next.getInventory());
+    private CounterConfigurer() {}
+
+    static void configureCounter(
+            PartitionCounter counter, PartitionConfiguration previous, PartitionConfiguration next) {
+        Set<Integer> reassignedIds =
+                previous.getStamp().getGeneration() == next.getStamp().getGeneration()
+                        ? Set.of()
+                        : findReassignedCohortIds(previous.getInventory(), next.getInventory());
         if (!reassignedIds.isEmpty()) {
             // Removing these cohorts first keeps their history from passing to the new owners of their ids.
-            monitor.configure(
+            counter.configure(
                     listCohorts(previous).stream()
                             .filter(cohort -> !reassignedIds.contains(cohort.id()))
                             .toList(),
-                    listRollouts(previous, plans));
+                    previous.getMetricsList());
         }
-        monitor.configure(listCohorts(next), listRollouts(next, plans));
+        counter.configure(listCohorts(next), next.getMetricsList());
     }
 
-    private static List<MonitoredCohort> listCohorts(PartitionConfiguration configuration) {
+    private static List<CountedCohort> listCohorts(PartitionConfiguration configuration) {
         PartitionInventory inventory = configuration.getInventory();
         Map<Integer, List<Integer>> robotIdsByCohort = new HashMap<>();
         for (int index = 0; index < inventory.getRobotIdsCount(); index++) {
@@ -43,27 +44,25 @@ final class MonitorConfigurer {
                     .computeIfAbsent(inventory.getRobotCohortIds(index), cohortId -> new ArrayList<>())
                     .add(inventory.getRobotIds(index));
         }
-        List<MonitoredCohort> cohorts = new ArrayList<>();
+        List<CountedCohort> cohorts = new ArrayList<>();
         for (int index = 0; index < inventory.getCohortsCount(); index++) {
-            PartitionInventory.Cohort cohort = inventory.getCohorts(index);
-            cohorts.add(new MonitoredCohort(
-                    cohort.getId(),
-                    cohort.getAttributes().getSiteId(),
-                    configuration.getDesiredModelIds(index),
-                    robotIdsByCohort.getOrDefault(cohort.getId(), List.of())));
+            int cohortId = inventory.getCohorts(index).getId();
+            cohorts.add(new CountedCohort(
+                    cohortId,
+                    getKnownGoodModelId(configuration, index),
+                    robotIdsByCohort.getOrDefault(cohortId, List.of())));
         }
         return cohorts;
     }
 
-    private static List<MonitoredRollout> listRollouts(PartitionConfiguration configuration, GatePlanCache plans) {
-        return configuration.getRolloutsList().stream()
-                .map(rollout -> new MonitoredRollout(
-                        rollout.getRolloutId(),
-                        plans.getPlan(rollout),
-                        rollout.getCandidateModelId(),
-                        rollout.getStageIndex(),
-                        new TreeSet<>(rollout.getRolledBackCohortIdsList())))
-                .toList();
+    private static long getKnownGoodModelId(PartitionConfiguration configuration, int cohortIndex) {
+        if (configuration.getDesiredModelIdsCount() == 0) {
+            return configuration.getKnownGoodModelIds(cohortIndex);
+        }
+        long desiredId = configuration.getDesiredModelIds(cohortIndex);
+        return configuration.getRolloutsList().stream().anyMatch(rollout -> rollout.getCandidateModelId() == desiredId)
+                ? UNKNOWN_MODEL_ID
+                : desiredId;
     }
 
     /** Returns the ids that denote another cohort in {@code next}, which happens only after a restore of the controllers. */

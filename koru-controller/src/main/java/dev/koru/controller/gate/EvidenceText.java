@@ -1,0 +1,71 @@
+package dev.koru.controller.gate;
+
+import dev.koru.api.json.Json;
+import dev.koru.api.rollout.Evidence;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the reason that is saved with a rollback and sent to webhooks. */
+final class EvidenceText {
+    private static final int MAX_NAMED_COHORT_COUNT = 3;
+    private static final double SECONDS_PER_HOUR = 3600;
+
+    private EvidenceText() {}
+
+    static String summarizeEvidence(Evidence evidence) {
+        StringJoiner text = new StringJoiner(" ");
+        String scope = evidence.scope() == Evidence.Scope.FLEET
+                ? "the fleet"
+                : Json.formatEnum(evidence.scope()).replace('_', ' ') + " " + evidence.scopeName();
+        text.add("Metric " + evidence.metric() + " is worse on the candidate in " + scope + ":");
+        text.add(formatArm(
+                        evidence.canaryValue(),
+                        evidence.canaryEventCount(),
+                        evidence.canaryRawEventCount(),
+                        evidence.canaryExposureSeconds())
+                + ",");
+        text.add(
+                evidence.controlExposureSeconds() == 0 && evidence.controlValue() == null
+                        ? "with no controls."
+                        : "against "
+                                + formatArm(
+                                        evidence.controlValue(),
+                                        evidence.controlEventCount(),
+                                        evidence.controlRawEventCount(),
+                                        evidence.controlExposureSeconds())
+                                + " on the controls.");
+        if (evidence.onsetAt() != null && evidence.rateRatioSinceOnset() != null) {
+            text.add(String.format(
+                    Locale.ROOT,
+                    "Since about %s the ratio is x%.2f.",
+                    evidence.onsetAt().truncatedTo(ChronoUnit.SECONDS),
+                    evidence.rateRatioSinceOnset()));
+        } else if (evidence.rateRatio() != null) {
+            text.add(String.format(Locale.ROOT, "The ratio is x%.2f.", evidence.rateRatio()));
+        }
+        if (evidence.scope() != Evidence.Scope.COHORT
+                && !evidence.worstCohorts().isEmpty()) {
+            text.add(evidence.worstCohorts().stream()
+                    .limit(MAX_NAMED_COHORT_COUNT)
+                    .map(Evidence.Contribution::name)
+                    .collect(Collectors.joining(", ", "Worst cohorts: ", ".")));
+        }
+        evidence.notes().forEach(text::add);
+        return text.toString();
+    }
+
+    private static String formatArm(
+            @Nullable Double value, long eventCount, @Nullable Long rawEventCount, double workingSeconds) {
+        return value != null
+                ? String.format(Locale.ROOT, "%.4g", value)
+                : String.format(
+                        Locale.ROOT,
+                        "%d events (%d reported) in %.2f robot-hours",
+                        eventCount,
+                        rawEventCount,
+                        workingSeconds / SECONDS_PER_HOUR);
+    }
+}

@@ -1,0 +1,107 @@
+package dev.koru.controller.gate;
+
+import dev.koru.api.ApiException;
+import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.StageSpec;
+import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Inventory;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Metrics;
+import dev.koru.gate.design.GateCohort;
+import dev.koru.gate.design.Planner;
+import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.GatePlan;
+import dev.koru.gate.proto.GateSpec;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.HistoryQuery;
+import dev.koru.protocol.wire.IngestRequest;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/** Creates the gate's plan from a rollout's specification. */
+public final class GatePlans {
+    private GatePlans() {}
+
+    /** Collects the history of all partitions, and merges it on {@code worker}. */
+    public static CompletableFuture<FleetHistory> fetchHistory(
+            PartitionCaller partitions, ControllerState state, Executor worker) {
+        return partitions
+                .sendToAll(state, IngestRequest.newBuilder().setHistoryQuery(HistoryQuery.getDefaultInstance()))
+                .thenApplyAsync(
+                        responses -> FleetHistory.merge(responses.stream()
+                                .map(response -> FleetHistory.fromBytes(
+                                        response.getHistory().toByteArray()))
+                                .toList()),
+                        worker);
+    }
+
+    /** Can take seconds. Throws {@link ApiException} if {@code spec} is invalid. */
+    public static GatePlan createPlan(
+            ControllerState state,
+            RolloutSpec spec,
+            String modelDigest,
+            BitSet targets,
+            FleetHistory history,
+            long seed) {
+        GateSpec.Builder gateSpec = GateSpec.newBuilder()
+                .setCandidateModelId(ModelDigests.toModelId(modelDigest))
+                .addAllMetrics(
+                        spec.metrics().isEmpty()
+                                ? Metrics.listDefinitions(state)
+                                : spec.metrics().stream()
+                                        .map(name -> Metrics.getDefinition(state, name))
+                                        .toList())
+                .setWarmUpMillis(spec.warmUpSeconds() * 1000)
+                .setShadow(spec.shadow())
+                .setProbesOff(!spec.probes())
+                .setWatchMillis(spec.watchSeconds() * 1000)
+                .setSwitchLimit(spec.maxSwitches());
+        spec.stages()
+                .forEach(stage ->
+                        gateSpec.addStages(convertStage(state.getInventory().getTable(), stage)));
+        spec.criticalEvents()
+                .forEach(event -> gateSpec.addCriticalEvents(GateSpec.CriticalEvent.newBuilder()
+                        .setMetric(Metrics.getDefinition(state, event.metric()))
+                        .setCount(event.count())));
+        try {
+            return Planner.createPlan(
+                    gateSpec.build(),
+                    targets.stream()
+                            .mapToObj(id -> describeCohort(state.getInventory(), id))
+                            .toList(),
+                    history,
+                    seed);
+        } catch (IllegalArgumentException e) {
+            throw ApiException.invalid(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static GateSpec.Stage.Builder convertStage(FleetTable table, StageSpec stage) {
+        Cohorts.checkSites(table, stage.pilotSites());
+        GateSpec.Stage.Builder converted =
+                GateSpec.Stage.newBuilder().setFraction(stage.percent() / 100).setHoldback(stage.holdback());
+        Optional.ofNullable(stage.minSoakSeconds()).ifPresent(seconds -> converted.setSoakMillis(seconds * 1000));
+        Optional.ofNullable(stage.maxFleetRateRatio()).ifPresent(converted::setFleetLimit);
+        Optional.ofNullable(stage.maxClassRateRatio()).ifPresent(converted::setClassLimit);
+        IntStream.range(0, table.getSitesCount())
+                .filter(siteId ->
+                        stage.pilotSites().contains(table.getSites(siteId).getName()))
+                .forEach(converted::addPilotSiteIds);
+        return converted;
+    }
+
+    private static GateCohort describeCohort(Inventory inventory, int cohortId) {
+        FleetTable.Cohort cohort = inventory.getTable().getCohorts(cohortId);
+        return new GateCohort(
+                cohortId,
+                cohort.getSiteId(),
+                cohort.getHardwareRevision(),
+                cohort.getTask(),
+                inventory.getCohortRobotCounts(cohortId));
+    }
+}

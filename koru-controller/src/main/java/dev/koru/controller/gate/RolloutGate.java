@@ -1,0 +1,156 @@
+package dev.koru.controller.gate;
+
+import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.StoredJson;
+import dev.koru.gate.StoredFormat;
+import dev.koru.gate.proto.GatePlan;
+import dev.koru.gate.rollout.Conditions;
+import dev.koru.gate.rollout.Gate;
+import dev.koru.gate.rollout.SavedRollout;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.GateStep;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the {@link Gate} of one rollout consistent with the saved state. Not thread-safe.
+ *
+ * <p>All replicas run a gate on the same input, so an exception that halted one process would halt them all, and operators
+ * could no longer roll back. A gate that throws is rebuilt from the saved state instead.
+ */
+final class RolloutGate implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RolloutGate.class);
+    private static final long REBUILD_DELAY_MILLIS = 1000;
+
+    private final GateInputs inputs;
+    private final RolloutSpec spec;
+    private ControllerState state;
+    private RolloutRecord rollout;
+    private @Nullable Gate gate;
+    private @Nullable SavedRollout restored;
+    private @Nullable RuntimeException failure;
+    private long rebuildMillis;
+
+    RolloutGate(GateInputs inputs, ControllerState state, RolloutRecord rollout) {
+        this.inputs = inputs;
+        this.state = state;
+        this.rollout = rollout;
+        spec = StoredJson.parseSpec(rollout);
+    }
+
+    RolloutRecord getRollout() {
+        return rollout;
+    }
+
+    RolloutSpec getSpec() {
+        return spec;
+    }
+
+    ControllerState getState() {
+        return state;
+    }
+
+    /** Returns the last exception of the gate. */
+    Optional<RuntimeException> findFailure() {
+        return Optional.ofNullable(failure);
+    }
+
+    void setSavedState(ControllerState newState, RolloutRecord newRollout) {
+        state = newState;
+        rollout = newRollout;
+    }
+
+    /** Passes the saved state to the gate if it has changed. */
+    void restoreChanges() {
+        SavedRollout saved = SavedRollouts.describeRollout(state, rollout);
+        if (!saved.equals(restored)) {
+            callGate(open -> restoreGate(open, saved));
+        }
+    }
+
+    /** Passes the saved state to the gate, which discards its last step unless that was saved. */
+    void finishStep() {
+        restored = null;
+        restoreChanges();
+    }
+
+    GateStep drawFirstStage() {
+        gate = createGate();
+        return gate.forceAdvance(
+                inputs.clock().getTimeMillis(), getConditions(), inputs.random().nextLong());
+    }
+
+    /** Returns the result of {@code call}, or empty if the rollout has no plan yet or the gate has failed. */
+    <T> Optional<T> callGate(Function<Gate, T> call) {
+        try {
+            if (gate == null) {
+                if (!hasPlan() || inputs.clock().getTimeMillis() < rebuildMillis) {
+                    return Optional.empty();
+                }
+                gate = createGate();
+                restoreGate(gate, SavedRollouts.describeRollout(state, rollout));
+            }
+            return Optional.of(call.apply(gate));
+        } catch (RuntimeException e) {
+            LOG.error("The gate of rollout {} failed, and restarts from its saved state", rollout.getName(), e);
+            failure = e;
+            rebuildMillis = inputs.clock().getTimeMillis() + REBUILD_DELAY_MILLIS;
+            close();
+            return Optional.empty();
+        }
+    }
+
+    Conditions getConditions() {
+        boolean paused = rollout.getState() == RolloutRecord.State.PAUSED;
+        Set<Integer> frozenSiteIds = new HashSet<>(FreezeDriver.listFrozenSites(
+                spec.freezeWindows(),
+                state.getInventory().getTable(),
+                inputs.environment().getWallTime()));
+        rollout.getUnfrozenSiteIdsList().forEach(frozenSiteIds::remove);
+        return new Conditions(
+                findDataAgeMillis().orElse(Long.MAX_VALUE),
+                !paused && !Rollouts.isAwaitingApproval(rollout),
+                paused,
+                Rollouts.hasUnacknowledgedRollback(rollout),
+                frozenSiteIds);
+    }
+
+    Optional<Long> findDataAgeMillis() {
+        return inputs.partitions().findMaxDataAgeMillis(state.getTopology().getPartitionsCount());
+    }
+
+    @Override
+    public void close() {
+        if (gate != null) {
+            gate.close();
+            gate = null;
+        }
+    }
+
+    /** {@link RolloutAdopter} replaces the plans of the first feature level. */
+    private boolean hasPlan() {
+        return !rollout.getGatePlan().isEmpty()
+                && FeatureLevels.getCommittedLevel(state.getSettings()) > FeatureLevels.FIRST;
+    }
+
+    private Gate createGate() {
+        return new Gate(
+                StoredFormat.parseMessage("gate plan", GatePlan.parser(), rollout.getGatePlan()),
+                inputs.counts(),
+                inputs.clock().getTimeMillis());
+    }
+
+    private SavedRollout restoreGate(Gate open, SavedRollout saved) {
+        open.restore(saved, inputs.clock().getTimeMillis());
+        restored = saved;
+        return saved;
+    }
+}

@@ -1,0 +1,158 @@
+package dev.koru.controller.gate;
+
+import dev.koru.api.rollout.Evidence;
+import dev.koru.api.rollout.Explanation;
+import dev.koru.api.rollout.RolloutState;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.gate.rollout.Explanation.OpenProbe;
+import dev.koru.gate.rollout.Gate;
+import dev.koru.protocol.wire.GateHold;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Explains the current verdict of one rollout's gate. Not thread-safe. */
+final class VerdictExplainer {
+    /** An explanation is reused for this long, so that its cost does not grow with the number of pollers. */
+    private static final long CACHE_MILLIS = 250;
+
+    private record CachedExplanation(long revision, long stepCount, long timeMillis, Explanation explanation) {}
+
+    private final GateInputs inputs;
+    private final RolloutGate gate;
+
+    /** The key is whether the explanation has evidence. */
+    private final Map<Boolean, CachedExplanation> cache = new HashMap<>();
+
+    VerdictExplainer(GateInputs inputs, RolloutGate gate) {
+        this.inputs = inputs;
+        this.gate = gate;
+    }
+
+    Explanation explainVerdict(Predicate<RolloutRecord> needsEvidence) {
+        RolloutRecord rollout = gate.getRollout();
+        long nowMillis = inputs.clock().getTimeMillis();
+        return cache.compute(
+                        needsEvidence.test(rollout),
+                        (withEvidence, cached) -> cached != null
+                                        && cached.revision == rollout.getRevision()
+                                        && cached.stepCount == rollout.getGateStepCount()
+                                        && nowMillis - cached.timeMillis < CACHE_MILLIS
+                                ? cached
+                                : new CachedExplanation(
+                                        rollout.getRevision(),
+                                        rollout.getGateStepCount(),
+                                        nowMillis,
+                                        createExplanation(nowMillis, withEvidence)))
+                .explanation;
+    }
+
+    /** Returns the findings that deserve a notice, by a key that is the same on every replica. */
+    Map<String, String> collectNotices() {
+        RolloutRecord rollout = gate.getRollout();
+        Map<String, String> notices = new LinkedHashMap<>();
+        if (StageTimeouts.isOverdue(
+                rollout, gate.getSpec(), inputs.environment().getWallTime())) {
+            notices.put(
+                    "timeout:" + rollout.getStageIndex(),
+                    "Stage " + (rollout.getStageIndex() + 1) + " has exceeded its timeout.");
+        }
+        gate.findFailure()
+                .ifPresent(failure -> notices.put(
+                        "failure:" + rollout.getStageIndex(),
+                        "The gate failed and restarted from its saved state. See the server log: " + failure));
+        return notices;
+    }
+
+    private Explanation createExplanation(long nowMillis, boolean withEvidence) {
+        RolloutRecord rollout = gate.getRollout();
+        List<String> reasons =
+                new ArrayList<>(gate.callGate(open -> open.listHolds(nowMillis, gate.getConditions()).stream()
+                                .map(this::describeHold)
+                                .toList())
+                        .orElse(List.of("The gate is loading its plan.")));
+        Explanation.Verdict verdict = reasons.isEmpty() ? Explanation.Verdict.ADVANCE : Explanation.Verdict.HOLD;
+        if (gate.callGate(Gate::hasShadowRollback).orElse(false)) {
+            verdict = Explanation.Verdict.ROLL_BACK;
+            reasons.add(0, "The gate would have rolled back. Run: koru rollout history " + rollout.getName());
+        }
+        reasons.addAll(
+                Rollouts.isWatched(rollout)
+                        ? List.of("The model is promoted. The gate watches it until "
+                                + Instant.ofEpochSecond(rollout.getWatchEndEpochMillis() / 1000) + ".")
+                        : listOperatorHolds());
+        reasons.addAll(collectNotices().values());
+        EvidenceDescriber describer =
+                new EvidenceDescriber(gate.getState().getInventory().getTable());
+        List<Evidence> evidence = new ArrayList<>();
+        List<Explanation.Probe> probes = new ArrayList<>();
+        if (withEvidence) {
+            gate.callGate(open -> open.explain(nowMillis, gate.getConditions())).ifPresent(details -> {
+                details.evidence().forEach(row -> evidence.add(describer.describeEvidence(row)));
+                details.probes().forEach(probe -> probes.add(describeProbe(probe, describer)));
+            });
+        }
+        return new Explanation(
+                rollout.getName(),
+                RolloutState.valueOf(rollout.getState().name()),
+                rollout.getStageIndex() + 1,
+                verdict,
+                reasons,
+                gate.findDataAgeMillis().orElse(null),
+                evidence,
+                probes);
+    }
+
+    private String describeHold(GateHold hold) {
+        return hold.getMessage() + "."
+                + (hold.getCohortIdsCount() == 0
+                        ? ""
+                        : " This concerns "
+                                + Cohorts.describeSet(
+                                        gate.getState().getInventory(), Cohorts.toSet(hold.getCohortIdsList()))
+                                + ".")
+                + (hold.getKind() == GateHold.Kind.KIND_COHORT_ROLLED_BACK
+                        ? " To continue, run: koru rollout acknowledge "
+                                + gate.getRollout().getName()
+                        : "");
+    }
+
+    private Explanation.Probe describeProbe(OpenProbe probe, EvidenceDescriber describer) {
+        BitSet onOldModel =
+                Cohorts.subtract(Cohorts.toSet(probe.cohortIds()), Rollouts.getCandidateCohorts(gate.getRollout()));
+        return new Explanation.Probe(
+                Instant.ofEpochMilli(probe.startMillis()),
+                probe.cohortIds().size(),
+                onOldModel.cardinality(),
+                describer.describeEvidence(probe.evidence()));
+    }
+
+    /** Lists what can keep the rollout from advancing by itself even if the gate passes. */
+    private List<String> listOperatorHolds() {
+        RolloutRecord rollout = gate.getRollout();
+        List<String> holds = new ArrayList<>();
+        if (rollout.getState() == RolloutRecord.State.PAUSED) {
+            holds.add("The rollout is paused. Run: koru rollout resume " + rollout.getName());
+        }
+        if (gate.getSpec().shadow()) {
+            holds.add("In shadow mode, only an operator advances or rolls back.");
+        }
+        if (Rollouts.isAwaitingApproval(rollout)) {
+            holds.add("The stage needs approval. Run: koru rollout approve " + rollout.getName());
+        }
+        FreezeWindows.findFreeze(
+                        gate.getSpec(),
+                        gate.getState().getInventory().getTable(),
+                        Rollouts.getNextCohorts(rollout),
+                        inputs.environment().getWallTime())
+                .ifPresent(holds::add);
+        return holds;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.koru.ingest.state;
+
+import dev.koru.ingest.segment.EncodedBlock;
+import dev.koru.protocol.report.BlockTotals;
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricTag;
+import dev.koru.protocol.report.ReportCursor;
+
+/** Summarizes raw reports whose own summaries never arrived, so that an outage hides neither events nor working time. */
+final class BacklogScorer {
+    private final EvidenceRecorder recorder;
+    private int intervalMillis;
+    private int workingMillis;
+    private int pickAttemptCount;
+
+    /** {@code recorder} must have selected the source of the reports. */
+    BacklogScorer(EvidenceRecorder recorder) {
+        this.recorder = recorder;
+    }
+
+    /** A summary ends at each report that has an event, so every event keeps its time. */
+    void scoreReports(EncodedBlock block, long arrivalMillis) {
+        long endMillis = arrivalMillis
+                - block.ageMillis()
+                - BlockTotals.sumReports(block.openCursor(), block.reportCount())
+                        .spanMillis();
+        ReportCursor cursor = block.openCursor();
+        for (int index = 0; index < block.reportCount(); index++) {
+            HealthReport report = cursor.readFixedFields();
+            endMillis += index == 0 ? 0 : report.intervalMillis();
+            intervalMillis += report.intervalMillis();
+            workingMillis += report.working() ? report.intervalMillis() : 0;
+            pickAttemptCount += report.pickAttemptCount();
+            boolean summarized = scoreNamedEvents(cursor, report, endMillis);
+            if (!summarized && (hasEvents(report) || !cursor.hasRemaining())) {
+                addSummary(report, endMillis);
+            }
+        }
+    }
+
+    /** Returns true if the report has such an event, and has therefore ended a summary. */
+    private boolean scoreNamedEvents(ReportCursor cursor, HealthReport report, long endMillis) {
+        boolean summarized = false;
+        while (cursor.hasReading()) {
+            int tag = cursor.readReading();
+            if (MetricTag.isCounter(tag)
+                    && cursor.getReadingCode() > 0
+                    && recorder.isIncident(MetricTag.getNameIndex(tag))) {
+                if (!summarized) {
+                    addSummary(report, endMillis);
+                }
+                summarized = true;
+                recorder.onCounter(MetricTag.getNameIndex(tag), cursor.getReadingCode());
+            }
+        }
+        return summarized;
+    }
+
+    private void addSummary(HealthReport last, long endMillis) {
+        recorder.addSummary(
+                endMillis,
+                intervalMillis,
+                workingMillis,
+                last.takeoverCount(),
+                last.stuckCount(),
+                last.safetyStopCount(),
+                last.pickFailureCount(),
+                pickAttemptCount,
+                0);
+        intervalMillis = 0;
+        workingMillis = 0;
+        pickAttemptCount = 0;
+    }
+
+    private static boolean hasEvents(HealthReport report) {
+        return report.takeoverCount() + report.stuckCount() + report.safetyStopCount() + report.pickFailureCount() > 0;
+    }
+}
