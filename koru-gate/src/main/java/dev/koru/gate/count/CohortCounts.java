@@ -1,5 +1,7 @@
 package dev.koru.gate.count;
 
+import java.util.Comparator;
+
 import dev.koru.gate.proto.CountUpdate;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
@@ -97,11 +99,12 @@ public final class CohortCounts {
         return count;
     }
 
-    /** Returns how many robots had an event in the 15 minutes before the latest event on {@code modelId}. */
-    public int countAffectedRobots(int metricId, long modelId) {
-        return affectedRobotCounter == null
-                ? getModel(modelId).getPublishedAffectedCount(metricId)
-                : affectedRobotCounter.applyAsInt(metricId);
+    /** Returns how many robots had an event in the 15 minutes before the latest event. */
+    public int countAffectedRobots(int metricId) {
+        if (affectedRobotCounter != null) {
+            return affectedRobotCounter.applyAsInt(metricId);
+        }
+        return Arrays.stream(models).max(Comparator.comparingLong(model -> model.getLastEventMillis(metricId))).orElse(fleet.emptyModel).getPublishedAffectedCount(metricId);
     }
 
     /** Sends each later change to {@code listener}, with {@code index} as the cohort. */
@@ -176,7 +179,7 @@ public final class CohortCounts {
                 CountUpdate.Cohort.newBuilder().setCohortId(id).setListsAllModels(complete);
         for (ModelCounts model : models) {
             if (complete || model.version > sinceVersion) {
-                row.addModels(model.createRow(sinceVersion, metricId -> countAffectedRobots(metricId, model.modelId)));
+                row.addModels(model.createRow(sinceVersion, this::countAffectedRobots));
             }
         }
         sums.writeRow(row);

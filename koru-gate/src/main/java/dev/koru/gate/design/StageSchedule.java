@@ -33,7 +33,8 @@ public final class StageSchedule {
     /** With fewer cohorts, one draw cannot separate the candidate from the drift of its canaries. */
     private static final int LARGE_FLEET_COHORT_COUNT = 100;
 
-    private static final int FIXED_DRAW_PERIOD_COUNT = 12;
+    private static final int TIMEOUT_PERIOD_COUNT = 18;
+private static final int FIXED_DRAW_PERIOD_COUNT = 12;
 
     /** A test that the rate ratio of {@code metric} in {@code scope} is below {@code ratio}. */
     public record Limit(int scope, int metric, double ratio) {}
@@ -109,6 +110,15 @@ public final class StageSchedule {
         }
         double seconds = EARLY_STAGE_EVENT_COUNT / (computeLeadingRate(baselines, workingCounts) * getCanaryShare());
         return Math.max(getSoakMillis(), Math.round(1000 * Math.min(MAX_HORIZON_SECONDS, seconds)));
+    }
+
+    /**
+     * Returns the time in the stage after which an unfinished test is left to the watch, if its evidence favors the candidate.
+     * A stated limit and the fleet's first metric never are.
+     */
+    public long getCertificationTimeoutMillis(int scope, int metric, long periodMillis) {
+        boolean required = scope == layout.getFleetScope() ? metric == 0 || stage.hasFleetLimit() : stage.hasClassLimit();
+        return required ? Long.MAX_VALUE : TIMEOUT_PERIOD_COUNT * periodMillis;
     }
 
     /** Gives each pooled scope and metric its stated limit, or the tightest one that its events can show. */

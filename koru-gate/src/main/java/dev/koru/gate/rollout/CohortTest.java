@@ -15,50 +15,81 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Compares each canary of a narrow stage with the controls at its site, and rolls it back directly. One cohort's draw can
- * prove nothing, so the test relies on what local trouble looks like instead: it is at most about five times the usual
- * rate, it ends within minutes, or it affects a few robots. The test is a sequential probability ratio test of ten times
- * the expected rate against 1.5 times, restarted whenever it falls to 0.
+ * Compares each canary of a narrow stage with the controls at its site, and rolls it back directly. The statistic is that of
+ * a sequential probability ratio test for about ten times the expected rate, restarted whenever it falls to 0.
+ *
+ * <p>One cohort's draw can prove little, so two conditions separate harm from local trouble. Most of the cohort's robots
+ * must be affected, which a blocked aisle does not do. And the control cohorts take the same test: a canary must exceed the
+ * worst of them by a margin, so a fleet with more local trouble gets a higher threshold.
  */
 final class CohortTest {
-    /** (10 - 1.5) / ln(10 / 1.5): the events per expected event at which the test neither gains nor loses. */
-    private static final double BREAK_EVEN_RATIO = 4.5;
+    /** The events per expected event at which the statistic neither gains nor loses. */
+    private static final double BREAK_EVEN_RATIO = Double.parseDouble(System.getProperty("b", "3.5"));
 
     /** The excess events that an alarm needs, in the first metric of up to {@link #NOMINAL_CANARY_COUNT} canaries. */
-    private static final double MIN_EXCESS_COUNT = 8;
+    private static final double MIN_EXCESS_COUNT = Double.parseDouble(System.getProperty("a", "5"));
 
     private static final double NOMINAL_CANARY_COUNT = 25;
-    private static final double OTHER_METRIC_EXTRA_COUNT = 5;
+
+    /** The threshold grows by this share for each factor of e in the number of canaries. */
+    private static final double THRESHOLD_GROWTH = 0.5;
+
+    /** It also grows by that share for each factor of e in a test's age beyond this, because a long test has more chances. */
+    private static final double NOMINAL_AGE_MILLIS = 1_200_000;
+
+    /** In a wide stage, the canaries of earlier stages are tested until their tests have this age. */
+    private static final long MAX_WIDE_STAGE_AGE_MILLIS = 3_600_000;
+
+    private static final double OTHER_METRIC_FACTOR = 1.7;
 
     /** Above this many expected events per hour, the threshold grows in proportion, so that a short shock cannot reach it. */
-    private static final double NOMINAL_HOURLY_COUNT = 12;
+    private static final double NOMINAL_HOURLY_COUNT = Double.parseDouble(System.getProperty("h", "8"));
 
-    private static final double MIN_AFFECTED_SHARE = 0.7;
-    private static final int SUFFICIENT_AFFECTED_COUNT = 9;
+    private static final double CONTROL_MARGIN = 1.3;
+    private static final int MAX_TESTED_CONTROL_COUNT = 3000;
+    private static final double MIN_AFFECTED_SHARE = 0.65;
+    private static final int SUFFICIENT_AFFECTED_COUNT = 10;
     private static final int MIN_AFFECTED_COUNT = 6;
 
-    /** Cumulative counts of a canary on the candidate, and of its site on other models. */
+    /** The score changes by this much for each affected robot beyond, or short of, the required number. */
+    private static final double SCORE_PER_AFFECTED_ROBOT = 0.25;
+
+    // A canary holds its stage while its events since the switch have this ratio and this log likelihood ratio.
+    private static final double WARNING_RATIO = 3;
+    private static final double WARNING_STRENGTH = 4;
+
+    /** Cumulative counts of a cohort on its model, and of its site on other models. */
     private record Totals(double seconds, long eventCount, double controlSeconds, long controlEventCount) {}
 
     record Warning(int cohort, int metric, double progress) {}
 
-    /** A cohort's excess events and those that its own alarm needs, both relative to the minimum. */
-    private record Excess(double share, double requiredShare) {}
+    /** The test of one cohort and metric. */
+    private final class State {
+        final int cohort;
+        final int metric;
+        final boolean canary;
 
-    private static final class State {
-        Totals start;
-
-        /** How much worse than its site the cohort already was before it switched; at least 1. */
+        /** How much worse than its site the cohort already was before the test began; at least 1. */
         final double ownLevel;
 
-        final double minExcessCount;
+        final double thresholdFactor;
+final long startMillis = context.getTimeMillis();
+        Totals firstTotals;
+        Totals runTotals;
 
-        State(Totals start, double ownLevel, double minExcessCount) {
-            this.start = start;
-            this.ownLevel = ownLevel;
-            this.minExcessCount = minExcessCount;
+        State(int cohort, int metric, double thresholdFactor) {
+            this.cohort = cohort;
+            this.metric = metric;
+            this.thresholdFactor = thresholdFactor;
+            canary = context.assignments.isCanary(cohort);
+            ownLevel = computeOwnLevel(cohort, metric);
+            firstTotals = readTotals(cohort, metric, canary);
+            runTotals = firstTotals;
         }
     }
+
+    /** The events since some totals, and the number that the site's controls predict, in all and per hour. */
+    private record Comparison(double observedCount, double expectedCount, double hourlyExpectedCount) {}
 
     private final RolloutContext context;
     private final Layout layout;
@@ -68,13 +99,15 @@ final class CohortTest {
     private final Map<Integer, State> states = new TreeMap<>();
 
     private final Set<Integer> changedTests = new TreeSet<>();
-    private int stageIndex = -1;
+    private final double[] worstControlScores;
+private int stageIndex = -1;
     private boolean complete;
 
     CohortTest(RolloutContext context) {
         this.context = context;
         layout = context.layout;
         metricCount = layout.getIncidentMetricCount();
+worstControlScores = new double[metricCount];
     }
 
     void addEvent(int cohort, int metric) {
@@ -92,130 +125,94 @@ final class CohortTest {
         }
         for (int test : changedTests) {
             State state = states.get(test);
-            int cohort = test / metricCount;
-            int metric = test % metricCount;
-            double progress = state == null ? 0 : computeProgress(state, cohort, metric);
-            if (progress > 0 && areMostCanariesAffected(cohort, metric)) {
-                context.alarms.raiseAlarm(Alarm.ofRule(
-                        Evidence.Rule.RULE_COHORT,
-                        layout.getFleetScope(),
-                        metric,
-                        "Most robots of most canary cohorts were affected, and the controls at their sites were not."));
-            } else if (progress >= 1 && isWidespread(cohort, metric, 0)) {
-                context.alarms.raiseAlarm(Alarm.ofRule(
-                        Evidence.Rule.RULE_COHORT,
-                        cohort,
-                        metric,
-                        countAffectedRobots(cohort, metric)
-                                + " of the cohort's robots were affected, and the controls at its site were not."));
-            } else if (state != null && progress <= 0) {
-                state.start = readTotals(cohort, metric);
+            if (state != null) {
+                runTest(state);
             }
         }
         changedTests.clear();
     }
 
-    /** Returns the tests that are halfway to an alarm. */
+    /** Returns the canaries whose rate is too high for their stage to pass. */
     List<Warning> listWarnings() {
-        return states.entrySet().stream()
-                .filter(entry -> isWidespread(entry.getKey() / metricCount, entry.getKey() % metricCount, 2))
-                .map(entry -> new Warning(
-                        entry.getKey() / metricCount,
-                        entry.getKey() % metricCount,
-                        computeProgress(entry.getValue(), entry.getKey() / metricCount, entry.getKey() % metricCount)))
-                .filter(warning -> warning.progress() >= 0.5)
-                .toList();
+        return states.values().stream().filter(state -> state.canary && isTestable(state) && computeAffectedScore(state) > 0).filter(state -> {
+            Comparison comparison = compareWithSite(state, state.firstTotals);
+            return comparison.observedCount() >= WARNING_RATIO * comparison.expectedCount() && Alarm.computeStrength(comparison.observedCount(), comparison.expectedCount()) >= WARNING_STRENGTH * state.thresholdFactor * state.thresholdFactor;
+        }).map(state -> new Warning(state.cohort, state.metric, Math.max(0, computeProgress(state)))).toList();
     }
 
     private void startTests() {
         stageIndex = context.stage.getIndex();
         complete = true;
         StageSchedule schedule = context.stage.getSchedule();
-        states.keySet().removeIf(test -> !schedule.isNarrow() || !context.assignments.isCanary(test / metricCount));
-        double minExcessCount =
-                MIN_EXCESS_COUNT + 2 * Math.max(0, Math.log(schedule.getCanaryCount() / NOMINAL_CANARY_COUNT));
-        layout.streamCohorts()
-                .filter(cohort -> schedule.isNarrow() && context.assignments.isCanary(cohort))
-                .forEach(cohort -> {
-                    boolean known = context.observations.getCohort(cohort).isKnown();
-                    complete &= known;
-                    IntStream.range(0, metricCount)
-                            .filter(metric -> known && !layout.isAvailability(metric))
-                            .forEach(metric -> states.computeIfAbsent(
-                                    cohort * metricCount + metric,
-                                    test -> new State(
-                                            readTotals(cohort, metric),
-                                            computeOwnLevel(cohort, metric),
-                                            minExcessCount + (metric == 0 ? 0 : OTHER_METRIC_EXTRA_COUNT))));
-                });
+        states.values().removeIf(state -> schedule.isLast() || state.canary != context.assignments.isCanary(state.cohort));
+        double thresholdFactor = 1 + THRESHOLD_GROWTH * Math.max(stageIndex == 0 ? 0 : 1, Math.log(schedule.getCanaryCount() / NOMINAL_CANARY_COUNT));
+        int controlStride = 1 + layout.getCohortCount() / MAX_TESTED_CONTROL_COUNT;
+        layout.streamCohorts().filter(cohort -> schedule.isNarrow() && (context.assignments.isCanary(cohort) || cohort % controlStride == 0)).forEach(cohort -> {
+            boolean known = context.observations.getCohort(cohort).isKnown();
+            complete &= known;
+            IntStream.range(0, metricCount).filter(metric -> known && !layout.isAvailability(metric)).forEach(metric -> states.computeIfAbsent(cohort * metricCount + metric, test -> new State(cohort, metric, thresholdFactor * (metric == 0 ? 1 : OTHER_METRIC_FACTOR))));
+        });
     }
 
-    /** Returns the excess events over those that an alarm needs; 0 while the cohort cannot be tested. */
-    private double computeProgress(State state, int cohort, int metric) {
-        Excess excess = computeExcess(state, cohort, metric);
-        return excess.share() / excess.requiredShare();
-    }
-
-    private Excess computeExcess(State state, int cohort, int metric) {
-        Totals totals = readTotals(cohort, metric);
-        double seconds = totals.seconds() - state.start.seconds();
-        double controlSeconds = totals.controlSeconds() - state.start.controlSeconds();
-        if (!context.assignments.isOnCandidate(cohort)
-                || context.assignments.isProbed(cohort)
-                || context.assignments.isInWashout(cohort)
-                || controlSeconds <= seconds / 4) {
-            return new Excess(0, 1);
+    private void runTest(State state) {
+        if (!isTestable(state)) {
+            state.firstTotals = readTotals(state.cohort, state.metric, state.canary);
+            state.runTotals = state.firstTotals;
+            return;
         }
-        double controlRate = streamNeighbors(cohort)
-                        .mapToDouble(other -> context.offsets.getRate(metric, other) * layout.getRobotCount(other))
-                        .sum()
-                / streamNeighbors(cohort).map(layout::getRobotCount).sum();
-        double controlCount = (double) (totals.controlEventCount() - state.start.controlEventCount());
-        double siteLevel = Math.max(
-                computeRecentSiteLevel(cohort, metric),
-                (controlCount - Math.sqrt(controlCount)) / (controlRate * controlSeconds));
-        double rate = context.offsets.getRate(metric, cohort)
-                * state.ownLevel
-                * siteLevel
-                * Tolerances.getToleratedRatio(layout.getMetric(metric));
-        double excessCount =
-                (double) (totals.eventCount() - state.start.eventCount()) - BREAK_EVEN_RATIO * rate * seconds;
-        double hourlyCount = 3600 * rate * context.observations.getUsualWorkingCount(cohort);
-        return new Excess(excessCount / state.minExcessCount, Math.max(1, hourlyCount / NOMINAL_HOURLY_COUNT));
-    }
-
-    /** Local trouble rarely strikes two sites at once, so most of the canaries together need less evidence each. */
-    private boolean areMostCanariesAffected(int cohort, int metric) {
-        if (!isAffected(cohort, metric)) {
-            return false;
+        double countScore = computeCountScore(state);
+        if (countScore <= 0) {
+            state.runTotals = readTotals(state.cohort, state.metric, state.canary);
+        } else if (!state.canary) {
+            double score = Math.min(countScore, computeAffectedScore(state));
+            worstControlScores[state.metric] = Math.max(worstControlScores[state.metric], score);
+        } else if (computeProgress(state) >= 1) {
+            context.alarms.raiseAlarm(Alarm.ofRule(Evidence.Rule.RULE_COHORT, state.cohort, state.metric, countAffectedRobots(state) + " of the cohort's robots were affected, and no control cohort was nearly as bad."));
         }
-        int[] canaries =
-                layout.streamCohorts().filter(context.assignments::isCanary).toArray();
-        int[] affected = Arrays.stream(canaries)
-                .filter(canary -> isAffected(canary, metric))
-                .toArray();
-        return 2 * affected.length > canaries.length
-                && Arrays.stream(affected).map(layout::getSite).distinct().count() > 1;
     }
 
-    private boolean isAffected(int cohort, int metric) {
-        State state = states.get(cohort * metricCount + metric);
-        return state != null
-                && isWidespread(cohort, metric, 0)
-                && computeExcess(state, cohort, metric).share() >= 0.5;
+    private boolean isTestable(State state) {
+        return context.assignments.isOnCandidate(state.cohort) == state.canary && !context.assignments.isProbed(state.cohort) && !context.assignments.isInWashout(state.cohort) && context.assignments.isEligible(state.cohort) && (context.stage.getSchedule().isNarrow() || context.getTimeMillis() - state.startMillis < MAX_WIDE_STAGE_AGE_MILLIS);
     }
 
-    private boolean isWidespread(int cohort, int metric, int missingCount) {
-        double requiredCount = Math.min(
-                SUFFICIENT_AFFECTED_COUNT, MIN_AFFECTED_SHARE * context.observations.getUsualWorkingCount(cohort));
-        return countAffectedRobots(cohort, metric) + missingCount >= Math.max(MIN_AFFECTED_COUNT, requiredCount);
+    private double computeProgress(State state) {
+        double ageFactor = 1 + THRESHOLD_GROWTH * Math.log(Math.max(1, (double) (context.getTimeMillis() - state.startMillis) / NOMINAL_AGE_MILLIS));
+ return Math.min(computeCountScore(state) / state.thresholdFactor, computeAffectedScore(state)) / Math.max(ageFactor, CONTROL_MARGIN * worstControlScores[state.metric]);
     }
 
-    private int countAffectedRobots(int cohort, int metric) {
-        return context.observations
-                .getCohort(cohort)
-                .countAffectedRobots(
-                        layout.getMetric(metric).getId(), layout.getSpec().getCandidateModelId());
+    /** Returns the excess events of the current run over those that an alarm needs at least. */
+    private double computeCountScore(State state) {
+        Comparison run = compareWithSite(state, state.runTotals);
+        return (run.observedCount() - BREAK_EVEN_RATIO * run.expectedCount()) / (MIN_EXCESS_COUNT * Math.max(1, run.hourlyExpectedCount() / NOMINAL_HOURLY_COUNT));
+    }
+
+    /** Returns 1 if just enough robots are affected, and infinity if nearly all are. */
+    private double computeAffectedScore(State state) {
+        double workingCount = context.observations.getUsualWorkingCount(state.cohort);
+        int affectedCount = countAffectedRobots(state);
+        double surplusCount = affectedCount - Math.max(MIN_AFFECTED_COUNT, Math.min(SUFFICIENT_AFFECTED_COUNT, MIN_AFFECTED_SHARE * workingCount));
+        return surplusCount > 0 && affectedCount >= 0.9 * workingCount ? Double.POSITIVE_INFINITY : 1 + SCORE_PER_AFFECTED_ROBOT * surplusCount;
+    }
+
+    /** Returns no events if the site has too few controls. */
+    private Comparison compareWithSite(State state, Totals start) {
+        int cohort = state.cohort;
+        int metric = state.metric;
+        Totals totals = readTotals(cohort, metric, state.canary);
+        double seconds = totals.seconds() - start.seconds();
+        double controlSeconds = totals.controlSeconds() - start.controlSeconds();
+        if (controlSeconds <= Math.max(0, seconds / 4)) {
+            return new Comparison(0, 0, 0);
+        }
+        double controlRate = streamNeighbors(cohort).mapToDouble(other -> context.offsets.getRate(metric, other) * layout.getRobotCount(other)).sum() / streamNeighbors(cohort).map(layout::getRobotCount).sum();
+        double controlCount = (double) Math.max(0, totals.controlEventCount() - start.controlEventCount());
+        double siteLevel = Math.max(computeRecentSiteLevel(cohort, metric), (controlCount - Math.sqrt(controlCount)) / (controlRate * controlSeconds));
+        double rate = context.offsets.getRate(metric, cohort) * state.ownLevel * siteLevel * Tolerances.getToleratedRatio(layout.getMetric(metric));
+        return new Comparison((double) (totals.eventCount() - start.eventCount()), rate * seconds, 3600 * rate * context.observations.getUsualWorkingCount(cohort));
+    }
+
+    private int countAffectedRobots(State state) {
+        return context.observations.getCohort(state.cohort).countAffectedRobots(layout.getMetric(state.metric).getId());
     }
 
     private double computeOwnLevel(int cohort, int metric) {
@@ -251,7 +248,7 @@ final class CohortTest {
         return Arrays.stream(layout.getMembers(layout.getSite(cohort))).filter(other -> other != cohort);
     }
 
-    private Totals readTotals(int cohort, int metric) {
+    private Totals readTotals(int cohort, int metric, boolean canary) {
         int metricId = layout.getMetric(metric).getId();
         Observations observations = context.observations;
         double controlSeconds = 0;
@@ -263,6 +260,9 @@ final class CohortTest {
                 controlCount += observations.getCohort(other).getEventCount(metricId)
                         - observations.getCandidate(other).getEventCount(metricId);
             }
+        }
+        if (!canary) {
+            return new Totals(observations.getCohort(cohort).getWorkingSeconds(), observations.getCohort(cohort).getEventCount(metricId), controlSeconds, controlCount);
         }
         return new Totals(
                 observations.getCandidate(cohort).getWorkingSeconds(),

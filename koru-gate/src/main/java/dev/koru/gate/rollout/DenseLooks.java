@@ -1,5 +1,8 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.experiment.Period;
+import dev.koru.protocol.BuiltInMetrics;
+
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.DenseArms;
@@ -33,6 +36,9 @@ final class DenseLooks {
 
     /** An early probe needs a change of this many standard deviations of a Poisson count. */
     private static final double MIN_SUSPICIOUS_DEVIATION = 4;
+
+    /** A break lasts minutes, so a robot's working share is as precise as this many events, however many seconds it has. */
+    private static final double EVENTS_PER_WORKING_ROBOT = 5;
 
     private final RolloutContext context;
     private final Set<Integer> passedMetrics = new TreeSet<>();
@@ -138,8 +144,7 @@ final class DenseLooks {
                 : severity < 1;
         boolean clearlyWorse = severity > 1
                 && Math.abs(ratio - tolerated)
-                                * Math.sqrt(DenseArms.describeArm(definition, sample.sumArm(true))
-                                        .getExpectedCount())
+                                * Math.sqrt(countIndependentEvents(experiment.getPeriod(), sample, definition))
                         >= MIN_SUSPICIOUS_DEVIATION;
         boolean suspected = certifiable
                 ? timedOut && !certified && !passedMetrics.contains(metric) && severity > 0.5
@@ -151,6 +156,13 @@ final class DenseLooks {
         if (suspected ? !context.layout.getSpec().getProbesOff() : certified || timedOut) {
             passedMetrics.add(metric);
         }
+    }
+
+    private static double countIndependentEvents(Period period, RankSample sample, MetricDefinition definition) {
+        if (definition.getId() != BuiltInMetrics.WORKING_SHARE) {
+            return DenseArms.describeArm(definition, sample.sumArm(true)).getExpectedCount();
+        }
+        return EVENTS_PER_WORKING_ROBOT * IntStream.range(0, period.getDraw().getDrawnCount()).filter(period.getDraw()::isCanary).mapToDouble(period::getWorkingCount).sum();
     }
 
     private RandomGenerator createRandom(Origin origin, int scope, int metric) {

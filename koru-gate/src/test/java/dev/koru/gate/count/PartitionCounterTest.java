@@ -63,7 +63,7 @@ class PartitionCounterTest {
         }
         assertThat(publishCounts().getDebouncedCount(TAKEOVER)).isEqualTo(7);
         assertThat(publishCounts().getEventCount(TAKEOVER)).isEqualTo(5);
-        assertThat(publishCounts().countAffectedRobots(TAKEOVER, OLD_MODEL_ID)).isEqualTo(4);
+        assertThat(publishCounts().countAffectedRobots(TAKEOVER)).isEqualTo(4);
     }
 
     @Test
