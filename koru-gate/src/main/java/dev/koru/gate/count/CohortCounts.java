@@ -1,9 +1,8 @@
 package dev.koru.gate.count;
 
-import java.util.Comparator;
-
 import dev.koru.gate.proto.CountUpdate;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +103,10 @@ public final class CohortCounts {
         if (affectedRobotCounter != null) {
             return affectedRobotCounter.applyAsInt(metricId);
         }
-        return Arrays.stream(models).max(Comparator.comparingLong(model -> model.getLastEventMillis(metricId))).orElse(fleet.emptyModel).getPublishedAffectedCount(metricId);
+        return Arrays.stream(models)
+                .max(Comparator.comparingLong(model -> model.getLastEventMillis(metricId)))
+                .orElse(fleet.emptyModel)
+                .getPublishedAffectedCount(metricId);
     }
 
     /** Sends each later change to {@code listener}, with {@code index} as the cohort. */

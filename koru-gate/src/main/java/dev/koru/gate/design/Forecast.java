@@ -151,7 +151,9 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
                     "A fleet of under 100 cohorts is certified by swapping its arms, which is off together with probes. An operator may have to advance it.");
         }
         if (stages.size() > 1) {
-            notes.add("A limit that the spec does not state is left to the watch if it takes three times as long as planned and its evidence favors the candidate. The fleet's limit on " + spec.getMetrics(0).getName() + " never is.");
+            notes.add(
+                    "A limit that the spec does not state is left to the watch if it takes three times as long as planned and its evidence favors the candidate. The fleet's limit on "
+                            + spec.getMetrics(0).getName() + " never is.");
         }
         notes.add("After the promotion, the watch continues for "
                 + Duration.ofMillis(spec.getWatchMillis()).toHours() + " h.");

@@ -34,7 +34,7 @@ public final class StageSchedule {
     private static final int LARGE_FLEET_COHORT_COUNT = 100;
 
     private static final int TIMEOUT_PERIOD_COUNT = 18;
-private static final int FIXED_DRAW_PERIOD_COUNT = 12;
+    private static final int FIXED_DRAW_PERIOD_COUNT = 12;
 
     /** A test that the rate ratio of {@code metric} in {@code scope} is below {@code ratio}. */
     public record Limit(int scope, int metric, double ratio) {}
@@ -117,7 +117,8 @@ private static final int FIXED_DRAW_PERIOD_COUNT = 12;
      * A stated limit and the fleet's first metric never are.
      */
     public long getCertificationTimeoutMillis(int scope, int metric, long periodMillis) {
-        boolean required = scope == layout.getFleetScope() ? metric == 0 || stage.hasFleetLimit() : stage.hasClassLimit();
+        boolean required =
+                scope == layout.getFleetScope() ? metric == 0 || stage.hasFleetLimit() : stage.hasClassLimit();
         return required ? Long.MAX_VALUE : TIMEOUT_PERIOD_COUNT * periodMillis;
     }
 

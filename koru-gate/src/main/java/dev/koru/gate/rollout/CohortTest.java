@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -24,10 +25,10 @@ import java.util.stream.IntStream;
  */
 final class CohortTest {
     /** The events per expected event at which the statistic neither gains nor loses. */
-    private static final double BREAK_EVEN_RATIO = Double.parseDouble(System.getProperty("b", "3.5"));
+    private static final double BREAK_EVEN_RATIO = 3.5;
 
     /** The excess events that an alarm needs, in the first metric of up to {@link #NOMINAL_CANARY_COUNT} canaries. */
-    private static final double MIN_EXCESS_COUNT = Double.parseDouble(System.getProperty("a", "5"));
+    private static final double MIN_EXCESS_COUNT = 5;
 
     private static final double NOMINAL_CANARY_COUNT = 25;
 
@@ -43,8 +44,9 @@ final class CohortTest {
     private static final double OTHER_METRIC_FACTOR = 1.7;
 
     /** Above this many expected events per hour, the threshold grows in proportion, so that a short shock cannot reach it. */
-    private static final double NOMINAL_HOURLY_COUNT = Double.parseDouble(System.getProperty("h", "8"));
+    private static final double NOMINAL_HOURLY_COUNT = 8;
 
+    private static final double SATURATED_RATIO = 40;
     private static final double CONTROL_MARGIN = 1.3;
     private static final int MAX_TESTED_CONTROL_COUNT = 3000;
     private static final double MIN_AFFECTED_SHARE = 0.65;
@@ -73,7 +75,7 @@ final class CohortTest {
         final double ownLevel;
 
         final double thresholdFactor;
-final long startMillis = context.getTimeMillis();
+        final long startMillis = context.getTimeMillis();
         Totals firstTotals;
         Totals runTotals;
 
@@ -100,14 +102,14 @@ final long startMillis = context.getTimeMillis();
 
     private final Set<Integer> changedTests = new TreeSet<>();
     private final double[] worstControlScores;
-private int stageIndex = -1;
+    private int stageIndex = -1;
     private boolean complete;
 
     CohortTest(RolloutContext context) {
         this.context = context;
         layout = context.layout;
         metricCount = layout.getIncidentMetricCount();
-worstControlScores = new double[metricCount];
+        worstControlScores = new double[metricCount];
     }
 
     void addEvent(int cohort, int metric) {
@@ -134,24 +136,71 @@ worstControlScores = new double[metricCount];
 
     /** Returns the canaries whose rate is too high for their stage to pass. */
     List<Warning> listWarnings() {
-        return states.values().stream().filter(state -> state.canary && isTestable(state) && computeAffectedScore(state) > 0).filter(state -> {
-            Comparison comparison = compareWithSite(state, state.firstTotals);
-            return comparison.observedCount() >= WARNING_RATIO * comparison.expectedCount() && Alarm.computeStrength(comparison.observedCount(), comparison.expectedCount()) >= WARNING_STRENGTH * state.thresholdFactor * state.thresholdFactor;
-        }).map(state -> new Warning(state.cohort, state.metric, Math.max(0, computeProgress(state)))).toList();
+        return states.values().stream()
+                .filter(state -> isElevated(state, WARNING_STRENGTH * state.thresholdFactor * state.thresholdFactor))
+                .map(state -> new Warning(state.cohort, state.metric, Math.max(0, computeProgress(state))))
+                .toList();
+    }
+
+    /** Returns whether a canary is halfway to an alarm. A probe would then take away the data that is about to decide. */
+    boolean isClose(int cohort, int metric) {
+        State state = states.get(cohort * metricCount + metric);
+        return state != null && state.canary && isTestable(state) && computeProgress(state) >= 0.5;
+    }
+
+    private boolean isElevated(State state, double minStrength) {
+        if (!state.canary || !isTestable(state) || computeAffectedScore(state) <= 0) {
+            return false;
+        }
+        Comparison comparison = compareWithSite(state, state.firstTotals);
+        return comparison.observedCount() >= WARNING_RATIO * comparison.expectedCount()
+                && Alarm.computeStrength(comparison.observedCount(), comparison.expectedCount()) >= minStrength;
+    }
+
+    /** Local trouble rarely strikes two sites at once, so most of the canaries together need less evidence each. */
+    private boolean areMostCanariesAffected(State trigger) {
+        Predicate<State> affected = state -> state.metric == trigger.metric
+                && isElevated(state, 2 * WARNING_STRENGTH)
+                && computeAffectedScore(state) >= 1;
+        if (!affected.test(trigger)) {
+            return false;
+        }
+        int[] sites = states.values().stream()
+                .filter(affected)
+                .mapToInt(state -> layout.getSite(state.cohort))
+                .toArray();
+        return 2L * sites.length
+                        > layout.streamCohorts()
+                                .filter(context.assignments::isCanary)
+                                .count()
+                && Arrays.stream(sites).distinct().count() > 1;
     }
 
     private void startTests() {
         stageIndex = context.stage.getIndex();
         complete = true;
         StageSchedule schedule = context.stage.getSchedule();
-        states.values().removeIf(state -> schedule.isLast() || state.canary != context.assignments.isCanary(state.cohort));
-        double thresholdFactor = 1 + THRESHOLD_GROWTH * Math.max(stageIndex == 0 ? 0 : 1, Math.log(schedule.getCanaryCount() / NOMINAL_CANARY_COUNT));
+        states.values()
+                .removeIf(state -> schedule.isLast() || state.canary != context.assignments.isCanary(state.cohort));
+        double thresholdFactor = 1
+                + THRESHOLD_GROWTH
+                        * Math.max(stageIndex == 0 ? 0 : 1, Math.log(schedule.getCanaryCount() / NOMINAL_CANARY_COUNT));
         int controlStride = 1 + layout.getCohortCount() / MAX_TESTED_CONTROL_COUNT;
-        layout.streamCohorts().filter(cohort -> schedule.isNarrow() && (context.assignments.isCanary(cohort) || cohort % controlStride == 0)).forEach(cohort -> {
-            boolean known = context.observations.getCohort(cohort).isKnown();
-            complete &= known;
-            IntStream.range(0, metricCount).filter(metric -> known && !layout.isAvailability(metric)).forEach(metric -> states.computeIfAbsent(cohort * metricCount + metric, test -> new State(cohort, metric, thresholdFactor * (metric == 0 ? 1 : OTHER_METRIC_FACTOR))));
-        });
+        layout.streamCohorts()
+                .filter(cohort ->
+                        schedule.isNarrow() && (context.assignments.isCanary(cohort) || cohort % controlStride == 0))
+                .forEach(cohort -> {
+                    boolean known = context.observations.getCohort(cohort).isKnown();
+                    complete &= known;
+                    IntStream.range(0, metricCount)
+                            .filter(metric -> known && !layout.isAvailability(metric))
+                            .forEach(metric -> states.computeIfAbsent(
+                                    cohort * metricCount + metric,
+                                    test -> new State(
+                                            cohort,
+                                            metric,
+                                            thresholdFactor * (metric == 0 ? 1 : OTHER_METRIC_FACTOR))));
+                });
     }
 
     private void runTest(State state) {
@@ -166,32 +215,64 @@ worstControlScores = new double[metricCount];
         } else if (!state.canary) {
             double score = Math.min(countScore, computeAffectedScore(state));
             worstControlScores[state.metric] = Math.max(worstControlScores[state.metric], score);
+        } else if (areMostCanariesAffected(state)) {
+            context.alarms.raiseAlarm(Alarm.ofRule(
+                    Evidence.Rule.RULE_COHORT,
+                    layout.getFleetScope(),
+                    state.metric,
+                    "Most robots of most canary cohorts were affected, and the controls at their sites were not."));
         } else if (computeProgress(state) >= 1) {
-            context.alarms.raiseAlarm(Alarm.ofRule(Evidence.Rule.RULE_COHORT, state.cohort, state.metric, countAffectedRobots(state) + " of the cohort's robots were affected, and no control cohort was nearly as bad."));
+            context.alarms.raiseAlarm(Alarm.ofRule(
+                    Evidence.Rule.RULE_COHORT,
+                    state.cohort,
+                    state.metric,
+                    countAffectedRobots(state)
+                            + " of the cohort's robots were affected, and no control cohort was nearly as bad."));
         }
     }
 
     private boolean isTestable(State state) {
-        return context.assignments.isOnCandidate(state.cohort) == state.canary && !context.assignments.isProbed(state.cohort) && !context.assignments.isInWashout(state.cohort) && context.assignments.isEligible(state.cohort) && (context.stage.getSchedule().isNarrow() || context.getTimeMillis() - state.startMillis < MAX_WIDE_STAGE_AGE_MILLIS);
+        return context.assignments.isOnCandidate(state.cohort) == state.canary
+                && !context.assignments.isProbed(state.cohort)
+                && !context.assignments.isInWashout(state.cohort)
+                && context.assignments.isEligible(state.cohort)
+                && (context.stage.getSchedule().isNarrow()
+                        || context.getTimeMillis() - state.startMillis < MAX_WIDE_STAGE_AGE_MILLIS);
     }
 
     private double computeProgress(State state) {
-        double ageFactor = 1 + THRESHOLD_GROWTH * Math.log(Math.max(1, (double) (context.getTimeMillis() - state.startMillis) / NOMINAL_AGE_MILLIS));
- return Math.min(computeCountScore(state) / state.thresholdFactor, computeAffectedScore(state)) / Math.max(ageFactor, CONTROL_MARGIN * worstControlScores[state.metric]);
+        double ageFactor = 1
+                + THRESHOLD_GROWTH
+                        * Math.log(Math.max(
+                                1, (double) (context.getTimeMillis() - state.startMillis) / NOMINAL_AGE_MILLIS));
+        return Math.min(computeCountScore(state) / state.thresholdFactor, computeAffectedScore(state))
+                / Math.max(ageFactor, CONTROL_MARGIN * worstControlScores[state.metric]);
     }
 
     /** Returns the excess events of the current run over those that an alarm needs at least. */
     private double computeCountScore(State state) {
         Comparison run = compareWithSite(state, state.runTotals);
-        return (run.observedCount() - BREAK_EVEN_RATIO * run.expectedCount()) / (MIN_EXCESS_COUNT * Math.max(1, run.hourlyExpectedCount() / NOMINAL_HOURLY_COUNT));
+        // When events never pause, the debounce passes only one per robot, so a sudden rise on every robot weighs more.
+        boolean saturated = run.observedCount() > SATURATED_RATIO * run.expectedCount()
+                && run.observedCount()
+                        >= Math.max(
+                                MIN_AFFECTED_COUNT,
+                                MIN_AFFECTED_SHARE * context.observations.getUsualWorkingCount(state.cohort))
+                && Double.isInfinite(computeAffectedScore(state));
+        return (saturated ? 2 : 1)
+                * (run.observedCount() - BREAK_EVEN_RATIO * run.expectedCount())
+                / (MIN_EXCESS_COUNT * Math.max(1, run.hourlyExpectedCount() / NOMINAL_HOURLY_COUNT));
     }
 
     /** Returns 1 if just enough robots are affected, and infinity if nearly all are. */
     private double computeAffectedScore(State state) {
         double workingCount = context.observations.getUsualWorkingCount(state.cohort);
         int affectedCount = countAffectedRobots(state);
-        double surplusCount = affectedCount - Math.max(MIN_AFFECTED_COUNT, Math.min(SUFFICIENT_AFFECTED_COUNT, MIN_AFFECTED_SHARE * workingCount));
-        return surplusCount > 0 && affectedCount >= 0.9 * workingCount ? Double.POSITIVE_INFINITY : 1 + SCORE_PER_AFFECTED_ROBOT * surplusCount;
+        double surplusCount = affectedCount
+                - Math.max(MIN_AFFECTED_COUNT, Math.min(SUFFICIENT_AFFECTED_COUNT, MIN_AFFECTED_SHARE * workingCount));
+        return surplusCount > 0 && affectedCount >= 0.9 * workingCount
+                ? Double.POSITIVE_INFINITY
+                : 1 + SCORE_PER_AFFECTED_ROBOT * surplusCount;
     }
 
     /** Returns no events if the site has too few controls. */
@@ -204,15 +285,28 @@ worstControlScores = new double[metricCount];
         if (controlSeconds <= Math.max(0, seconds / 4)) {
             return new Comparison(0, 0, 0);
         }
-        double controlRate = streamNeighbors(cohort).mapToDouble(other -> context.offsets.getRate(metric, other) * layout.getRobotCount(other)).sum() / streamNeighbors(cohort).map(layout::getRobotCount).sum();
+        double controlRate = streamNeighbors(cohort)
+                        .mapToDouble(other -> context.offsets.getRate(metric, other) * layout.getRobotCount(other))
+                        .sum()
+                / streamNeighbors(cohort).map(layout::getRobotCount).sum();
         double controlCount = (double) Math.max(0, totals.controlEventCount() - start.controlEventCount());
-        double siteLevel = Math.max(computeRecentSiteLevel(cohort, metric), (controlCount - Math.sqrt(controlCount)) / (controlRate * controlSeconds));
-        double rate = context.offsets.getRate(metric, cohort) * state.ownLevel * siteLevel * Tolerances.getToleratedRatio(layout.getMetric(metric));
-        return new Comparison((double) (totals.eventCount() - start.eventCount()), rate * seconds, 3600 * rate * context.observations.getUsualWorkingCount(cohort));
+        double siteLevel = Math.max(
+                computeRecentSiteLevel(cohort, metric),
+                (controlCount - Math.sqrt(controlCount)) / (controlRate * controlSeconds));
+        double rate = context.offsets.getRate(metric, cohort)
+                * state.ownLevel
+                * siteLevel
+                * Tolerances.getToleratedRatio(layout.getMetric(metric));
+        return new Comparison(
+                (double) (totals.eventCount() - start.eventCount()),
+                rate * seconds,
+                3600 * rate * context.observations.getUsualWorkingCount(cohort));
     }
 
     private int countAffectedRobots(State state) {
-        return context.observations.getCohort(state.cohort).countAffectedRobots(layout.getMetric(state.metric).getId());
+        return context.observations
+                .getCohort(state.cohort)
+                .countAffectedRobots(layout.getMetric(state.metric).getId());
     }
 
     private double computeOwnLevel(int cohort, int metric) {
@@ -262,7 +356,11 @@ worstControlScores = new double[metricCount];
             }
         }
         if (!canary) {
-            return new Totals(observations.getCohort(cohort).getWorkingSeconds(), observations.getCohort(cohort).getEventCount(metricId), controlSeconds, controlCount);
+            return new Totals(
+                    observations.getCohort(cohort).getWorkingSeconds(),
+                    observations.getCohort(cohort).getEventCount(metricId),
+                    controlSeconds,
+                    controlCount);
         }
         return new Totals(
                 observations.getCandidate(cohort).getWorkingSeconds(),

@@ -1,13 +1,12 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.experiment.Period;
-import dev.koru.protocol.BuiltInMetrics;
-
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.RankSample;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.Arrays;
@@ -162,7 +161,11 @@ final class DenseLooks {
         if (definition.getId() != BuiltInMetrics.WORKING_SHARE) {
             return DenseArms.describeArm(definition, sample.sumArm(true)).getExpectedCount();
         }
-        return EVENTS_PER_WORKING_ROBOT * IntStream.range(0, period.getDraw().getDrawnCount()).filter(period.getDraw()::isCanary).mapToDouble(period::getWorkingCount).sum();
+        return EVENTS_PER_WORKING_ROBOT
+                * IntStream.range(0, period.getDraw().getDrawnCount())
+                        .filter(period.getDraw()::isCanary)
+                        .mapToDouble(period::getWorkingCount)
+                        .sum();
     }
 
     private RandomGenerator createRandom(Origin origin, int scope, int metric) {

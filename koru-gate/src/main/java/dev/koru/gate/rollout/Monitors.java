@@ -57,7 +57,7 @@ final class Monitors implements CountListener {
         looks.addEvent(cohort, metric, kind, onCandidate, inWashout);
         if (kind.isCounted()) {
             grossHarm.addLevelEvent(cohort, metric);
-        cohortTest.addEvent(cohort, metric);
+            cohortTest.addEvent(cohort, metric);
         }
         if (onCandidate && !inWashout) {
             detectors.addEvent(cohort, metric, kind);

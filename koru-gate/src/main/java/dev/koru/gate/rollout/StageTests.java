@@ -91,7 +91,7 @@ final class StageTests {
         int periodNumber = stage.getRecord().getFinishedPeriodCount() + 1;
         int fixedPeriodCount = stage.getSchedule().getFixedPeriodCount();
         boolean looks = stage.getSchedule().isLargeFleet() || !context.canSwitchBack();
-        
+
         // The harm test needs an end that does not depend on the draw, so an early certification skips it.
         boolean endsDraw = stage.isSwapping()
                 || stage.getRecord().getCertificationsCount() == 0
@@ -115,7 +115,9 @@ final class StageTests {
             updatePendingTests(test -> addCertificationBets(
                     test, counts.get(test.getMetric()), ErrorBudget.CERTIFICATION_LEVEL / (looks ? 2 : 1), random));
         }
-        List<BetRecord> keptTests = stage.getRecord().getCertificationsList().stream().filter(test -> !isLeftToWatch(test)).toList();
+        List<BetRecord> keptTests = stage.getRecord().getCertificationsList().stream()
+                .filter(test -> !isLeftToWatch(test))
+                .toList();
         stage.setRecord(stage.getRecord().toBuilder().clearCertifications().addAllCertifications(keptTests));
         boolean certified = stage.listPendingCertifications().isEmpty();
         stage.setRecord(stage.getRecord().toBuilder()
@@ -137,8 +139,11 @@ final class StageTests {
     }
 
     private boolean isLeftToWatch(BetRecord test) {
-        long timeoutMillis = stage.getSchedule().getCertificationTimeoutMillis(test.getScope(), test.getMetric(), stage.getRecord().getPeriodMillis());
-        return context.streamEligible(test.getScope()).findAny().isEmpty() || (test.getProgress() > 0 && test.getProgress() < 1 && stage.getElapsedMillis() >= timeoutMillis);
+        long timeoutMillis = stage.getSchedule()
+                .getCertificationTimeoutMillis(
+                        test.getScope(), test.getMetric(), stage.getRecord().getPeriodMillis());
+        return context.streamEligible(test.getScope()).findAny().isEmpty()
+                || (test.getProgress() > 0 && test.getProgress() < 1 && stage.getElapsedMillis() >= timeoutMillis);
     }
 
     private static BetRecord addCertificationBets(
