@@ -47,6 +47,10 @@ public final class ApiException extends RuntimeException {
                 + "; nothing was changed. To proceed, repeat it with --confirm");
     }
 
+    public static ApiException forbidden(String message) {
+        return new ApiException(ErrorCode.FORBIDDEN, message);
+    }
+
     public static ApiException unauthenticated() {
         return new ApiException(ErrorCode.UNAUTHENTICATED, "the bearer token is missing, unknown, expired or revoked");
     }

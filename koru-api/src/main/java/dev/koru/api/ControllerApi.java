@@ -1,10 +1,12 @@
 package dev.koru.api;
 
 import dev.koru.api.access.AccessApi;
+import dev.koru.api.access.EnrollmentApi;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.fleet.FleetApi;
 import dev.koru.api.metric.MetricApi;
 import dev.koru.api.model.ModelApi;
+import dev.koru.api.policy.PolicyApi;
 import dev.koru.api.report.ReportApi;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
@@ -33,6 +35,10 @@ public interface ControllerApi {
     ClusterApi cluster();
 
     AccessApi access();
+
+    EnrollmentApi enrollment();
+
+    PolicyApi policy();
 
     WebhookApi webhooks();
 }

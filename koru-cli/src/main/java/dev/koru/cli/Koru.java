@@ -2,6 +2,9 @@ package dev.koru.cli;
 
 import dev.koru.agent.command.AgentCommand;
 import dev.koru.cli.access.AuditCommand;
+import dev.koru.cli.access.EnrollmentCommand;
+import dev.koru.cli.access.PolicyCommand;
+import dev.koru.cli.access.SigningKeyCommand;
 import dev.koru.cli.access.TokenCommand;
 import dev.koru.cli.cluster.ClusterCommand;
 import dev.koru.cli.fleet.FleetCommand;
@@ -30,7 +33,20 @@ import picocli.CommandLine.Option;
         synopsisSubcommandLabel = "COMMAND")
 public final class Koru {
     private static final Set<String> API_GROUPS = Set.of(
-            "audit", "cluster", "fleet", "metric", "model", "node", "report", "robot", "rollout", "token", "webhook");
+            "audit",
+            "cluster",
+            "enrollment",
+            "policy",
+            "signing-key",
+            "fleet",
+            "metric",
+            "model",
+            "node",
+            "report",
+            "robot",
+            "rollout",
+            "token",
+            "webhook");
 
     @Option(
             names = {"-h", "--help"},
@@ -98,6 +114,9 @@ public final class Koru {
         groups.put("metric", MetricCommand.class);
         groups.put("robot", RobotCommand.class);
         groups.put("token", TokenCommand.class);
+        groups.put("policy", PolicyCommand.class);
+        groups.put("signing-key", SigningKeyCommand.class);
+        groups.put("enrollment", EnrollmentCommand.class);
         groups.put("webhook", WebhookCommand.class);
         groups.put("server", ServerCommand.class);
         groups.put("node", NodeCommand.class);

@@ -8,9 +8,11 @@ import dev.koru.consensus.RaftHost;
 import dev.koru.controller.api.AccessService;
 import dev.koru.controller.api.ApiServices;
 import dev.koru.controller.api.ClusterService;
+import dev.koru.controller.api.EnrollmentService;
 import dev.koru.controller.api.FleetService;
 import dev.koru.controller.api.MetricService;
 import dev.koru.controller.api.ModelService;
+import dev.koru.controller.api.PolicyService;
 import dev.koru.controller.api.ReportService;
 import dev.koru.controller.api.RequestExecutor;
 import dev.koru.controller.api.RobotService;
@@ -128,6 +130,7 @@ public final class Controller {
         replica.addListener(new ModelReplicator(context, modelStore, peerLoop)::onState);
         TokenCache tokenCache = new TokenCache(environment, replica);
         replica.addListener(tokenCache::onState);
+        replica.addListener(new DecisionLogger()::onState);
         replica.start(new RaftHost(
                 environment,
                 Port.CONTROLLER_RAFT,
@@ -167,7 +170,9 @@ public final class Controller {
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),
                         new ClusterService(context, requests, observer, nodes, partitions, modelCopies, modelStore),
-                        new AccessService(requests, tokenCache, context.trustRoots(), options.robotAuthority()),
+                        new AccessService(requests, tokenCache),
+                        new EnrollmentService(requests, context.trustRoots(), options.robotAuthority()),
+                        new PolicyService(requests, context.trustRoots()),
                         new WebhookService(requests)));
     }
 

@@ -64,23 +64,27 @@ public final class ApiServer implements AutoCloseable {
                 .register(registry);
         Supplier<String> metrics =
                 controller == null ? registry::scrape : new RolloutMetrics(controller, registry)::scrapeMetrics;
+        WebhookDispatcher webhooks = controller == null ? null : new WebhookDispatcher(controller, registry);
         Javalin javalin = Javalin.start(config -> {
             ConnectionEvictor evictor = new ConnectionEvictor();
             configureServer(config, new TlsConnectorFactory(host, port, certificates, evictor));
             ErrorResponses.register(config.routes);
             HealthRoutes.register(config.routes, metrics, readiness, catchUp);
             List<Endpoint<?, ?>> endpoints = List.of();
-            if (controller != null) {
+            if (controller != null && webhooks != null) {
                 config.staticFiles.add("/dashboard");
                 // Nodes reach each other directly, whichever proxy the environment names for webhooks.
                 HttpsTransport leaderTransport =
                         new HttpsTransport(ServerTrust.of(nodeAuthority), new ProxySettings(Map.of()));
-                endpoints = ApiRoutes.register(config.routes, controller, leaderTransport, registry);
+                endpoints = ApiRoutes.register(config.routes, controller, webhooks, leaderTransport, registry);
             }
             RequestLanes lanes = new RequestLanes(endpoints);
             config.jetty.modifyServer(server -> server.insertHandler(lanes.wrapHandler(evictor)));
         });
-        return new ApiServer(javalin, controller == null ? null : WebhookDispatcher.start(controller, registry));
+        if (webhooks != null) {
+            webhooks.start();
+        }
+        return new ApiServer(javalin, webhooks);
     }
 
     private static void configureServer(JavalinConfig config, TlsConnectorFactory connectorFactory) {
@@ -92,11 +96,12 @@ public final class ApiServer implements AutoCloseable {
         threadPool.setName("http");
         config.jetty.threadPool = threadPool;
         config.jetty.addConnector(connectorFactory::createConnector);
-        config.routes.before(context -> context.header("Cache-Control", "no-store")
-                .header("X-Content-Type-Options", "nosniff")
-                .header(
-                        "Content-Security-Policy",
-                        "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"));
+        config.routes.before(
+                context -> context.header("Cache-Control", "no-store")
+                        .header("X-Content-Type-Options", "nosniff")
+                        .header(
+                                "Content-Security-Policy",
+                                "default-src 'self'; connect-src https:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"));
     }
 
     public int getPort() {

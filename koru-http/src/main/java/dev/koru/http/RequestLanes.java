@@ -101,13 +101,11 @@ public final class RequestLanes {
         if (!path.startsWith("/v1/")) {
             return Lane.ANONYMOUS;
         }
-        if (!request.getMethod().equals("POST")) {
-            return Lane.READS;
-        }
+
         return mutationLanes.entrySet().stream()
                 .filter(entry -> entry.getKey().matches(path))
                 .map(Map.Entry::getValue)
                 .findFirst()
-                .orElse(Lane.OTHER_MUTATIONS);
+                .orElse(request.getMethod().equals("POST") ? Lane.OTHER_MUTATIONS : Lane.READS);
     }
 }

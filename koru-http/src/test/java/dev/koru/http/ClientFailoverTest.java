@@ -8,11 +8,14 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.client.LearnedEndpoints;
 import dev.koru.api.endpoint.AccessEndpoints;
 import dev.koru.api.fleet.Robot;
 import dev.koru.api.json.Json;
 import dev.koru.security.ClusterAuthority;
+import java.net.URI;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +23,12 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ClientFailoverTest {
-    private static final String METHOD = "AccessApi.revokeRobot";
+    private static final String METHOD = "EnrollmentApi.revokeRobot";
     private static final Robot ROBOT = new Robot(1, "r1", 0, true);
 
     private final StubNode first = new StubNode();
@@ -73,6 +77,19 @@ class ClientFailoverTest {
 
         assertThat(second.getMutations()).hasSize(2).doesNotHaveDuplicates();
         assertThat(first.getMutations()).hasSize(3).containsAll(second.getMutations());
+    }
+
+    @Test
+    void laterClientReachesALearnedLeaderAfterTheListedEndpointIsGone(@TempDir Path directory) {
+        LearnedEndpoints learned = new LearnedEndpoints(directory.resolve("learned"));
+        URI listed = first.getUrl();
+        first.setFailure(METHOD, ApiException.notLeader(second.getUrl()));
+        revokeRobot(StubNode.connect("admin", listed).withLearnedEndpoints(learned));
+
+        first.close();
+
+        assertThat(revokeRobot(StubNode.connect("admin", listed).withLearnedEndpoints(learned)))
+                .isEqualTo(ROBOT);
     }
 
     @Test

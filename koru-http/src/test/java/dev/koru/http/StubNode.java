@@ -59,14 +59,14 @@ public final class StubNode implements AutoCloseable {
             tokens.put(
                     TokenSecrets.computeDigest(name),
                     new TokenInfo(
-                            name, role, Instant.EPOCH, "test", Instant.now().plus(Duration.ofDays(1)), false));
+                            name, role, Instant.EPOCH, "test", Instant.now().plus(Duration.ofDays(1)), false, null));
         }
         tokens.put(
                 TokenSecrets.computeDigest(REVOKED_TOKEN),
-                new TokenInfo("old", Role.ADMIN, Instant.EPOCH, "test", null, true));
+                new TokenInfo("old", Role.ADMIN, Instant.EPOCH, "test", null, true, null));
         tokens.put(
                 TokenSecrets.computeDigest(EXPIRED_TOKEN),
-                new TokenInfo("expired", Role.ADMIN, Instant.EPOCH, "test", Instant.EPOCH.plusSeconds(1), false));
+                new TokenInfo("expired", Role.ADMIN, Instant.EPOCH, "test", Instant.EPOCH.plusSeconds(1), false, null));
         setAnswer("AccessApi.findToken", arguments -> Optional.ofNullable(tokens.get((String) arguments[0])));
         setAnswer("AccessApi.confirmToken", arguments -> tokens.get(TokenSecrets.computeDigest((String) arguments[0])));
         setAnswer("MetricApi.listCustomDefinitions", arguments -> List.of());

@@ -56,9 +56,17 @@ public final class Pem {
 
     public static PublicKey parsePublicKey(String text) {
         try {
-            return KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(parseObject(text)));
-        } catch (GeneralSecurityException | IOException e) {
+            return decodePublicKey(parseObject(text));
+        } catch (IOException e) {
             throw new IllegalArgumentException("expected a PEM elliptic-curve public key", e);
+        }
+    }
+
+    static PublicKey decodePublicKey(byte[] encoded) {
+        try {
+            return KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(encoded));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("expected an elliptic-curve public key", e);
         }
     }
 

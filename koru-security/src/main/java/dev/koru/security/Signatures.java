@@ -2,12 +2,17 @@ package dev.koru.security;
 
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.SigningKey;
 import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.SuspendOrderOrBuilder;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
+import java.util.Base64;
 import java.util.HexFormat;
 
 /** The operator's signatures. Each signed text starts with its purpose, so a signature is valid for one purpose only. */
@@ -17,15 +22,39 @@ public final class Signatures {
     private Signatures() {}
 
     public static ByteString signModel(String digest, Identity operator) {
-        return signText(formatModel(digest), operator);
+        return signModel(digest, operator.privateKey());
+    }
+
+    public static ByteString signModel(String digest, PrivateKey key) {
+        return signText(formatModel(digest), key);
+    }
+
+    /** Returns the signature that lets {@code key} sign models. */
+    public static ByteString endorseKey(String name, PublicKey key, Identity operator) {
+        return signText(formatSigningKey(name, key.getEncoded()), operator.privateKey());
     }
 
     public static boolean isAuthentic(ModelManifest model, TrustRoots trustRoots) {
-        return verifyText(formatModel(model.getDigest()), model.getSignature(), trustRoots);
+        PublicKey signer = trustRoots.operator().getPublicKey();
+        if (model.hasSigningKey()) {
+            if (!isAuthentic(model.getSigningKey(), trustRoots)) {
+                return false;
+            }
+            signer = Pem.decodePublicKey(model.getSigningKey().getPublicKey().toByteArray());
+        }
+        return verifyText(formatModel(model.getDigest()), model.getSignature(), signer);
+    }
+
+    public static boolean isAuthentic(SigningKey key, TrustRoots trustRoots) {
+        return verifyText(
+                formatSigningKey(key.getName(), key.getPublicKey().toByteArray()),
+                key.getSignature(),
+                trustRoots.operator().getPublicKey());
     }
 
     public static boolean isAuthentic(SuspendOrder order, TrustRoots trustRoots) {
-        return verifyText(formatOrder(order), order.getSignature(), trustRoots);
+        return verifyText(
+                formatOrder(order), order.getSignature(), trustRoots.operator().getPublicKey());
     }
 
     public static SuspendOrder signSuspendOrder(String clusterId, long rolloutId, String reason, Identity operator) {
@@ -33,7 +62,13 @@ public final class Signatures {
                 .setClusterId(clusterId)
                 .setRolloutId(rolloutId)
                 .setReason(reason);
-        return order.setSignature(signText(formatOrder(order), operator)).build();
+        return order.setSignature(signText(formatOrder(order), operator.privateKey()))
+                .build();
+    }
+
+    private static String formatSigningKey(String name, byte[] publicKey) {
+        return String.join(
+                "\n", "koru-signing-key-v1", name, Base64.getEncoder().encodeToString(publicKey));
     }
 
     private static String formatModel(String digest) {
@@ -49,27 +84,27 @@ public final class Signatures {
                 order.getReason());
     }
 
-    private static ByteString signText(String text, Identity operator) {
+    private static ByteString signText(String text, PrivateKey key) {
         try {
             Signature signer = Signature.getInstance(ALGORITHM);
-            signer.initSign(operator.privateKey());
+            signer.initSign(key);
             signer.update(text.getBytes(StandardCharsets.UTF_8));
             return ByteString.copyFrom(signer.sign());
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot sign with the operator key", e);
+            throw new IllegalStateException("cannot sign with the key", e);
         }
     }
 
-    private static boolean verifyText(String text, ByteString signature, TrustRoots trustRoots) {
+    private static boolean verifyText(String text, ByteString signature, PublicKey key) {
         try {
             Signature verifier = Signature.getInstance(ALGORITHM);
-            verifier.initVerify(trustRoots.operator().getPublicKey());
+            verifier.initVerify(key);
             verifier.update(text.getBytes(StandardCharsets.UTF_8));
             return verifier.verify(signature.toByteArray());
-        } catch (SignatureException malformedSignature) {
+        } catch (SignatureException | InvalidKeyException malformed) {
             return false;
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot verify with the operator certificate", e);
+            throw new IllegalStateException("cannot verify the signature", e);
         }
     }
 }

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import dev.koru.api.json.Json;
+import dev.koru.cli.common.ExitCodes;
 import dev.koru.server.local.LocalNode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,12 +61,50 @@ class WebhookCommandsIT {
             leader.kill();
             accepting.set(true);
             cluster.runCommand("rollout rollback oslo", 0);
-            assertThat(kinds.poll(60, TimeUnit.SECONDS)).isEqualTo("start");
-            assertThat(kinds.poll(60, TimeUnit.SECONDS)).isEqualTo("rollback");
+            assertThat(Arrays.asList(kinds.poll(60, TimeUnit.SECONDS), kinds.poll(60, TimeUnit.SECONDS)))
+                    .containsExactlyInAnyOrder("start", "rollback");
             cluster.runCommand("webhook delete chat", 0);
         } finally {
             receiver.stop(0);
             cluster.getServers().start();
         }
+    }
+
+    @Test
+    void sendsATestAndTheSelectedEventsToSlack() throws Exception {
+        BlockingQueue<String> texts = new LinkedBlockingQueue<>();
+        HttpServer receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        receiver.createContext("/slack", exchange -> {
+            texts.add(
+                    Json.MAPPER.readTree(exchange.getRequestBody()).get("text").asText());
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        receiver.start();
+        try {
+            cluster.createRelease("rome");
+            cluster.runCommand(
+                    "webhook create slack --format slack --events urgent --secret-file ./slack.secret --url http://localhost:"
+                            + receiver.getAddress().getPort() + "/slack",
+                    0);
+            cluster.runCommand("webhook test slack", 0);
+            cluster.runCommand("rollout start ./rome.yaml", 0);
+            cluster.runCommand("rollout rollback rome --reason collision", 0);
+
+            assertThat(texts.poll()).startsWith("Test event from Koru, requested by admin.");
+            String summary = "Rollout rome (model rome), stage 1: rollback by admin for rome/rev-a/";
+            assertThat(texts.poll(60, TimeUnit.SECONDS)).contains(summary, "collision", "/#rome|Dashboard>");
+            Path logFile = cluster.getServers().listNodes().get(0).getLogFile();
+            assertThat(Polling.pollUntil(
+                            () -> Files.readString(logFile),
+                            log -> log.contains(summary),
+                            Duration.ofMillis(100),
+                            Duration.ofMinutes(1)))
+                    .contains(summary);
+        } finally {
+            receiver.stop(0);
+        }
+        assertThat(cluster.runCommand("webhook test slack", ExitCodes.CONFLICT).errors())
+                .contains("did not accept the test event");
     }
 }

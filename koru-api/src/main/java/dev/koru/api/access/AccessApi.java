@@ -1,7 +1,6 @@
 package dev.koru.api.access;
 
 import dev.koru.api.MutationContext;
-import dev.koru.api.fleet.Robot;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,15 +22,6 @@ public interface AccessApi {
     CompletableFuture<TokenInfo> revokeToken(MutationContext context, String name);
 
     CompletableFuture<List<TokenInfo>> listTokens();
-
-    /** Issues a certificate to a robot of the inventory. */
-    CompletableFuture<Enrollment> enrollRobot(MutationContext context, EnrollmentRequest request);
-
-    /** Issues a new certificate for the subject and public key of a valid certificate that has not been revoked. */
-    CompletableFuture<Enrollment> renewCertificate(RenewalRequest request);
-
-    /** Makes the gateways refuse the robot's certificates. */
-    CompletableFuture<Robot> revokeRobot(MutationContext context, RobotRevocation request);
 
     /** Lists saved mutations of every kind in log order. */
     CompletableFuture<List<AuditEntry>> listAuditEntries(AuditQuery query);

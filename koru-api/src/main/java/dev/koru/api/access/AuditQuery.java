@@ -1,16 +1,45 @@
 package dev.koru.api.access;
 
 import dev.koru.api.Validation;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A range of the audit log.
+ * A filter on the audit log. An absent field matches every entry.
  *
  * @param afterSequence exclusive lower bound of the sequence number
  * @param limit maximum number of entries, taken from the oldest
+ * @param to exclusive
+ * @param action an action such as {@code rollout.approve}, or a subject such as {@code rollout}
+ * @param target name of the affected object
  */
-public record AuditQuery(long afterSequence, @Nullable Integer limit) {
+public record AuditQuery(
+        long afterSequence,
+        @Nullable Integer limit,
+        @Nullable Instant from,
+        @Nullable Instant to,
+        @Nullable String actor,
+        @Nullable String action,
+        @Nullable String target) {
     public AuditQuery {
         Validation.requireRange("limit", limit, 1, Validation.MAX_PAGE_SIZE);
+    }
+
+    /** Creates a query for a range of sequence numbers. */
+    public AuditQuery(long afterSequence, @Nullable Integer limit) {
+        this(afterSequence, limit, null, null, null, null, null);
+    }
+
+    public boolean matches(AuditEntry entry) {
+        return entry.sequence() > afterSequence
+                && (from == null || !entry.savedAt().isBefore(from))
+                && (to == null || entry.savedAt().isBefore(to))
+                && (actor == null || entry.actor().equals(actor))
+                && (action == null
+                        || entry.action().equals(action)
+                        || entry.action().startsWith(action + "."))
+                && (target == null
+                        || entry.target().equals(target)
+                        || entry.target().startsWith(target + " cohorts "));
     }
 }

@@ -1,5 +1,6 @@
 package dev.koru.api.access;
 
+import dev.koru.api.fleet.Selector;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,8 @@ public record TokenInfo(
         Instant createdAt,
         String createdBy,
         @Nullable Instant expiresAt,
-        boolean revoked) {
+        boolean revoked,
+        @Nullable Selector selector) {
     public boolean isValidAt(Instant time) {
         return !revoked && (expiresAt == null || time.isBefore(expiresAt));
     }

@@ -1,6 +1,7 @@
 package dev.koru.api.access;
 
 import dev.koru.api.Validation;
+import dev.koru.api.fleet.Selector;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -8,20 +9,30 @@ import org.jspecify.annotations.Nullable;
  * A new token. The client generates the secret, so the request can be retried and the log holds only a digest.
  *
  * @param secretSha256 see {@link TokenSecrets#computeDigest}
- * @param expiresAt absent for a token that is valid until it is revoked
+ * @param expiresAt absent for a token that is valid until it is revoked; an enroller token then expires after 30 days
+ * @param selector the cohorts that an operator or enroller token may change; absent for all
  */
 public record TokenRequest(
         String name,
         Role role,
         String secretSha256,
-        @Nullable Instant expiresAt) {
+        @Nullable Instant expiresAt,
+        @Nullable Selector selector) {
     private static final Instant MAX_EXPIRY = Instant.parse("9999-01-01T00:00:00Z");
 
     public TokenRequest {
         Validation.requireName("name", name);
+        Validation.require(
+                selector == null || role == Role.OPERATOR || role == Role.ENROLLER,
+                "selector applies only to the roles operator and enroller");
         Validation.requireDigest("secret_sha256", secretSha256);
         Validation.require(
                 expiresAt == null || (expiresAt.isAfter(Instant.EPOCH) && expiresAt.isBefore(MAX_EXPIRY)),
                 "expires_at must be between the years 1970 and 9999, but is " + expiresAt);
+    }
+
+    /** Creates a request without a selector. */
+    public TokenRequest(String name, Role role, String secretSha256, @Nullable Instant expiresAt) {
+        this(name, role, secretSha256, expiresAt, null);
     }
 }

@@ -8,14 +8,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats rounds of attempts on every address of every endpoint, until one answers or the retry timeout passes. Blocking
  * and thread-safe.
  *
- * <p>It connects to the configured endpoints only. If the leader is not among them, as behind a load balancer, it has
- * followers forward its requests.
+ * <p>If the leader is not among the configured endpoints, as behind a load balancer, followers forward the requests.
  */
 final class FailoverTransport {
     /** It doubles with each round. */
@@ -27,18 +27,27 @@ final class FailoverTransport {
 
     private final HttpsTransport transport;
     private final List<URI> servers;
+    private final Optional<LearnedEndpoints> learned;
     private volatile @Nullable Destination preferredDestination;
     private volatile boolean hasUnlistedLeader;
 
-    FailoverTransport(HttpsTransport transport, List<URI> servers) {
+    FailoverTransport(HttpsTransport transport, List<URI> servers, Optional<LearnedEndpoints> learned) {
         Validation.require(!servers.isEmpty(), "at least one endpoint is required");
         for (URI server : servers) {
             Validation.require(
-                    "https".equals(server.getScheme()) && server.getHost() != null,
-                    "an endpoint must have the form https://HOST:PORT, but is " + server);
+                    isServerUrl(server), "an endpoint must have the form https://HOST:PORT, but is " + server);
         }
         this.transport = transport;
         this.servers = List.copyOf(servers);
+        this.learned = learned;
+    }
+
+    static boolean isServerUrl(URI url) {
+        return "https".equals(url.getScheme()) && url.getHost() != null;
+    }
+
+    FailoverTransport withLearnedEndpoints(LearnedEndpoints endpoints) {
+        return new FailoverTransport(transport, servers, Optional.of(endpoints));
     }
 
     /** Tries every destination at least once, even if {@code retryTimeout} is zero. */
@@ -57,9 +66,12 @@ final class FailoverTransport {
         long startNanos = System.nanoTime();
         Endpoint.Kind kind = request.endpoint().kind();
         Duration readTimeout = kind.isSlow() ? SLOW_READ_TIMEOUT : INITIAL_READ_TIMEOUT;
+        List<URI> candidates = Stream.concat(
+                        servers.stream(), learned.stream().flatMap(endpoints -> endpoints.readEndpoints().stream()))
+                .toList();
         while (true) {
             Optional<AttemptRace.Winner<R>> winner = new AttemptRace<>(
-                            servers, preferredDestination, kind, createSender(request, readTimeout), failures)
+                            candidates, preferredDestination, kind, createSender(request, readTimeout), failures)
                     .findWinner();
             preferredDestination = winner.map(AttemptRace.Winner::destination).orElse(null);
             if (winner.isPresent()) {
@@ -88,10 +100,12 @@ final class FailoverTransport {
                     try {
                         return transport.send(destination, request, readTimeout, sendPermission);
                     } catch (ApiException failure) {
-                        if (failure.leaderUrl() == null || servers.contains(failure.leaderUrl())) {
+                        URI leader = failure.leaderUrl();
+                        if (leader == null || servers.contains(leader)) {
                             throw failure;
                         }
                         hasUnlistedLeader = true;
+                        learned.ifPresent(endpoints -> endpoints.addEndpoint(leader));
                     }
                 }
                 return transport.send(destination, request.withForwarding(), readTimeout, sendPermission);

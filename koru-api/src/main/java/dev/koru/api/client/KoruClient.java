@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,8 @@ public final class KoruClient {
                 token == null || token.matches("\\p{Graph}+"),
                 "the token must be one word of printable ASCII characters");
         return new KoruClient(
-                new FailoverTransport(new HttpsTransport(trust, ProxySettings.readEnvironment()), endpoints),
+                new FailoverTransport(
+                        new HttpsTransport(trust, ProxySettings.readEnvironment()), endpoints, Optional.empty()),
                 token,
                 null,
                 DEFAULT_RETRY_TIMEOUT);
@@ -66,6 +68,10 @@ public final class KoruClient {
     public KoruClient withIdempotencyKey(String key) {
         Validation.requireIdempotencyKey(key);
         return new KoruClient(transport, token, key, retryTimeout);
+    }
+
+    public KoruClient withLearnedEndpoints(LearnedEndpoints endpoints) {
+        return new KoruClient(transport.withLearnedEndpoints(endpoints), token, idempotencyKey, retryTimeout);
     }
 
     /** Returns a client that begins no further round of attempts after {@code timeout}. */

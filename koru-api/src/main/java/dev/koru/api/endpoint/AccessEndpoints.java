@@ -9,6 +9,7 @@ import static dev.koru.api.endpoint.Endpoint.Kind.READ;
 import dev.koru.api.access.AuditEntry;
 import dev.koru.api.access.AuditQuery;
 import dev.koru.api.access.Enrollment;
+import dev.koru.api.access.EnrollmentGateways;
 import dev.koru.api.access.EnrollmentRequest;
 import dev.koru.api.access.RenewalRequest;
 import dev.koru.api.access.RobotRevocation;
@@ -33,6 +34,27 @@ public final class AccessEndpoints {
             ACTION, "/robots/renew", null, RenewalRequest.class, Enrollment.class, "Renew a robot certificate");
     public static final Endpoint<RobotRevocation, Robot> REVOKE_ROBOT =
             Endpoint.of(ACTION, "/robots/revoke", ADMIN, RobotRevocation.class, Robot.class, "Revoke a robot");
+    public static final Endpoint<RobotRevocation, Robot> RESET_ENROLLMENT = Endpoint.of(
+            ACTION,
+            "/enrollment/reset",
+            ADMIN,
+            RobotRevocation.class,
+            Robot.class,
+            "Let a robot enroll with a new key");
+    public static final Endpoint<NoParameters, EnrollmentGateways> GET_ENROLLMENT_GATEWAYS = Endpoint.of(
+            READ,
+            "/enrollment/gateways",
+            VIEWER,
+            NoParameters.class,
+            EnrollmentGateways.class,
+            "Get the gateway addresses for new robots");
+    public static final Endpoint<EnrollmentGateways, EnrollmentGateways> SET_ENROLLMENT_GATEWAYS = Endpoint.of(
+            ACTION,
+            "/enrollment/gateways",
+            ADMIN,
+            EnrollmentGateways.class,
+            EnrollmentGateways.class,
+            "Set the gateway addresses for new robots");
     public static final Endpoint<AuditQuery, ItemList<AuditEntry>> LIST_AUDIT_ENTRIES =
             Endpoint.ofList(READ, "/audit", Role.AUDITOR, AuditQuery.class, AuditEntry.class, "Read the audit log");
 

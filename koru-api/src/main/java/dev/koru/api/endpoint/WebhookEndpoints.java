@@ -16,5 +16,13 @@ public final class WebhookEndpoints {
     public static final Endpoint<NoParameters, WebhookInfo> DELETE_WEBHOOK = Endpoint.of(
             ACTION, "/webhooks/{name}/delete", ADMIN, NoParameters.class, WebhookInfo.class, "Delete a webhook");
 
+    public static final Endpoint<NoParameters, WebhookInfo> TEST_WEBHOOK = Endpoint.of(
+            Endpoint.Kind.SLOW_ACTION,
+            "/webhooks/{name}/test",
+            ADMIN,
+            NoParameters.class,
+            WebhookInfo.class,
+            "Send a test event");
+
     private WebhookEndpoints() {}
 }

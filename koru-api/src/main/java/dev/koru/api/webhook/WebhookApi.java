@@ -13,6 +13,12 @@ public interface WebhookApi {
 
     CompletableFuture<List<Webhook>> listWebhooks();
 
-    /** Raises the cursor to {@code deliveredSequence}. A lower value has no effect. It is not audited. */
-    CompletableFuture<Void> saveCursor(String name, long deliveredSequence);
+    /** Answers from this replica's own state, so that no other node can delay an urgent delivery. */
+    CompletableFuture<WebhookSource> getSource();
+
+    /** Returns a batch for each queue that is not empty. */
+    CompletableFuture<List<WebhookBatch>> listPendingBatches();
+
+    /** Raises the cursor of a queue to {@code deliveredSequence}. A lower value has no effect. It is not audited. */
+    CompletableFuture<Void> saveCursor(String name, boolean urgent, long deliveredSequence);
 }

@@ -6,6 +6,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.AccessEndpoints;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.TextTable;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,6 +21,29 @@ public final class AuditCommand extends ApiCommand {
     @Nullable
     Integer limit;
 
+    @Option(names = "--from", paramLabel = "TIME", description = "Only entries at or after this ISO 8601 time.")
+    @Nullable
+    Instant from;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "Only entries before this time.")
+    @Nullable
+    Instant to;
+
+    @Option(names = "--actor", paramLabel = "NAME", description = "Only this token, or 'gate'.")
+    @Nullable
+    String actor;
+
+    @Option(
+            names = "--action",
+            paramLabel = "ACTION",
+            description = "Only this action or subject, such as rollout.approve or token.")
+    @Nullable
+    String action;
+
+    @Option(names = "--target", paramLabel = "NAME", description = "Only this rollout, model, robot or other object.")
+    @Nullable
+    String target;
+
     @Override
     protected void execute(KoruClient client) {
         TextTable<AuditEntry> table = new TextTable<AuditEntry>()
@@ -30,7 +54,9 @@ public final class AuditCommand extends ApiCommand {
                 .addColumn("TARGET", AuditEntry::target)
                 .addColumn("DETAIL", AuditEntry::detail);
         output.printResult(
-                client.call(AccessEndpoints.LIST_AUDIT_ENTRIES, new AuditQuery(afterSequence, limit)),
+                client.call(
+                        AccessEndpoints.LIST_AUDIT_ENTRIES,
+                        new AuditQuery(afterSequence, limit, from, to, actor, action, target)),
                 table::formatItems);
     }
 }

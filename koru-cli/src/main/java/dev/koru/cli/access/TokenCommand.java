@@ -7,8 +7,10 @@ import dev.koru.api.access.TokenRequest;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.AccessEndpoints;
+import dev.koru.api.fleet.Selector;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.SecretFileOption;
+import dev.koru.cli.common.SelectorOptions;
 import dev.koru.cli.common.TextTable;
 import java.io.IOException;
 import java.time.Instant;
@@ -37,12 +39,18 @@ public final class TokenCommand {
                 description = "viewer, operator, admin, enroller, auditor or backup.")
         Role role;
 
-        @Option(names = "--valid-days", paramLabel = "N", description = "Expire after N days (default: no expiry).")
+        @Option(
+                names = "--valid-days",
+                paramLabel = "N",
+                description = "Expire after N days (default: 30 for an enroller, otherwise no expiry).")
         @Nullable
         Integer validDays;
 
         @Mixin
         SecretFileOption secretFile;
+
+        @Mixin
+        SelectorOptions selector;
 
         @Override
         protected void execute(KoruClient client) throws IOException {
@@ -52,7 +60,12 @@ public final class TokenCommand {
                     : Instant.now().truncatedTo(ChronoUnit.SECONDS).plus(validDays, ChronoUnit.DAYS);
             TokenInfo created = secretFile.registerSecret(secret -> client.call(
                     AccessEndpoints.CREATE_TOKEN,
-                    new TokenRequest(name, role, TokenSecrets.computeDigest(secret), expiresAt)));
+                    new TokenRequest(
+                            name,
+                            role,
+                            TokenSecrets.computeDigest(secret),
+                            expiresAt,
+                            selector.toSelector().equals(Selector.ALL) ? null : selector.toSelector())));
             output.printResult(
                     created, token -> "Created token " + token.name() + "; its secret is in " + secretFile.getFile());
         }
@@ -68,7 +81,10 @@ public final class TokenCommand {
                     .addColumn("CREATED", TokenInfo::createdAt)
                     .addColumn("BY", TokenInfo::createdBy)
                     .addColumn("EXPIRES", TokenInfo::expiresAt)
-                    .addColumn("REVOKED", TokenInfo::revoked);
+                    .addColumn("REVOKED", TokenInfo::revoked)
+                    .addColumn(
+                            "LIMITED TO",
+                            token -> token.selector() == null ? null : SelectorOptions.listValues(token.selector()));
             output.printResult(client.call(AccessEndpoints.LIST_TOKENS), table::formatItems);
         }
     }

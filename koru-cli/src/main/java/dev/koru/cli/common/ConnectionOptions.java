@@ -3,6 +3,7 @@ package dev.koru.cli.common;
 import dev.koru.api.Validation;
 import dev.koru.api.client.ClientProfile;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.client.LearnedEndpoints;
 import dev.koru.api.client.ServerTrust;
 import java.io.IOException;
 import java.net.URI;
@@ -69,6 +70,10 @@ public final class ConnectionOptions {
                                         : Path.of(getProfile().caCertificateFile())),
                         readToken())
                 .withRetryTimeout(Duration.ofSeconds(retrySeconds));
+        if (endpoints == null) {
+            client = client.withLearnedEndpoints(
+                    new LearnedEndpoints(getClusterDirectory().resolve("learned-endpoints")));
+        }
         return idempotencyKey == null ? client : client.withIdempotencyKey(idempotencyKey);
     }
 

@@ -25,7 +25,11 @@ public final class SecretFileOption {
 
     /** Saves a new secret, then passes it to {@code registration}. The file is deleted if the request is refused. */
     public <T> T registerSecret(Function<String, T> registration) throws IOException {
-        String secret = TokenSecrets.generateSecret();
+        return registerSecret(TokenSecrets.generateSecret(), registration);
+    }
+
+    /** Like {@link #registerSecret(Function)}, for a secret that the caller has generated. */
+    public <T> T registerSecret(String secret, Function<String, T> registration) throws IOException {
         OutputFiles.createFile(file, stream -> stream.write(secret.getBytes(UTF_8)));
         try {
             return registration.apply(secret);

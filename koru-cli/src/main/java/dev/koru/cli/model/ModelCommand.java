@@ -20,15 +20,17 @@ import dev.koru.cli.common.TextTable;
 import dev.koru.cli.common.UnsavedRevert;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.security.Credentials;
-import dev.koru.security.Identity;
+import dev.koru.security.Pem;
 import dev.koru.security.Signatures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,7 +49,7 @@ import picocli.CommandLine.Parameters;
             ModelCommand.Delete.class
         })
 public final class ModelCommand {
-    @Command(name = "register", description = "Sign a model file with the operator key and store it in the cluster.")
+    @Command(name = "register", description = "Sign a model file and store it in the cluster.")
     static final class Register extends ApiCommand {
         @Parameters(
                 paramLabel = "PATH",
@@ -80,10 +82,21 @@ public final class ModelCommand {
         @Option(names = "--confirm", description = "With --known-good, proceed even if robots report another model.")
         boolean confirm;
 
+        @Option(
+                names = "--signing-key",
+                paramLabel = "FILE",
+                defaultValue = "${env:KORU_SIGNING_KEY_FILE}",
+                description = "PEM private key to sign with (or KORU_SIGNING_KEY_FILE; default: the operator key).")
+        @Nullable
+        Path signingKeyFile;
+
         @Override
         protected void execute(KoruClient client) throws IOException {
-            Identity operator =
-                    Credentials.loadOperator(connection.getClusterDirectory()).identity();
+            PrivateKey signingKey = signingKeyFile == null
+                    ? Credentials.loadOperator(connection.getClusterDirectory())
+                            .identity()
+                            .privateKey()
+                    : Pem.parsePrivateKey(Files.readString(signingKeyFile));
             LabelRequest labelRequest = new LabelRequest(labels);
             String digest;
             RequestBody content;
@@ -98,7 +111,7 @@ public final class ModelCommand {
                 content = release.toBody();
             }
             String signature = Base64.getEncoder()
-                    .encodeToString(Signatures.signModel(digest, operator).toByteArray());
+                    .encodeToString(Signatures.signModel(digest, signingKey).toByteArray());
             ModelInfo registered = client.upload(
                     ModelEndpoints.REGISTER_MODEL,
                     new ModelRegistration(

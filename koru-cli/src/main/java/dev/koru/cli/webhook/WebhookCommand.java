@@ -9,6 +9,8 @@ import dev.koru.cli.common.SecretFileOption;
 import dev.koru.cli.common.TextTable;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,9 +20,14 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "webhook",
         description = "Deliver decisions to other systems.",
-        subcommands = {WebhookCommand.Create.class, WebhookCommand.ListWebhooks.class, WebhookCommand.Delete.class})
+        subcommands = {
+            WebhookCommand.Create.class,
+            WebhookCommand.ListWebhooks.class,
+            WebhookCommand.SendTest.class,
+            WebhookCommand.Delete.class
+        })
 public final class WebhookCommand {
-    @Command(name = "create", description = "Post every later decision to a URL, with a signature.")
+    @Command(name = "create", description = "Post later decisions to a URL, with a signature.")
     static final class Create extends ApiCommand {
         @Parameters(paramLabel = "NAME", description = "Name of the webhook.")
         String name;
@@ -28,13 +35,24 @@ public final class WebhookCommand {
         @Option(names = "--url", paramLabel = "URL", required = true, description = "The receiver.")
         URI url;
 
+        @Option(names = "--format", paramLabel = "FORMAT", description = "json (default) or slack.")
+        WebhookSpec.Format format = WebhookSpec.Format.JSON;
+
+        @Option(
+                names = "--events",
+                paramLabel = "EVENT",
+                split = ",",
+                description =
+                        "Only these events: urgent, awaiting_approval, held, or kinds of decision such as promote.")
+        List<String> events = new ArrayList<>();
+
         @Mixin
         SecretFileOption secretFile;
 
         @Override
         protected void execute(KoruClient client) throws IOException {
-            WebhookInfo created = secretFile.registerSecret(
-                    secret -> client.call(WebhookEndpoints.CREATE_WEBHOOK, new WebhookSpec(name, url, secret)));
+            WebhookInfo created = secretFile.registerSecret(secret ->
+                    client.call(WebhookEndpoints.CREATE_WEBHOOK, new WebhookSpec(name, url, secret, format, events)));
             output.printResult(
                     created,
                     webhook ->
@@ -49,8 +67,23 @@ public final class WebhookCommand {
             TextTable<WebhookInfo> table = new TextTable<WebhookInfo>()
                     .addColumn("NAME", WebhookInfo::name)
                     .addColumn("DELIVERED", WebhookInfo::deliveredSequence)
+                    .addColumn("FORMAT", WebhookInfo::format)
+                    .addColumn("EVENTS", webhook -> webhook.events().isEmpty() ? "all" : webhook.events())
                     .addColumn("URL", WebhookInfo::url);
             output.printResult(client.call(WebhookEndpoints.LIST_WEBHOOKS), table::formatItems);
+        }
+    }
+
+    @Command(name = "test", description = "Send a test event, and report whether the receiver accepts it.")
+    static final class SendTest extends ApiCommand {
+        @Parameters(paramLabel = "NAME", description = "Name of the webhook.")
+        String name;
+
+        @Override
+        protected void execute(KoruClient client) {
+            output.printResult(
+                    client.call(WebhookEndpoints.TEST_WEBHOOK.forName(name)),
+                    webhook -> "Webhook " + webhook.name() + " accepted the test event.");
         }
     }
 

@@ -2,10 +2,12 @@ package dev.koru.controller.api;
 
 import dev.koru.api.ControllerApi;
 import dev.koru.api.access.AccessApi;
+import dev.koru.api.access.EnrollmentApi;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.fleet.FleetApi;
 import dev.koru.api.metric.MetricApi;
 import dev.koru.api.model.ModelApi;
+import dev.koru.api.policy.PolicyApi;
 import dev.koru.api.report.ReportApi;
 import dev.koru.api.robot.RobotApi;
 import dev.koru.api.rollout.RolloutApi;
@@ -21,5 +23,7 @@ public record ApiServices(
         RobotApi robots,
         ClusterApi cluster,
         AccessApi access,
+        EnrollmentApi enrollment,
+        PolicyApi policy,
         WebhookApi webhooks)
         implements ControllerApi {}

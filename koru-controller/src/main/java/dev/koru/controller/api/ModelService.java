@@ -30,11 +30,11 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.ModelChanges;
 import dev.koru.controller.state.Models;
+import dev.koru.controller.state.SigningKeys;
 import dev.koru.controller.state.StoredJson;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.BlockingCall;
-import dev.koru.security.Signatures;
 import dev.koru.security.TrustRoots;
 import java.io.IOException;
 import java.time.Instant;
@@ -69,7 +69,7 @@ public final class ModelService implements ModelApi {
     @Override
     public CompletableFuture<ModelUpload> openUpload(ModelRegistration registration) {
         return requests.readState().thenCompose(state -> {
-            ModelManifest manifest = createManifest(registration);
+            ModelManifest manifest = SigningKeys.identifySigner(state, createManifest(registration), trustRoots);
             Models.checkUniqueness(state, manifest);
             return accessDisk(() ->
                     new Registration(registration, new ModelReceiver(uploads, manifest, registration.listingBytes())));
@@ -149,9 +149,7 @@ public final class ModelService implements ModelApi {
         } catch (IllegalArgumentException e) {
             throw ApiException.invalid("signature is not valid Base64");
         }
-        Validation.require(
-                Signatures.isAuthentic(manifest.build(), trustRoots),
-                "signature is not this cluster's operator signature of the digest");
+
         return manifest.build();
     }
 

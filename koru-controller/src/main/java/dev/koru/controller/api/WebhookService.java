@@ -1,15 +1,21 @@
 package dev.koru.controller.api;
 
 import dev.koru.api.MutationContext;
+import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.webhook.Webhook;
 import dev.koru.api.webhook.WebhookApi;
+import dev.koru.api.webhook.WebhookBatch;
+import dev.koru.api.webhook.WebhookSource;
 import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.WebhookRecord;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.WebhookControl;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Implements webhook registrations and their delivery cursors. */
 public final class WebhookService implements WebhookApi {
@@ -32,7 +38,9 @@ public final class WebhookService implements WebhookApi {
                         .setCreateWebhook(WebhookRecord.newBuilder()
                                 .setName(spec.name())
                                 .setUrl(spec.url().toString())
-                                .setSecret(spec.secret())));
+                                .setSecret(spec.secret())
+                                .setFormat(spec.format().name())
+                                .addAllEvents(spec.events())));
     }
 
     @Override
@@ -52,10 +60,44 @@ public final class WebhookService implements WebhookApi {
     }
 
     @Override
-    public CompletableFuture<Void> saveCursor(String name, long deliveredSequence) {
+    public CompletableFuture<WebhookSource> getSource() {
+        return requests.callOnReplica(() -> {
+            ControllerState state = requests.getReplica().getState();
+            String leaderName =
+                    requests.getReplica().getLogStatus().leaderName().orElse("");
+            return new WebhookSource(
+                    state.getSettings().getClusterId(),
+                    state.getTopology().getNodesList().stream()
+                            .filter(node -> node.getName().equals(leaderName))
+                            .map(node -> NodeSpec.createApiUrl(node.getHost(), node.getBasePort()))
+                            .findFirst()
+                            .orElse(null));
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<WebhookBatch>> listPendingBatches() {
+        return requests.readState()
+                .thenApply(state -> state.getWebhooksList().stream()
+                        .filter(webhook -> !webhook.getDeleted())
+                        .flatMap(webhook -> Stream.of(true, false)
+                                .flatMap(urgent -> WebhookQueues.findBatch(
+                                        state,
+                                        describeWebhook(webhook).spec(),
+                                        urgent,
+                                        WebhookControl.getCursor(webhook, urgent))
+                                        .stream()))
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<Void> saveCursor(String name, boolean urgent, long deliveredSequence) {
+        WebhookRecord.Builder cursor = WebhookRecord.newBuilder().setName(name);
         return CompletableFuture.allOf(requests.saveCommand(Commands.createCommand(Commands.SYSTEM_ACTOR)
                 .setSaveWebhookCursor(
-                        WebhookRecord.newBuilder().setName(name).setDeliveredSequence(deliveredSequence))));
+                        urgent
+                                ? cursor.setDeliveredUrgentSequence(deliveredSequence)
+                                : cursor.setDeliveredSequence(deliveredSequence))));
     }
 
     private CompletableFuture<Webhook> saveWebhook(String name, Command.Builder command) {
@@ -68,7 +110,14 @@ public final class WebhookService implements WebhookApi {
 
     private static Webhook describeWebhook(WebhookRecord webhook) {
         return new Webhook(
-                new WebhookSpec(webhook.getName(), URI.create(webhook.getUrl()), webhook.getSecret()),
-                webhook.getDeliveredSequence());
+                new WebhookSpec(
+                        webhook.getName(),
+                        URI.create(webhook.getUrl()),
+                        webhook.getSecret(),
+                        webhook.getFormat().isEmpty()
+                                ? WebhookSpec.Format.JSON
+                                : WebhookSpec.Format.valueOf(webhook.getFormat()),
+                        List.copyOf(webhook.getEventsList())),
+                Math.max(webhook.getDeliveredSequence(), webhook.getDeliveredUrgentSequence()));
     }
 }

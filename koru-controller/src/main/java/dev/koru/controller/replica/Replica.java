@@ -7,6 +7,7 @@ import dev.koru.consensus.LogOptions;
 import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.RaftHost;
 import dev.koru.consensus.ReplicatedLog;
+import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Origin;
@@ -156,7 +157,10 @@ public final class Replica {
 
     /** Like {@link #propose}, but confirms the quorum first, so that an isolated leader refuses without appending. */
     public CompletableFuture<ControllerState> confirmAndPropose(Command command) {
-        return confirmState().thenCompose(state -> propose(command));
+        return confirmState().thenCompose(state -> {
+            Policies.checkCommand(state, command);
+            return propose(command);
+        });
     }
 
     /** Returns a state that includes every entry committed before this call, after the listeners have received it. */

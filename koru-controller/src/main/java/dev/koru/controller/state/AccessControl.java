@@ -5,23 +5,55 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.Validation;
 import dev.koru.api.access.Role;
 import dev.koru.api.rollout.Decision;
+import dev.koru.controller.proto.AccessState;
+import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.protocol.wire.Revocations;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.OptionalInt;
 
-/** Applies the commands on API tokens and robot certificates. */
-final class AccessControl {
+/** Applies the commands on API tokens, the policy, signing keys and robot certificates. */
+public final class AccessControl {
+    private static final Duration DEFAULT_ENROLLER_VALIDITY = Duration.ofDays(30);
     private static final int MAX_TOKEN_COUNT = 10_000;
 
     private AccessControl() {}
 
+    public static Optional<TokenRecord> findToken(ControllerStateOrBuilder state, String name) {
+        return state.getTokensList().stream()
+                .filter(token -> token.getName().equals(name))
+                .findFirst();
+    }
+
+    public static boolean isAdmin(TokenRecord token) {
+        return token.getRole().equals(Role.ADMIN.name());
+    }
+
+    static void changeAccess(Transaction transaction, ChangeAccess command) {
+        AccessState.Builder access = transaction.getState().getAccess().toBuilder();
+        switch (command.getChangeCase()) {
+            case POLICY_JSON -> access.setPolicyJson(command.getPolicyJson());
+            case CREATE_SIGNING_KEY ->
+                SigningKeys.createKey(access, command.getCreateSigningKey(), transaction.getOrigin());
+            case REVOKE_SIGNING_KEY -> SigningKeys.revokeKey(access, command.getRevokeSigningKey());
+            case ENROLL -> Enrollments.enrollRobot(transaction, access, command.getEnroll());
+            case RESET_ENROLLMENT_ROBOT_ID -> Enrollments.withdrawKey(access, command.getResetEnrollmentRobotId());
+            case ENROLLMENT_GATEWAYS -> access.setEnrollmentGateways(command.getEnrollmentGateways());
+            case CHANGE_NOT_SET -> throw ApiException.invalid("the command has no change");
+        }
+        transaction.getState().setAccess(access);
+    }
+
     /** Rejects a command that was authenticated before its token was revoked. */
     static void checkActor(Transaction transaction) {
         String actor = transaction.getOrigin().getActor();
-        if (transaction.getState().getTokensList().stream()
-                .anyMatch(token -> token.getRevoked() && token.getName().equals(actor))) {
+        if (findToken(transaction.getState(), actor)
+                .filter(TokenRecord::getRevoked)
+                .isPresent()) {
             throw new ApiException(ErrorCode.UNAUTHENTICATED, "token '" + actor + "' was revoked");
         }
     }
@@ -47,7 +79,14 @@ final class AccessControl {
             throw ApiException.invalid(
                     "expires_at " + Instant.ofEpochMilli(token.getExpiryEpochMillis()) + " is in the past");
         }
-        state.addTokens(token.toBuilder().setOrigin(transaction.getOrigin()));
+        TokenRecord.Builder created = token.toBuilder().setOrigin(transaction.getOrigin());
+        if (token.getRole().equals(Role.ENROLLER.name())
+                && !token.hasExpiryEpochMillis()
+                && !transaction.hasFirstLevel()) {
+            created.setExpiryEpochMillis(
+                    transaction.getOrigin().getEpochMillis() + DEFAULT_ENROLLER_VALIDITY.toMillis());
+        }
+        state.addTokens(created);
     }
 
     static void revokeToken(Transaction transaction, String name) {
@@ -56,9 +95,7 @@ final class AccessControl {
                 .orElseThrow(() -> ApiException.notFound("token " + Validation.quote(name) + " does not exist"));
         state.setTokens(index, state.getTokens(index).toBuilder().setRevoked(true));
         if (state.getTokensList().stream()
-                .noneMatch(token -> !token.getRevoked()
-                        && !token.hasExpiryEpochMillis()
-                        && token.getRole().equals(Role.ADMIN.name()))) {
+                .noneMatch(token -> !token.getRevoked() && !token.hasExpiryEpochMillis() && isAdmin(token))) {
             throw ApiException.conflict(
                     "token '" + name + "' is the last admin token that does not expire; create another one first");
         }

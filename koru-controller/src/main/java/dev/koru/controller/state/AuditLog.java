@@ -9,6 +9,7 @@ import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Operation;
 import dev.koru.controller.proto.Origin;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -50,6 +51,18 @@ public final class AuditLog {
 
     public static Stream<AuditRecord> streamRecords(ControllerState state) {
         return state.getAuditPagesList().stream().flatMap(page -> page.getRecordsList().stream());
+    }
+
+    /** Returns the latest time in the current page and in the first record of each recent page. */
+    public static Instant getLatestTime(ControllerState state) {
+        List<AuditPage> pages = state.getAuditPagesList();
+        return Instant.ofEpochMilli(Stream.concat(
+                        Lists.takeLast(pages, RECENT_PAGE_COUNT).stream()
+                                .flatMap(page -> page.getRecordsList().stream().limit(1)),
+                        Lists.takeLast(pages, 1).stream().flatMap(page -> page.getRecordsList().stream()))
+                .mapToLong(record -> record.getOrigin().getEpochMillis())
+                .max()
+                .orElse(0));
     }
 
     static void appendRecord(ControllerState.Builder state, Command command) {

@@ -80,6 +80,7 @@ public final class Commands {
             case CREATE_TOKEN -> AccessControl.createToken(transaction, command.getCreateToken());
             case REVOKE_TOKEN -> AccessControl.revokeToken(transaction, command.getRevokeToken());
             case REVOKE_ROBOT -> AccessControl.revokeRobot(transaction, command.getRevokeRobot());
+            case CHANGE_ACCESS -> AccessControl.changeAccess(transaction, command.getChangeAccess());
             case CREATE_WEBHOOK -> WebhookControl.createWebhook(transaction, command.getCreateWebhook());
             case DELETE_WEBHOOK -> WebhookControl.deleteWebhook(transaction, command.getDeleteWebhook());
             case SAVE_WEBHOOK_CURSOR -> WebhookControl.saveCursor(transaction, command.getSaveWebhookCursor());

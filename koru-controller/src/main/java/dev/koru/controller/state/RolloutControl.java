@@ -208,6 +208,13 @@ final class RolloutControl {
     private static void recordNotice(Transaction transaction, int index, RolloutRecord.Builder rollout, String key) {
         if (!rollout.getNoticeKeysList().contains(key)) {
             transaction.saveDecision(index, rollout.addNoticeKeys(key), DecisionRecord.Kind.NOTICE, new BitSet());
+            int decisionIndex = transaction.getState().getDecisionsCount() - 1;
+            transaction
+                    .getState()
+                    .setDecisions(
+                            decisionIndex,
+                            transaction.getState().getDecisions(decisionIndex).toBuilder()
+                                    .setNoticeKey(key));
         }
     }
 }

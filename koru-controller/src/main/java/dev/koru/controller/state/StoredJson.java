@@ -7,7 +7,7 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.proto.RolloutRecord;
 import java.io.UncheckedIOException;
 
-/** The API documents that a rollout record stores. The state machine never reads them. */
+/** The API documents in the replicated state. The state machine never reads them. */
 public final class StoredJson {
     private StoredJson() {}
 
@@ -27,7 +27,7 @@ public final class StoredJson {
         return parseDocument(rollout.getPlanJson(), RolloutPlan.class);
     }
 
-    private static <T> T parseDocument(String json, Class<T> type) {
+    public static <T> T parseDocument(String json, Class<T> type) {
         try {
             return Json.MAPPER.readValue(json, type);
         } catch (JsonProcessingException e) {

@@ -44,6 +44,7 @@ final class Upgrades {
         }
         ControllerState.Builder raised = state.toBuilder();
         if (committedLevel == FeatureLevels.FIRST) {
+            raised.setAccess(Enrollments.restoreFromAuditLog(state));
             restoreRevocations(raised);
             for (int index = 0; index < state.getRolloutsCount(); index++) {
                 raised.setRollouts(index, migrateRollout(state, state.getRollouts(index)));

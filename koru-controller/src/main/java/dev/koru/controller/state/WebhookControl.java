@@ -7,7 +7,7 @@ import dev.koru.controller.proto.WebhookRecord;
 import java.util.OptionalInt;
 
 /** Applies the commands on webhooks and their delivery cursors. */
-final class WebhookControl {
+public final class WebhookControl {
     private static final int MAX_WEBHOOK_COUNT = 32;
 
     private WebhookControl() {}
@@ -37,11 +37,24 @@ final class WebhookControl {
     static void saveCursor(Transaction transaction, WebhookRecord cursor) {
         ControllerState.Builder state = transaction.getState();
         int index = getIndex(state, cursor.getName());
-        Validation.requireRange("delivered_sequence", cursor.getDeliveredSequence(), 0, state.getDecisionsCount());
+        Validation.requireRange(
+                "delivered_sequence",
+                Math.max(cursor.getDeliveredSequence(), cursor.getDeliveredUrgentSequence()),
+                0,
+                state.getDecisionsCount());
         WebhookRecord webhook = state.getWebhooks(index);
-        if (cursor.getDeliveredSequence() > webhook.getDeliveredSequence()) {
-            state.setWebhooks(index, webhook.toBuilder().setDeliveredSequence(cursor.getDeliveredSequence()));
+        WebhookRecord.Builder updated = webhook.toBuilder()
+                .setDeliveredSequence(Math.max(getCursor(webhook, false), cursor.getDeliveredSequence()));
+        if (!transaction.hasFirstLevel()) {
+            updated.setDeliveredUrgentSequence(Math.max(getCursor(webhook, true), cursor.getDeliveredUrgentSequence()));
         }
+        state.setWebhooks(index, updated);
+    }
+
+    public static long getCursor(WebhookRecord webhook, boolean urgent) {
+        return urgent && webhook.hasDeliveredUrgentSequence()
+                ? webhook.getDeliveredUrgentSequence()
+                : webhook.getDeliveredSequence();
     }
 
     private static int getIndex(ControllerState.Builder state, String name) {

@@ -4,6 +4,7 @@ import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
+import dev.koru.api.MutationContext;
 import dev.koru.api.access.AccessApi;
 import dev.koru.api.access.Enrollment;
 import dev.koru.api.access.EnrollmentRequest;
@@ -25,6 +26,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class AccessServiceTest {
@@ -96,7 +98,8 @@ class AccessServiceTest {
         assertThat(Identity.getSubjectName(renewed)).isEqualTo("robot-7");
         assertThat(renewed.getPublicKey()).isEqualTo(robotKey);
 
-        cluster.mutate((api, context) -> api.access().revokeRobot(context, new RobotRevocation("robot-7", "stolen")));
+        cluster.mutate(
+                (api, context) -> api.enrollment().revokeRobot(context, new RobotRevocation("robot-7", "stolen")));
 
         assertThat(cluster.awaitView().revocations().getRobotNamesList()).containsExactly("robot-7");
         assertFails(ErrorCode.FORBIDDEN, "is revoked", () -> renewCertificate(pem));
@@ -119,7 +122,7 @@ class AccessServiceTest {
     }
 
     @Test
-    void refusesForeignAndExpiredCertificates() {
+    void refusesForeignCertificatesAndRenewsExpiredOnes() {
         X509Certificate own = ControllerCluster.AUTHORITY
                 .issueRobotCredentials("robot-7")
                 .identity()
@@ -135,7 +138,48 @@ class AccessServiceTest {
                 "not a robot certificate of this cluster",
                 () -> renewCertificate(Pem.formatCertificate(foreign)));
         setWallTime(own.getNotAfter().toInstant().plusSeconds(3600));
-        assertFails(ErrorCode.FORBIDDEN, "expired", () -> renewCertificate(Pem.formatCertificate(own)));
+        assertThat(Pem.parseCertificate(
+                                renewCertificate(Pem.formatCertificate(own)).certificatePem())
+                        .getNotAfter())
+                .isAfter(own.getNotAfter().toInstant().plus(Duration.ofDays(360)));
+    }
+
+    @Test
+    void leaderWithAResetClockIssuesAValidCertificate() {
+        Instant trueTime = Instant.now().plus(Duration.ofDays(1000));
+        setWallTime(trueTime);
+        createAdminToken("witness");
+        setWallTime(Instant.EPOCH.plusSeconds(86_400));
+
+        String pem = enrollRobot("robot-7", Pem.formatPublicKey(robotKey)).certificatePem();
+
+        assertThat(Pem.parseCertificate(pem).getNotAfter()).isAfter(trueTime.plus(Duration.ofDays(360)));
+    }
+
+    @Test
+    void enrollerTokenExpiresAndCannotTakeOverAnEnrolledRobot() {
+        TokenInfo token = cluster.mutate((api, context) -> api.access()
+                .createToken(
+                        context,
+                        new TokenRequest("factory", Role.ENROLLER, TokenSecrets.computeDigest("factory"), null, null)));
+        Function<PublicKey, Enrollment> enrollment = key -> cluster.call(api -> api.enrollment()
+                .enrollRobot(
+                        new MutationContext("factory", "key"),
+                        new EnrollmentRequest("robot-7", Pem.formatPublicKey(key))));
+        PublicKey otherKey = Identity.generateKeyPair().getPublic();
+
+        assertThat(token.expiresAt()).isEqualTo(token.createdAt().plus(Duration.ofDays(30)));
+        String firstPem = enrollment.apply(robotKey).certificatePem();
+        assertThat(enrollment.apply(robotKey).robotId()).isEqualTo("robot-7");
+        assertFails(
+                ErrorCode.CONFLICT,
+                "enrolled with another key",
+                () -> assertThat(enrollment.apply(otherKey)).isNull());
+
+        cluster.mutate(
+                (api, context) -> api.enrollment().resetEnrollment(context, new RobotRevocation("robot-7", null)));
+        assertThat(enrollment.apply(otherKey).robotId()).isEqualTo("robot-7");
+        assertFails(ErrorCode.FORBIDDEN, "was replaced or reset", () -> renewCertificate(firstPem));
     }
 
     @Test
@@ -163,7 +207,9 @@ class AccessServiceTest {
 
     private TokenInfo createAdminToken(String name, Instant expiresAt) {
         return cluster.mutate((api, context) -> api.access()
-                .createToken(context, new TokenRequest(name, Role.ADMIN, TokenSecrets.computeDigest(name), expiresAt)));
+                .createToken(
+                        context,
+                        new TokenRequest(name, Role.ADMIN, TokenSecrets.computeDigest(name), expiresAt, null)));
     }
 
     private TokenInfo revokeAdminToken() {
@@ -172,10 +218,10 @@ class AccessServiceTest {
 
     private Enrollment enrollRobot(String name, String publicKeyPem) {
         return cluster.mutate(
-                (api, context) -> api.access().enrollRobot(context, new EnrollmentRequest(name, publicKeyPem)));
+                (api, context) -> api.enrollment().enrollRobot(context, new EnrollmentRequest(name, publicKeyPem)));
     }
 
     private Enrollment renewCertificate(String pem) {
-        return cluster.call(api -> api.access().renewCertificate(new RenewalRequest(pem)));
+        return cluster.call(api -> api.enrollment().renewCertificate(new RenewalRequest(pem)));
     }
 }

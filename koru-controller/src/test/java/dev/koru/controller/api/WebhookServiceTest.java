@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.AuditQuery;
+import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.StageSpec;
 import dev.koru.api.webhook.Webhook;
 import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.controller.testing.ControllerCluster;
 import java.net.URI;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WebhookServiceTest {
@@ -22,8 +25,8 @@ class WebhookServiceTest {
         assertThat(createWebhook().deliveredSequence()).isEqualTo(1);
         cluster.await(cluster.requestRollback(cluster.awaitLeader()));
 
-        cluster.call(api -> api.webhooks().saveCursor("pager", 2));
-        cluster.call(api -> api.webhooks().saveCursor("pager", 1));
+        cluster.call(api -> api.webhooks().saveCursor("pager", true, 2));
+        cluster.call(api -> api.webhooks().saveCursor("pager", true, 1));
         cluster.getMachine(cluster.awaitLeader()).kill();
 
         assertThat(cluster.callForList(api -> api.webhooks().listWebhooks())).containsExactly(new Webhook(SPEC, 2));
@@ -42,6 +45,31 @@ class WebhookServiceTest {
                         .toString())
                 .containsOnlyOnce("webhook.delete")
                 .doesNotContain(SPEC.secret(), "private-path");
+    }
+
+    @Test
+    void namesApprovalsAndHoldsAndQueuesARollbackSeparately() {
+        createWebhook();
+        cluster.startRollout(RolloutSpec.of(
+                "release",
+                "v2",
+                List.of(new StageSpec(25, false, null, 2L, true, null, null), StageSpec.of(100, false, null)),
+                1L));
+        cluster.runSeconds(6);
+        cluster.await(cluster.requestRollback(cluster.awaitLeader()));
+
+        assertThat(listPendingEvents(false)).containsExactly("start", "awaiting_approval", "notice", "held");
+        cluster.call(api -> api.webhooks().saveCursor("pager", false, 3));
+        assertThat(listPendingEvents(false)).isEmpty();
+        assertThat(listPendingEvents(true)).containsExactly("rollback", "urgent");
+    }
+
+    private List<String> listPendingEvents(boolean urgent) {
+        return cluster.callForList(api -> api.webhooks().listPendingBatches()).stream()
+                .filter(batch -> batch.urgent() == urgent)
+                .flatMap(batch -> batch.notifications().stream())
+                .flatMap(notification -> notification.events().stream())
+                .toList();
     }
 
     private Webhook createWebhook() {

@@ -5,6 +5,7 @@ import dev.koru.api.client.HttpsTransport;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.json.Json;
 import dev.koru.http.openapi.OpenApiDocument;
+import dev.koru.http.webhook.WebhookDispatcher;
 import io.javalin.config.RoutesConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -15,7 +16,11 @@ public final class ApiRoutes {
 
     /** Registers the API and returns its endpoints. A follower forwards requests through {@code leaderTransport}. */
     public static List<Endpoint<?, ?>> register(
-            RoutesConfig routes, ControllerApi controller, HttpsTransport leaderTransport, MeterRegistry registry) {
+            RoutesConfig routes,
+            ControllerApi controller,
+            WebhookDispatcher webhooks,
+            HttpsTransport leaderTransport,
+            MeterRegistry registry) {
         EndpointRouter router =
                 new EndpointRouter(routes, new Authorizer(controller.access()), leaderTransport, registry);
         UploadHandlers uploads = new UploadHandlers(controller);
@@ -26,8 +31,9 @@ public final class ApiRoutes {
         MetricRoutes.bindEndpoints(router, controller.metrics());
         RobotRoutes.bindEndpoints(router, controller.robots());
         ClusterRoutes.bindEndpoints(router, controller.cluster());
-        AccessRoutes.bindEndpoints(router, controller.access());
-        WebhookRoutes.bindEndpoints(router, controller.webhooks());
+        AccessRoutes.bindEndpoints(router, controller.access(), controller.enrollment());
+        PolicyRoutes.bindEndpoints(router, controller.policy());
+        WebhookRoutes.bindEndpoints(router, controller.webhooks(), webhooks);
         routes.get(
                 "/openapi.json",
                 context -> context.contentType("application/json")

@@ -52,6 +52,14 @@ final class EndpointRouter {
         this.authorizer = authorizer;
         this.leaderTransport = leaderTransport;
         this.registry = registry;
+        // A dashboard fails over to other controllers. Any origin is safe, because no request carries a cookie.
+        routes.before("/v1/*", context -> context.header("Access-Control-Allow-Origin", "*"));
+        routes.options(
+                "/v1/*",
+                context -> context.header(
+                                "Access-Control-Allow-Headers",
+                                "Authorization, Content-Type, " + ApiHeaders.IDEMPOTENCY_KEY)
+                        .header("Access-Control-Max-Age", "7200"));
     }
 
     <Q, R> void bind(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {

@@ -2,8 +2,10 @@ package dev.koru.http.webhook;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.koru.api.client.EnvironmentProxySelector;
 import dev.koru.api.json.Json;
 import dev.koru.api.webhook.WebhookSpec;
+import dev.koru.runtime.ProxySettings;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,9 +14,12 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -23,12 +28,33 @@ final class WebhookSender {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final String ALGORITHM = "HmacSHA256";
 
-    private final HttpClient client =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient client;
+
+    WebhookSender(ProxySettings proxySettings) {
+        EnvironmentProxySelector proxies = new EnvironmentProxySelector(proxySettings);
+        client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(proxies)
+                .authenticator(proxies.getAuthenticator())
+                .build();
+    }
+
+    /** Sends {@code events} in order, and passes the index of the last one of each accepted request to {@code onAccepted}. */
+    CompletableFuture<Void> sendEvents(WebhookSpec webhook, List<WebhookEvent> events, IntConsumer onAccepted) {
+        if (webhook.format() == WebhookSpec.Format.SLACK) {
+            return postBody(webhook, Json.encode(SlackMessage.of(events)))
+                    .thenRun(() -> onAccepted.accept(events.size() - 1));
+        }
+        CompletableFuture<Void> sent = CompletableFuture.allOf();
+        for (int index : IntStream.range(0, events.size()).toArray()) {
+            sent = sent.thenCompose(previous -> postBody(webhook, Json.encode(events.get(index))))
+                    .thenRun(() -> onAccepted.accept(index));
+        }
+        return sent;
+    }
 
     /** Returns a future that completes within the timeout, and succeeds only on a 2xx status. */
-    CompletableFuture<Void> sendEvent(WebhookSpec webhook, WebhookEvent event) {
-        byte[] body = Json.encode(event);
+    private CompletableFuture<Void> postBody(WebhookSpec webhook, byte[] body) {
         String timestamp = Long.toString(Instant.now().getEpochSecond());
         HttpRequest request = HttpRequest.newBuilder(webhook.url())
                 .timeout(TIMEOUT)

@@ -9,8 +9,9 @@ import dev.koru.api.Stamp;
 import dev.koru.api.json.Json;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
-import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.webhook.Webhook;
+import dev.koru.api.webhook.WebhookBatch;
+import dev.koru.api.webhook.WebhookSource;
 import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.http.StubNode;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +40,7 @@ class WebhookDispatcherTest {
 
     private final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
     private final AtomicLong cursor = new AtomicLong();
+    private final AtomicLong urgentCursor = new AtomicLong(4);
     private final AtomicLong rejectedSequence = new AtomicLong();
     private HttpServer receiver;
 
@@ -104,6 +107,38 @@ class WebhookDispatcherTest {
     }
 
     @Test
+    void urgentDecisionPassesARoutineOneThatKeepsFailing() throws Exception {
+        rejectedSequence.set(1);
+        try (StubNode leader = new StubNode()) {
+            scriptWebhooks(leader);
+            awaitDelivery();
+
+            urgentCursor.set(3);
+
+            assertThat(List.of(awaitDelivery(), awaitDelivery(), awaitDelivery()))
+                    .extracting(delivery -> delivery.event().id())
+                    .contains("test/1/4");
+            assertThat(cursor).hasValue(0);
+        }
+    }
+
+    @Test
+    void slackMessageCombinesEventsAndEscapesTheirText() {
+        WebhookEvent event = new WebhookEvent(
+                1,
+                "id",
+                "test",
+                List.of("rollback", "urgent"),
+                "<!channel> & more",
+                URI.create("https://koru/#picker"),
+                null);
+
+        assertThat(SlackMessage.of(List.of(event, event)).text().split("\n\n", -1))
+                .hasSize(2)
+                .containsOnly(":rotating_light: &lt;!channel&gt; &amp; more <https://koru/#picker|Dashboard>");
+    }
+
+    @Test
     void apiNeverReturnsTheSecret() throws Exception {
         try (StubNode node = new StubNode()) {
             scriptWebhooks(node);
@@ -115,22 +150,34 @@ class WebhookDispatcherTest {
 
     private void scriptWebhooks(StubNode node) {
         URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
-        node.setAnswer("RolloutApi.listDecisions", arguments -> {
-            DecisionQuery query = (DecisionQuery) arguments[0];
-            return LongStream.rangeClosed(query.afterSequence() + 1, 3)
-                    .limit(query.limit())
-                    .mapToObj(WebhookDispatcherTest::createDecision)
-                    .toList();
-        });
+        WebhookSpec failing = new WebhookSpec("failing", url.resolve("/missing"), SECRET);
+        WebhookSpec working = new WebhookSpec("working", url.resolve("/events"), SECRET);
+        node.setAnswer("WebhookApi.getSource", arguments -> new WebhookSource("test", null));
         node.setAnswer("WebhookApi.saveCursor", arguments -> {
-            cursor.set((Long) arguments[1]);
+            ((Boolean) arguments[1] ? urgentCursor : cursor).set((Long) arguments[2]);
             return null;
         });
         node.setAnswer(
-                "WebhookApi.listWebhooks",
-                arguments -> List.of(
-                        new Webhook(new WebhookSpec("failing", url.resolve("/missing"), SECRET), 0),
-                        new Webhook(new WebhookSpec("working", url.resolve("/events"), SECRET), cursor.get())));
+                "WebhookApi.listWebhooks", arguments -> List.of(new Webhook(failing, 0), new Webhook(working, 0)));
+        node.setAnswer(
+                "WebhookApi.listPendingBatches",
+                arguments -> Stream.of(
+                                createBatch(failing, false, 0, 3),
+                                createBatch(working, false, cursor.get(), 3),
+                                createBatch(working, true, urgentCursor.get(), 4))
+                        .filter(batch -> !batch.notifications().isEmpty())
+                        .toList());
+    }
+
+    private static WebhookBatch createBatch(
+            WebhookSpec webhook, boolean urgent, long afterSequence, long lastSequence) {
+        return new WebhookBatch(
+                webhook,
+                urgent,
+                LongStream.rangeClosed(afterSequence + 1, lastSequence)
+                        .mapToObj(sequence ->
+                                new WebhookBatch.Notification(List.of("advance"), "summary", createDecision(sequence)))
+                        .toList());
     }
 
     private Delivery awaitDelivery() throws InterruptedException {

@@ -93,7 +93,7 @@ final class VirtualOperator {
     }
 
     void revokeRobot(String robotId) {
-        client.mutate((api, context) -> api.access().revokeRobot(context, new RobotRevocation(robotId, REASON)));
+        client.mutate((api, context) -> api.enrollment().revokeRobot(context, new RobotRevocation(robotId, REASON)));
         revocationMillis.put(robotId, simulation.getTimeMillis());
     }
 

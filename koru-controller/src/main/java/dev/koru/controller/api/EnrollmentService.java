@@ -1,0 +1,187 @@
+package dev.koru.controller.api;
+
+import dev.koru.api.ApiException;
+import dev.koru.api.MutationContext;
+import dev.koru.api.Validation;
+import dev.koru.api.access.Enrollment;
+import dev.koru.api.access.EnrollmentApi;
+import dev.koru.api.access.EnrollmentGateways;
+import dev.koru.api.access.EnrollmentRequest;
+import dev.koru.api.access.RenewalRequest;
+import dev.koru.api.access.RobotRevocation;
+import dev.koru.api.fleet.Robot;
+import dev.koru.controller.proto.ChangeAccess;
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.GatewayAddresses;
+import dev.koru.controller.state.AuditLog;
+import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.Enrollments;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.Topology;
+import dev.koru.security.CertificateAuthority;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Identity;
+import dev.koru.security.Pem;
+import dev.koru.security.TrustRoots;
+import java.security.GeneralSecurityException;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Implements the certificates of robots. */
+public final class EnrollmentService implements EnrollmentApi {
+    private static final Logger LOG = LoggerFactory.getLogger(EnrollmentService.class);
+
+    private final RequestExecutor requests;
+    private final TrustRoots trustRoots;
+    private final CertificateAuthority robotAuthority;
+    private final RobotIndex robotIndex = new RobotIndex();
+
+    public EnrollmentService(RequestExecutor requests, TrustRoots trustRoots, CertificateAuthority robotAuthority) {
+        this.requests = requests;
+        this.trustRoots = trustRoots;
+        this.robotAuthority = robotAuthority;
+    }
+
+    /** Every attempt issues a certificate and is audited, so the command has no idempotency key to look up. */
+    @Override
+    public CompletableFuture<Enrollment> enrollRobot(MutationContext context, EnrollmentRequest request) {
+        return requests.readState().thenCompose(state -> {
+            PublicKey key = parseField("public_key_pem", request.publicKeyPem(), Pem::parsePublicKey);
+            String keyDigest = ModelDigests.computeDigest(key.getEncoded());
+            ChangeAccess.Enroll.Builder enrollment = ChangeAccess.Enroll.newBuilder()
+                    .setRobotId(getUnrevokedRobot(state, request.robotId()).id())
+                    .setKeyFingerprint(Enrollments.toFingerprint(keyDigest));
+            return requests.saveCommand(Commands.createCommand(context.actor())
+                            .setOperation(Commands.createOperation(
+                                    AuditLog.ENROLL_ACTION, request.robotId(), Enrollments.DETAIL_PREFIX + keyDigest))
+                            .setChangeAccess(ChangeAccess.newBuilder().setEnroll(enrollment)))
+                    .thenApply(saved -> issueCertificate(saved, request.robotId(), key));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Enrollment> renewCertificate(RenewalRequest request) {
+        // The request has no token, so the certificate is verified before it may cause any work on the replica.
+        return CompletableFuture.supplyAsync(
+                        () -> verifyCertificate(request.certificatePem()), requests.getBulkWorker())
+                .thenCompose(certificate -> requests.readState()
+                        .thenApply(state -> issueCertificate(
+                                state, Identity.getSubjectName(certificate), certificate.getPublicKey())));
+    }
+
+    @Override
+    public CompletableFuture<Robot> revokeRobot(MutationContext context, RobotRevocation request) {
+        Command.Builder command = requests.createDecision(context, "robot.revoke", request.robotId(), request.reason());
+        return changeRobot(request.robotId(), robot -> command.setRevokeRobot(robot.robotId()));
+    }
+
+    @Override
+    public CompletableFuture<Robot> resetEnrollment(MutationContext context, RobotRevocation request) {
+        Command.Builder command =
+                requests.createDecision(context, "robot.reset_enrollment", request.robotId(), request.reason());
+        return changeRobot(
+                request.robotId(),
+                robot -> command.setChangeAccess(ChangeAccess.newBuilder().setResetEnrollmentRobotId(robot.id())));
+    }
+
+    @Override
+    public CompletableFuture<EnrollmentGateways> getGateways() {
+        return requests.readState().thenApply(state -> new EnrollmentGateways(listGateways(state)));
+    }
+
+    @Override
+    public CompletableFuture<EnrollmentGateways> setGateways(MutationContext context, EnrollmentGateways request) {
+        return requests.saveCommand(requests.createCommand(
+                                context, "enrollment.set_gateways", "enrollment", String.join(", ", request.gateways()))
+                        .setChangeAccess(ChangeAccess.newBuilder()
+                                .setEnrollmentGateways(
+                                        GatewayAddresses.newBuilder().addAllAddresses(request.gateways()))))
+                .thenApply(state -> new EnrollmentGateways(listGateways(state)));
+    }
+
+    static <T> T parseField(String field, String value, Function<String, T> parser) {
+        try {
+            return parser.apply(value);
+        } catch (IllegalArgumentException | IllegalStateException e) {
+            throw ApiException.invalid(field + " is malformed: " + e.getMessage());
+        }
+    }
+
+    private CompletableFuture<Robot> changeRobot(String robotName, Function<Robot, Command.Builder> commandFactory) {
+        return requests.readState()
+                .thenCompose(state -> requests.saveCommand(
+                        commandFactory.apply(robotIndex.getCurrentOrRetiredRobot(state, robotName))))
+                .thenApply(saved -> robotIndex.getCurrentOrRetiredRobot(saved, robotName));
+    }
+
+    /** An expired certificate is accepted, so that a robot returns from storage with its old key. */
+    private X509Certificate verifyCertificate(String pem) {
+        X509Certificate certificate = parseField("certificate_pem", pem, Pem::parseCertificate);
+        try {
+            certificate.verify(trustRoots.robot().getPublicKey());
+        } catch (GeneralSecurityException e) {
+            throw ApiException.forbidden("the certificate is not a robot certificate of this cluster");
+        }
+        return certificate;
+    }
+
+    private Enrollment issueCertificate(ControllerState state, String robotName, PublicKey key) {
+        long fingerprint = Enrollments.toFingerprint(ModelDigests.computeDigest(key.getEncoded()));
+        if (!Enrollments.isRenewable(state, getUnrevokedRobot(state, robotName).id(), fingerprint)) {
+            throw ApiException.forbidden("the key of robot " + Validation.quote(robotName)
+                    + " was replaced or reset; enroll the robot again");
+        }
+        return new Enrollment(
+                robotName,
+                state.getSettings().getClusterId(),
+                Pem.formatCertificate(robotAuthority.issueCertificate(
+                        robotName, key, List.of(), getIssueTime(state), ClusterAuthority.ROBOT_VALIDITY)),
+                Pem.formatCertificate(trustRoots.node()),
+                Pem.formatCertificate(trustRoots.robot()),
+                Pem.formatCertificate(trustRoots.operator()),
+                listGateways(state));
+    }
+
+    /** A leader whose clock is behind would issue expired certificates, so a later time that the cluster has seen prevails. */
+    private Instant getIssueTime(ControllerState state) {
+        Instant now = requests.getWallTime();
+        Instant issueTime = Collections.max(List.of(
+                now,
+                AuditLog.getLatestTime(state),
+                robotAuthority.root().certificate().getNotBefore().toInstant()));
+        if (issueTime.isAfter(now.plus(CertificateAuthority.BACKDATING))) {
+            LOG.warn(
+                    "The wall clock shows {}, but the cluster has already seen {}; the certificate gets the later time",
+                    now,
+                    issueTime);
+        }
+        return issueTime;
+    }
+
+    private Robot getUnrevokedRobot(ControllerState state, String robotName) {
+        Robot robot = robotIndex.getRobot(state, robotName);
+        if (robot.revoked()) {
+            throw ApiException.forbidden(
+                    "robot " + Validation.quote(robotName) + " is revoked; enroll the machine under a new robot id");
+        }
+        return robot;
+    }
+
+    private static List<String> listGateways(ControllerState state) {
+        List<String> configured = state.getAccess().getEnrollmentGateways().getAddressesList();
+        return configured.isEmpty()
+                ? state.getTopology().getNodesList().stream()
+                        .filter(Topology.Node::getGateway)
+                        .map(node -> node.getHost() + ":" + node.getBasePort())
+                        .toList()
+                : List.copyOf(configured);
+    }
+}

@@ -1,0 +1,64 @@
+package dev.koru.controller.policy;
+
+import dev.koru.api.ApiException;
+import dev.koru.api.policy.Policy;
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.TokenRecord;
+import dev.koru.controller.state.AccessControl;
+import dev.koru.controller.state.AuditLog;
+import dev.koru.controller.state.Models;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.SigningKeys;
+import dev.koru.controller.state.StoredJson;
+import dev.koru.protocol.wire.ModelManifest;
+import java.util.Optional;
+
+/** The one check of actor, command and state. It is a pure function, and needs no leader. */
+public final class Policies {
+    private Policies() {}
+
+    public static Policy getPolicy(ControllerState state) {
+        String json = state.getAccess().getPolicyJson();
+        return StoredJson.parseDocument(json.isEmpty() ? "{}" : json, Policy.class);
+    }
+
+    /** Throws {@link ApiException} if the actor of {@code command} may not issue it. The gate has no token and no limits. */
+    public static void checkCommand(ControllerState state, Command command) {
+        try {
+            AccessControl.findToken(state, command.getOrigin().getActor()).ifPresent(token -> {
+                TokenScope.checkCommand(state, token, command);
+                findIntroducedModel(state, command).ifPresent(model -> SigningKeys.checkSigner(state, model));
+                if (command.hasStartRollout() || command.hasChangeRollout() || command.hasStepRollout()) {
+                    new RolloutRules(getPolicy(state), token).checkCommand(state, command);
+                }
+            });
+        } catch (ApiException refusal) {
+            // The retry of a saved command succeeds, even if the rules have changed since.
+            if (!AuditLog.containsRequest(state, command)) {
+                throw refusal;
+            }
+        }
+    }
+
+    static boolean hasStarted(ControllerState state, TokenRecord token, String rolloutNameOrId) {
+        int rolloutIndex = Rollouts.getIndex(state, rolloutNameOrId);
+        return state.getDecisionsList().stream()
+                .anyMatch(decision -> decision.getRolloutIndex() == rolloutIndex
+                        && decision.getKind() == DecisionRecord.Kind.START
+                        && decision.getOrigin().getActor().equals(token.getName()));
+    }
+
+    private static Optional<ModelManifest> findIntroducedModel(ControllerState state, Command command) {
+        return switch (command.getBodyCase()) {
+            case REGISTER_MODEL -> Optional.of(command.getRegisterModel().getManifest());
+            case START_ROLLOUT ->
+                Optional.of(command.getStartRollout().getRollout().getModel());
+            case SET_BASELINE ->
+                Optional.of(Models.getModel(state, command.getSetBaseline().getDigest())
+                        .getManifest());
+            default -> Optional.empty();
+        };
+    }
+}

@@ -1,0 +1,129 @@
+package dev.koru.controller.policy;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.koru.api.ApiException;
+import dev.koru.api.policy.Policy;
+import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.StageSpec;
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.proto.TokenRecord;
+import dev.koru.controller.state.AccessControl;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.state.StoredJson;
+import dev.koru.protocol.wire.FleetTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Applies a {@link Policy} to the rollout commands of one token. No rule restricts a rollback or a pause. */
+final class RolloutRules {
+    private final Policy policy;
+    private final TokenRecord token;
+    private final List<String> violations = new ArrayList<>();
+
+    RolloutRules(Policy policy, TokenRecord token) {
+        this.policy = policy;
+        this.token = token;
+    }
+
+    /** Throws {@link ApiException} with every violation. */
+    void checkCommand(ControllerState state, Command command) {
+        if (AccessControl.isAdmin(token) && !policy.appliesToAdmins()) {
+            return;
+        }
+        if (command.hasStartRollout()) {
+            checkStart(
+                    state.getInventory().getTable(), command.getStartRollout().getRollout());
+        }
+        if (command.getOperation().getAction().equals("rollout.override")) {
+            require(mayOverride(), "an override needs a token in override_tokens");
+        }
+        require(
+                command.getStepRollout().getUnfrozenSiteIdsCount() == 0 || mayOverride(),
+                "ignoring a freeze needs a token in override_tokens");
+        if (command.getChangeRollout().hasApproveAtRevision() && !policy.allowSelfApproval()) {
+            require(
+                    !Policies.hasStarted(
+                            state, token, command.getChangeRollout().getRollout()),
+                    "it started this rollout, so another token must approve");
+        }
+        if (!violations.isEmpty()) {
+            throw ApiException.forbidden("the policy forbids this for token '%s': %s. See 'koru policy show'"
+                    .formatted(token.getName(), String.join("; ", violations)));
+        }
+    }
+
+    private void checkStart(FleetTable table, RolloutRecord rollout) {
+        RolloutSpec spec = StoredJson.parseSpec(rollout);
+        require(
+                (!spec.shadow() && spec.probes()) || policy.shadowTokens().contains(token.getName()),
+                "'shadow: true' and 'probes: false' need a token in shadow_tokens");
+        require(!spec.allowUnwatched() || mayOverride(), "allow_unwatched needs a token in override_tokens");
+        require(
+                spec.warmUpSeconds() <= policy.maxWarmUpSeconds(),
+                "warm_up_seconds must be at most " + policy.maxWarmUpSeconds());
+        require(
+                spec.watchSeconds() >= policy.minWatchSeconds(),
+                "watch_seconds must be at least " + policy.minWatchSeconds());
+        List<String> metrics = spec.metrics().stream()
+                .map(metric -> String.valueOf(metric).toLowerCase(Locale.ROOT))
+                .toList();
+        require(
+                metrics.isEmpty() || metrics.containsAll(policy.requiredMetrics()),
+                "metrics must include " + policy.requiredMetrics());
+        require(
+                spec.stages().stream()
+                        .flatMap(stage -> Stream.of(stage.maxFleetRateRatio(), stage.maxClassRateRatio()))
+                        .allMatch(ratio -> ratio == null || ratio <= policy.maxRateRatio()),
+                "no stage may allow a rate ratio above " + policy.maxRateRatio());
+        // The last stage has 100 percent, which no required stage permits, so a specification cannot have too few
+        // stages.
+        for (int index = 0;
+                index < Math.min(spec.stages().size(), policy.requiredStages().size());
+                index++) {
+            StageSpec stage = spec.stages().get(index);
+            Set<String> pilotSites = Set.copyOf(stage.pilotSites());
+            double pilotPercent = Rollouts.getTargetCohorts(rollout).stream()
+                    .mapToDouble(cohortId ->
+                            pilotSites.contains(Cohorts.getSite(table, cohortId).getName()) ? 100 : 0)
+                    .average()
+                    .orElse(0);
+            checkStage(
+                    "stage " + (index + 1) + " needs ",
+                    stage,
+                    pilotPercent,
+                    policy.requiredStages().get(index));
+        }
+    }
+
+    private void checkStage(String prefix, StageSpec stage, double pilotPercent, Policy.RequiredStage required) {
+        require(
+                stage.percent() + pilotPercent <= required.maxPercent(),
+                prefix + "a percent of at most " + required.maxPercent()
+                        + (pilotPercent > 0 ? ", including its pilot sites" : ""));
+        require(
+                requireNonNullElse(stage.minSoakSeconds(), 0L) >= required.minSoakSeconds(),
+                prefix + "min_soak_seconds of at least " + required.minSoakSeconds());
+        require(stage.requireApproval() || !required.requireApproval(), prefix + "require_approval");
+        Double limit = required.maxFleetRateRatio();
+        require(
+                limit == null || (stage.maxFleetRateRatio() != null && stage.maxFleetRateRatio() <= limit),
+                prefix + "a max_fleet_rate_ratio of at most " + limit);
+    }
+
+    private boolean mayOverride() {
+        return policy.overrideTokens().contains(token.getName());
+    }
+
+    private void require(boolean condition, String violation) {
+        if (!condition) {
+            violations.add(violation);
+        }
+    }
+}

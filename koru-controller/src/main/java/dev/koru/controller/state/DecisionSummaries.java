@@ -1,0 +1,45 @@
+package dev.koru.controller.state;
+
+import dev.koru.api.json.Json;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.wire.FleetTable;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Describes decisions for people: in log lines and notifications. */
+public final class DecisionSummaries {
+    private static final int MAX_NAMED_COHORT_COUNT = 3;
+    private static final Pattern CONTROL_CHARACTERS = Pattern.compile("\\p{Cc}+");
+
+    private DecisionSummaries() {}
+
+    /** Returns one line. */
+    public static String summarizeDecision(ControllerState state, DecisionRecord decision) {
+        RolloutRecord rollout = state.getRollouts(decision.getRolloutIndex());
+        String summary = "Rollout %s (model %s), stage %d: %s by %s%s. %s"
+                .formatted(
+                        rollout.getName(),
+                        rollout.getModel().getName(),
+                        decision.getStageIndex() + 1,
+                        Json.formatEnum(decision.getKind()).replace('_', ' '),
+                        decision.getOrigin().getActor(),
+                        describeCohorts(state.getInventory().getTable(), decision.getCohortIdsList()),
+                        decision.getReason());
+        return CONTROL_CHARACTERS.matcher(summary).replaceAll(" ").strip();
+    }
+
+    private static String describeCohorts(FleetTable table, List<Integer> cohortIds) {
+        if (cohortIds.isEmpty()) {
+            return "";
+        }
+        int unnamedCount = cohortIds.size() - MAX_NAMED_COHORT_COUNT;
+        return cohortIds.stream()
+                .limit(MAX_NAMED_COHORT_COUNT)
+                .map(cohortId -> Cohorts.formatName(table, cohortId))
+                .collect(Collectors.joining(
+                        ", ", " for ", unnamedCount > 0 ? " and " + unnamedCount + " more cohorts" : ""));
+    }
+}

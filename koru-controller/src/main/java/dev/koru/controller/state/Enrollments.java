@@ -1,0 +1,104 @@
+package dev.koru.controller.state;
+
+import dev.koru.api.ApiException;
+import dev.koru.api.Validation;
+import dev.koru.controller.proto.AccessState;
+import dev.koru.controller.proto.AuditRecord;
+import dev.koru.controller.proto.ChangeAccess;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.EnrollmentPage;
+import dev.koru.protocol.wire.FleetTable;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+
+/** The key with which each robot is enrolled, stored as the first 64 bits of its SHA-256 digest. */
+public final class Enrollments {
+    /** Precedes the digest of the key in the audit record of an enrollment. */
+    public static final String DETAIL_PREFIX = "public key SHA-256 ";
+
+    private static final int PAGE_SIZE = 1024;
+    /** The robot has never enrolled, or did so before keys were recorded. */
+    private static final long UNKNOWN_KEY = 0;
+    /** An admin has withdrawn the robot's key. */
+    private static final long WITHDRAWN_KEY = 1;
+
+    private Enrollments() {}
+
+    public static long toFingerprint(String keyDigest) {
+        return HexFormat.fromHexDigitsToLong(keyDigest, 0, 2 * Long.BYTES);
+    }
+
+    public static boolean isEnrolled(ControllerStateOrBuilder state, int robotId) {
+        long fingerprint = getFingerprint(state.getAccess(), robotId);
+        return fingerprint != UNKNOWN_KEY && fingerprint != WITHDRAWN_KEY;
+    }
+
+    /** Returns whether a certified key has not been replaced or withdrawn. */
+    public static boolean isRenewable(ControllerState state, int robotId, long fingerprint) {
+        long enrolled = getFingerprint(state.getAccess(), robotId);
+        return enrolled == fingerprint || enrolled == UNKNOWN_KEY;
+    }
+
+    static void enrollRobot(Transaction transaction, AccessState.Builder access, ChangeAccess.Enroll command) {
+        ControllerState state = transaction.getPreviousState();
+        int robotId = command.getRobotId();
+        if (isEnrolled(state, robotId)
+                && getFingerprint(state.getAccess(), robotId) != command.getKeyFingerprint()
+                && AccessControl.findToken(state, transaction.getOrigin().getActor())
+                        .filter(AccessControl::isAdmin)
+                        .isEmpty()) {
+            throw ApiException.conflict(
+                    "robot " + Validation.quote(state.getInventory().getTable().getRobotNames(robotId))
+                            + " is enrolled with another key; if that key is lost, an admin can run 'koru enrollment reset'");
+        }
+        setFingerprint(access, robotId, command.getKeyFingerprint());
+    }
+
+    static void withdrawKey(AccessState.Builder access, int robotId) {
+        setFingerprint(access, robotId, WITHDRAWN_KEY);
+    }
+
+    /** Feature level 1 recorded the keys in the audit log only. */
+    static AccessState restoreFromAuditLog(ControllerState state) {
+        Map<String, Long> fingerprints = new HashMap<>();
+        AuditLog.streamRecords(state)
+                .map(AuditRecord::getOperation)
+                .filter(operation -> operation.getAction().equals(AuditLog.ENROLL_ACTION)
+                        && operation.getDetail().startsWith(DETAIL_PREFIX))
+                .forEach(operation -> fingerprints.put(
+                        operation.getTarget(),
+                        toFingerprint(operation.getDetail().substring(DETAIL_PREFIX.length()))));
+        AccessState.Builder access = AccessState.newBuilder();
+        FleetTable table = state.getInventory().getTable();
+        for (int robotId = 0; robotId < table.getRobotNamesCount(); robotId++) {
+            Long fingerprint = fingerprints.get(table.getRobotNames(robotId));
+            if (fingerprint != null) {
+                setFingerprint(access, robotId, fingerprint);
+            }
+        }
+        return access.build();
+    }
+
+    private static long getFingerprint(AccessState access, int robotId) {
+        if (robotId / PAGE_SIZE >= access.getEnrollmentPagesCount()) {
+            return UNKNOWN_KEY;
+        }
+        EnrollmentPage page = access.getEnrollmentPages(robotId / PAGE_SIZE);
+        return robotId % PAGE_SIZE < page.getKeyFingerprintsCount()
+                ? page.getKeyFingerprints(robotId % PAGE_SIZE)
+                : UNKNOWN_KEY;
+    }
+
+    private static void setFingerprint(AccessState.Builder access, int robotId, long fingerprint) {
+        while (access.getEnrollmentPagesCount() <= robotId / PAGE_SIZE) {
+            access.addEnrollmentPages(EnrollmentPage.getDefaultInstance());
+        }
+        EnrollmentPage.Builder page = access.getEnrollmentPages(robotId / PAGE_SIZE).toBuilder();
+        while (page.getKeyFingerprintsCount() <= robotId % PAGE_SIZE) {
+            page.addKeyFingerprints(UNKNOWN_KEY);
+        }
+        access.setEnrollmentPages(robotId / PAGE_SIZE, page.setKeyFingerprints(robotId % PAGE_SIZE, fingerprint));
+    }
+}
