@@ -12,6 +12,7 @@ import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.GateStep;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,8 @@ final class RolloutDriver implements AutoCloseable {
     /** The gate makes no step for this long after it has prepared one for an operator, which would become outdated. */
     private static final long OPERATOR_STEP_TIMEOUT_MILLIS = 1000;
 
+    private static final Duration FAILURE_PAGE_PERIOD = Duration.ofHours(1);
+
     private final GateInputs inputs;
     private final Replica replica;
     private final RolloutGate gate;
@@ -45,6 +48,7 @@ final class RolloutDriver implements AutoCloseable {
     private CompletableFuture<?> pendingNotice = CompletableFuture.allOf();
     private long operatorStepCount = -1;
     private long operatorStepDeadlineMillis;
+    private long nextFailurePageMillis;
     private boolean closed;
 
     RolloutDriver(GateInputs inputs, RolloutGate gate) {
@@ -70,9 +74,9 @@ final class RolloutDriver implements AutoCloseable {
         if (canSaveStep(nowMillis)) {
             gate.callGate(open -> open.decide(
                             nowMillis, gate.getConditions(), inputs.random().nextLong()))
-                    .flatMap(step -> step)
+                    .orElseGet(() -> createFailurePage(nowMillis))
                     .ifPresent(this::saveStep);
-            saveNotices();
+            saveTimeoutNotice();
             return;
         }
         gate.callGate(open -> {
@@ -151,18 +155,34 @@ final class RolloutDriver implements AutoCloseable {
         }
     }
 
-    private void saveNotices() {
-        explainer.collectNotices().forEach((key, message) -> {
-            if (pendingNotice.isDone()
-                    && Rollouts.isActive(gate.getRollout())
-                    && !gate.getRollout().getNoticeKeysList().contains(key)) {
-                pendingNotice = replica.propose(createDecision("rollout.notice", message)
-                        .setChangeRollout(ChangeRollout.newBuilder()
-                                .setRollout(Rollouts.formatId(gate.getRollout()))
-                                .setNoticeKey(key))
-                        .build());
-            }
-        });
+    private Optional<GateStep> createFailurePage(long nowMillis) {
+        return gate.findFailure()
+                .filter(message -> nowMillis >= nextFailurePageMillis)
+                .map(message -> {
+                    nextFailurePageMillis = nowMillis + FAILURE_PAGE_PERIOD.toMillis();
+                    return GateStep.newBuilder()
+                            .setExpectedStepCount(gate.getRollout().getGateStepCount())
+                            .addNotices(GateStep.Notice.newBuilder()
+                                    .setKind(GateStep.Notice.Kind.KIND_ALARM)
+                                    .setPage(true)
+                                    .setMessage(message))
+                            .build();
+                });
+    }
+
+    private void saveTimeoutNotice() {
+        RolloutRecord rollout = gate.getRollout();
+        StageTimeouts.findTimeout(rollout, gate.getSpec(), inputs.environment().getWallTime())
+                .ifPresent(message -> {
+                    String key = "timeout:" + rollout.getStageIndex();
+                    if (pendingNotice.isDone() && !rollout.getNoticeKeysList().contains(key)) {
+                        pendingNotice = replica.propose(createDecision("rollout.notice", message)
+                                .setChangeRollout(ChangeRollout.newBuilder()
+                                        .setRollout(Rollouts.formatId(rollout))
+                                        .setNoticeKey(key))
+                                .build());
+                    }
+                });
     }
 
     private String describeRollback(GateStep.Rollback rollback) {

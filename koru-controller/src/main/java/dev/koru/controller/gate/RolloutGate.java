@@ -58,9 +58,11 @@ final class RolloutGate implements AutoCloseable {
         return state;
     }
 
-    /** Returns the last exception of the gate. */
-    Optional<RuntimeException> findFailure() {
-        return Optional.ofNullable(failure);
+    /** Describes the last exception of the gate. */
+    Optional<String> findFailure() {
+        return Optional.ofNullable(failure)
+                .map(exception ->
+                        "The gate failed and restarted from its saved state. See the server log: " + exception);
     }
 
     void setSavedState(ControllerState newState, RolloutRecord newRollout) {

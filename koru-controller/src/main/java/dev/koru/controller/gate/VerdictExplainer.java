@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -54,23 +53,6 @@ final class VerdictExplainer {
                 .explanation;
     }
 
-    /** Returns the findings that deserve a notice, by a key that is the same on every replica. */
-    Map<String, String> collectNotices() {
-        RolloutRecord rollout = gate.getRollout();
-        Map<String, String> notices = new LinkedHashMap<>();
-        if (StageTimeouts.isOverdue(
-                rollout, gate.getSpec(), inputs.environment().getWallTime())) {
-            notices.put(
-                    "timeout:" + rollout.getStageIndex(),
-                    "Stage " + (rollout.getStageIndex() + 1) + " has exceeded its timeout.");
-        }
-        gate.findFailure()
-                .ifPresent(failure -> notices.put(
-                        "failure:" + rollout.getStageIndex(),
-                        "The gate failed and restarted from its saved state. See the server log: " + failure));
-        return notices;
-    }
-
     private Explanation createExplanation(long nowMillis, boolean withEvidence) {
         RolloutRecord rollout = gate.getRollout();
         List<String> reasons =
@@ -88,7 +70,9 @@ final class VerdictExplainer {
                         ? List.of("The model is promoted. The gate watches it until "
                                 + Instant.ofEpochSecond(rollout.getWatchEndEpochMillis() / 1000) + ".")
                         : listOperatorHolds());
-        reasons.addAll(collectNotices().values());
+        StageTimeouts.findTimeout(rollout, gate.getSpec(), inputs.environment().getWallTime())
+                .ifPresent(reasons::add);
+        gate.findFailure().ifPresent(reasons::add);
         EvidenceDescriber describer =
                 new EvidenceDescriber(gate.getState().getInventory().getTable());
         List<Evidence> evidence = new ArrayList<>();

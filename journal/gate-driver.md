@@ -1,0 +1,43 @@
+# Running the gate on the controllers
+
+## Problem
+
+The gate of 1197fe1 scored events in the partitions. Every partition needed every plan, and the leader saved a checkpoint
+every 10 s. The randomization gate draws canaries and probe arms as it goes, so a draw must be saved before it is used, and a
+failover must neither repeat a draw nor reset an error budget. On 1197fe1 a rollback also waited for an election and the
+takeover wait: 1.6 s with a killed leader and 3.1 s with a frozen one.
+
+## Options
+
+None of the rejected options was built, so they have no figures.
+
+| Option | Verdict |
+|---|---|
+| Run the tests in the replicated state machine | Every count would enter the decision log, and any change to the statistics would need a feature level |
+| Only the leader runs the gate | A new leader would lack the short windows that hold the evidence of sudden harm |
+| **Every replica runs the gate, and the leader saves steps** | Chosen. The state machine applies cohort lists and stores opaque records |
+
+## Rules and their reasons
+
+- **A rollback is sent as an order and repeated in its step.** The gate marks itself as ended in its records. Saving those
+  without the rollback would leave a running rollout with no gate.
+- **`decide` is not enough.** It consumes alarms and yields one step at a time, so a leader that had lost its majority would
+  hold a later rollback behind a step that never commits. `listRollbacks` reads alarms and changes nothing. Followers without
+  a leader, and leaders in the takeover wait, use it too.
+- **Followers act only on alarms of the last second.** In 400,000 synthetic trials of the earlier change detector, the leader
+  alone had 392 false alarms. Followers with 1 s of skew raised that to 530, and to 400 when they acted only without a leader
+  and on current evidence. The randomization gate has no such measurement.
+- **The gate pauses for up to 1 s after it prepares an operator's advance.** Many steps carry only records, and any of them
+  would make the operator's step outdated.
+- **The clock only moves forward.** Saved washouts and periods are times. With a plain wall clock, a new leader that is an
+  hour behind would wait an hour for a washout to end. A monotonic clock anchored at start has the same fault on a machine
+  that boots in 1970. The cost: one wall clock that is far ahead moves all replicas forward. That shifts the times in
+  evidence, and can end a watch early.
+- **An exception in a gate does not halt the process**, unlike elsewhere. All replicas have the same input, so they would
+  all halt, and halt again after each restart.
+
+## Wrong guesses
+
+- The controller's tests paused a rollout to keep a passed stage from advancing. Under 100 cohorts a stage is certified by
+  swapping arms, which a pause stops, so the stage never passed. They now hold it with a required approval.
+- The earlier "cause is probably local" notice is gone. A probe answers that question before the rollback.
