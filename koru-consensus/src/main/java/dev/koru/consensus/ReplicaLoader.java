@@ -34,7 +34,7 @@ final class ReplicaLoader {
                 GroupAdmin.checkNodeName(metadata.get(), context.groupName(), context.nodeName());
                 directory.upgradeMetadata(metadata.get());
                 GroupDirectory.Content content = directory.loadContent(metadata.get(), false);
-                return new Result(content, parseSnapshot(content));
+                return new Result(content, ParsedSnapshot.readFrom(content.snapshots(), stateMachine));
             }
         } catch (CorruptDataException e) {
             LOG.error(
@@ -49,12 +49,5 @@ final class ReplicaLoader {
         return new Result(directory.loadContent(metadata, true), Optional.empty());
     }
 
-    /** The checksum is valid, so a failure here is not one that a retry or a new identity can repair. */
-    private Optional<ParsedSnapshot> parseSnapshot(GroupDirectory.Content content) {
-        try {
-            return ParsedSnapshot.readFrom(content.snapshots(), stateMachine);
-        } catch (IOException e) {
-            throw new UnreadableDataException("cannot parse the snapshot: " + e.getMessage(), e);
-        }
-    }
+    
 }
