@@ -37,7 +37,7 @@ class RevertWithoutMajorityIT {
         survivor.start();
 
         assertThat(cluster.runCommand("rollout rollback bonn", 0).output()).contains("reverting, not yet saved");
-        assertThat(cluster.runCommand("model recall lyon --yes --json", 0)
+        assertThat(cluster.runCommand("model recall lyon --confirm --json", 0)
                         .parseJson()
                         .get("saved")
                         .asBoolean(true))
