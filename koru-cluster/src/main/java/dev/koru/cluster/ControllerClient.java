@@ -43,6 +43,9 @@ public final class ControllerClient {
         /** Runs when a replica first answers a heartbeat as the leader. Not a basis for fencing. */
         default void onNewLeader() {}
 
+        /** Runs for every message from any replica. */
+        default void onContact() {}
+
         /** Runs, on a gateway only, each time that a replica sends an order that it has not settled. */
         default void onOrder(RevertOrder order) {}
 
@@ -144,6 +147,7 @@ public final class ControllerClient {
         @Override
         public void onMessage(ControllerResponse response) {
             lastMessageMillis = eventLoop.getTimeMillis();
+            listener.onContact();
             if (response.hasChunk()) {
                 addChunk(response.getChunk());
                 return;

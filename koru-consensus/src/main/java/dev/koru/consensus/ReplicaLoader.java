@@ -48,6 +48,4 @@ final class ReplicaLoader {
                 .setMember(MemberId.newBuilder().setNodeName(context.nodeName()).setDiskId(diskId)));
         return new Result(directory.loadContent(metadata, true), Optional.empty());
     }
-
-    
 }

@@ -56,6 +56,7 @@ public final class Gateway {
                 environment.getNetwork(),
                 confirmer,
                 relay,
+                new IsolationDetector(),
                 partitions,
                 new SiteRateLimiter(),
                 sessions,
@@ -87,6 +88,10 @@ public final class Gateway {
         controllers.start();
         confirmer.start();
         relay.start();
+        services.isolation()
+                .start(
+                        controlLoop,
+                        () -> shards.forEach(shard -> shard.getEventLoop().execute(shard::scanSessions)));
         new SuspendService(context, keeper, relay, services.sessions()).listen(controlLoop);
         modelCache.start();
         services.partitions().forEach(PartitionLink::start);
@@ -113,6 +118,11 @@ public final class Gateway {
         public void onView(ClusterView clusterView) {
             migration.convertOrders(clusterView, relay::acceptOrder);
             keeper.applyView(clusterView);
+        }
+
+        @Override
+        public void onContact() {
+            services.isolation().recordMessage();
         }
 
         @Override

@@ -12,6 +12,7 @@ record GatewayServices(
         Network network,
         QuorumConfirmer confirmer,
         OrderRelay relay,
+        IsolationDetector isolation,
         List<PartitionLink> partitions,
         SiteRateLimiter activationLimiter,
         SessionRegistry sessions,

@@ -31,6 +31,7 @@ final class PartitionLink {
     private final Lane<ReportBatchWriter> backlogLane;
     private final DeadlineTimer flushTimer;
     private long flushDeadlineMillis;
+    private volatile long responseMillis = Long.MIN_VALUE;
     private volatile long healthySinceMillis;
     private volatile long healthyUntilMillis = Long.MIN_VALUE;
 
@@ -72,6 +73,11 @@ final class PartitionLink {
         return nowMillis < healthyUntilMillis;
     }
 
+    /** Returns whether two flushes in a row have had no answer. */
+    boolean isSilent(long nowMillis) {
+        return responseMillis < nowMillis - 2 * MAX_FLUSH_INTERVAL_MILLIS;
+    }
+
     long getHealthyMillis(long nowMillis) {
         return isHealthy(nowMillis) ? Math.max(0, nowMillis - healthySinceMillis) : 0;
     }
@@ -99,6 +105,7 @@ final class PartitionLink {
         long nowMillis = eventLoop.getTimeMillis();
         flushDeadlineMillis = Math.min(flushDeadlineMillis, nowMillis + FLUSH_DELAY_MILLIS);
         flushTimer.setDeadline(flushDeadlineMillis);
+        responseMillis = nowMillis;
         if (!isHealthy(nowMillis)) {
             healthySinceMillis = nowMillis;
         }

@@ -10,7 +10,9 @@ import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.SequenceRange;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -22,6 +24,8 @@ final class ReportForwarder {
 
     private static final long STATUS_EXPIRY_MILLIS = 600_000;
 
+    private static final int MAX_EARLIER_DELAYS = 32;
+
     private final RobotSession session;
     private final Shard shard;
     private final int robotId;
@@ -30,6 +34,7 @@ final class ReportForwarder {
     private final PartitionLink partition;
     private final LeaseRenewal lease = new LeaseRenewal();
     private final List<SequenceRange> storedRanges = new ArrayList<>(1);
+    private final Deque<Long> summaryStorageTimesMillis = new ArrayDeque<>(2);
     private long storedSummarySequence;
     private int storedBytes;
     private int unacknowledgedBytes;
@@ -85,6 +90,10 @@ final class ReportForwarder {
                 .setSummarySequence(storedSummarySequence)
                 .setDelayMillis(storedSummarySequence == 0 ? 0 : (int) (nowMillis - summaryStoredMillis))
                 .addAllRanges(storedRanges);
+        summaryStorageTimesMillis.pollFirst();
+        while (!summaryStorageTimesMillis.isEmpty()) {
+            acknowledgement.addEarlierDelaysMillis((int) (nowMillis - summaryStorageTimesMillis.removeFirst()));
+        }
         acknowledgementPending = false;
         storedRanges.clear();
         unacknowledgedBytes -= storedBytes;
@@ -139,6 +148,12 @@ final class ReportForwarder {
                 storedSummarySequence =
                         frame.getSummaries(frame.getSummariesCount() - 1).getSequence();
                 summaryStoredMillis = nowMillis;
+                for (int index = 0; index < frame.getSummariesCount(); index++) {
+                    if (summaryStorageTimesMillis.size() > MAX_EARLIER_DELAYS) {
+                        summaryStorageTimesMillis.removeLast();
+                    }
+                    summaryStorageTimesMillis.addFirst(nowMillis);
+                }
                 acknowledgementPending = true;
                 if (gateReachable) {
                     lease.recordDelivery(frame.getLeaseNonce(), ticket, getArrivalMillis(), shard.getConfirmedRound());

@@ -279,7 +279,9 @@ final class RobotSession {
 
     private boolean isDegraded(long nowMillis) {
         return !shard.getServices().confirmer().hasMajority()
-                || !forwarder.getPartition().isHealthy(nowMillis);
+                || !forwarder.getPartition().isHealthy(nowMillis)
+                || (shard.getServices().isolation().isIsolated()
+                        && forwarder.getPartition().isSilent(nowMillis));
     }
 
     private long getHealthyMillis(long nowMillis) {

@@ -127,7 +127,7 @@ final class Shard {
         grantIssuer.answerRequests(confirmedRound, view);
     }
 
-    private void scanSessions() {
+    void scanSessions() {
         long nowMillis = eventLoop.getTimeMillis();
         if (!services.confirmer().hasMajority()) {
             majorityLossMillis = nowMillis;

@@ -12,6 +12,7 @@ import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.SequenceRange;
 import dev.koru.protocol.wire.SiteCache;
 import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.runtime.Port;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,6 +33,8 @@ class GatewayPacketTest {
         assertThat(robot.getAcknowledgements())
                 .extracting(Acknowledgement::getSummarySequence)
                 .containsExactly(2L);
+        Acknowledgement answer = robot.getAcknowledgements().get(0);
+        assertThat(answer.getEarlierDelaysMillis(0) - answer.getDelayMillis()).isBetween(900, 1100);
     }
 
     @Test
@@ -46,6 +49,20 @@ class GatewayPacketTest {
                 .flatMap(Acknowledgement::getRangesList)
                 .extracting(SequenceRange::getFirstSequence)
                 .containsExactly(2L);
+    }
+
+    @Test
+    void reportsIsolationWithinHalfASecondButNotASilentPartition() {
+        fixture.simulation.getNetwork().partition(List.of("gateway"), List.of("server"), Port.INGEST);
+        fixture.runForMillis(1000);
+        assertThat(robot.getAcknowledgements()).isEmpty();
+
+        fixture.simulation.getNetwork().partition(List.of("gateway"), List.of("server"));
+        fixture.runForMillis(500);
+
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getDegraded)
+                .containsExactly(true);
     }
 
     @Test

@@ -168,9 +168,13 @@ final class RobotRecorder {
     private void recordAcknowledgement(Acknowledgement acknowledgement) {
         acknowledgement.getRangesList().forEach(range -> reports.recordAcknowledged(range, clock.getAsLong()));
         while (!summaries.isEmpty() && summaries.getFirst().key() <= acknowledgement.getSummarySequence()) {
-            host.onSummaryAcknowledged(clock.getAsLong()
-                    - acknowledgement.getDelayMillis()
-                    - summaries.removeFirst().timeMillis());
+            SendTime sent = summaries.removeFirst();
+            int distance = (int) Math.min(
+                    acknowledgement.getSummarySequence() - sent.key(), acknowledgement.getEarlierDelaysMillisCount());
+            int delayMillis = distance == 0
+                    ? acknowledgement.getDelayMillis()
+                    : acknowledgement.getEarlierDelaysMillis(distance - 1);
+            host.onSummaryAcknowledged(clock.getAsLong() - delayMillis - sent.timeMillis());
         }
         while (!leaseNonces.isEmpty() && leaseNonces.getFirst().key() <= acknowledgement.getLeaseNonce()) {
             SendTime nonce = leaseNonces.removeFirst();
