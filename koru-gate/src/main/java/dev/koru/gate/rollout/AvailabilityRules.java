@@ -4,13 +4,13 @@ import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
-import dev.koru.gate.proto.OffsetRecord;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -31,6 +31,7 @@ final class AvailabilityRules {
     private static final long MAX_BLAMED_DELAY_MILLIS = 1_800_000;
 
     private static final int MIN_SITE_COUNT = 3;
+    private static final double MIN_CONTROL_SHARE = 0.08;
     private static final int MIN_FAILED_ROBOT_COUNT = 3;
     private static final double MAX_CHANCE_PROBABILITY = 1e-6;
 
@@ -46,6 +47,7 @@ final class AvailabilityRules {
     private final Map<Integer, Long> failedSinceMillis = new TreeMap<>();
     private final BitSet changedCohorts = new BitSet();
     private final BitSet judgedLosses = new BitSet();
+    private final BitSet suspectedScopes = new BitSet();
     private int[] checkedLostCohorts = new int[0];
     private long nextCheckMillis;
 
@@ -82,9 +84,7 @@ final class AvailabilityRules {
         }
         if (!lostSinceMillis.isEmpty()) {
             checkPooledLosses();
-            streamLasting(lostSinceMillis, LASTING_LOSS_MILLIS)
-                    .filter(cohort -> !judgedLosses.get(cohort))
-                    .forEach(this::judgeLoss);
+            checkLastingLosses();
         }
     }
 
@@ -104,11 +104,20 @@ final class AvailabilityRules {
                 : new int[0];
     }
 
-    /** Returns whether most cohorts on the candidate have been lost for a long time. */
+    /** Returns whether the fleet has had a lasting loss, and most canaries are silent now. */
     boolean isFleetLost() {
-        return !lostSinceMillis.isEmpty()
-                && isMajority(
-                        streamLasting(lostSinceMillis, LASTING_LOSS_MILLIS).toArray(), layout.getFleetScope());
+        return suspectedScopes.get(layout.getFleetScope())
+                && layout.streamCohorts()
+                                .filter(assignments::isEligible)
+                                .map(cohort -> isMostlySilent(
+                                                cohort,
+                                                context.observations
+                                                        .getCandidate(cohort)
+                                                        .getRobotCount(RobotGauge.SILENT))
+                                        ? 1
+                                        : -1)
+                                .sum()
+                        > 0;
     }
 
     private void trackCohort(Map<Integer, Long> sinceMillis, int cohort, boolean affected) {
@@ -188,8 +197,7 @@ final class AvailabilityRules {
                 // A bound on the chance that most canaries are lost if each is as likely to be as a control.
                 double probability = Math.pow(4 * computeLostControlShare(scope).orElse(1), (double)
                         streamMembers(lostCohorts, scope).count());
-                if (probability <= MAX_CHANCE_PROBABILITY
-                        && streamControls(scope).count() >= MIN_SITE_COUNT) {
+                if (probability <= MAX_CHANCE_PROBABILITY && hasMatchedControls(lostCohorts, scope)) {
                     context.alarms.raiseAlarm(Alarm.ofRule(
                             Evidence.Rule.RULE_SILENCE,
                             scope,
@@ -200,8 +208,51 @@ final class AvailabilityRules {
         }
     }
 
+    /** The few cohorts that probes keep on the old model are no controls, and neither are other sites. */
+    private boolean hasMatchedControls(int[] lostCohorts, int scope) {
+        long controlCount = streamControls(scope).count();
+        return controlCount >= MIN_SITE_COUNT
+                && (double) controlCount >= MIN_CONTROL_SHARE * layout.getMembers(scope).length
+                && spansSites(
+                        streamMembers(lostCohorts, scope)
+                                .filter(this::hasReachableControl)
+                                .toArray(),
+                        scope);
+    }
+
+    private boolean hasReachableControl(int cohort) {
+        return streamControls(layout.getSite(cohort)).anyMatch(this::isReachable);
+    }
+
+    private void checkLastingLosses() {
+        if (streamLasting(lostSinceMillis, LASTING_LOSS_MILLIS).allMatch(judgedLosses::get)) {
+            return;
+        }
+        int[] lostCohorts = streamLasting(lostSinceMillis, LASTING_LOSS_MILLIS).toArray();
+        OptionalInt lostScope = Arrays.stream(layout.listPooledScopes())
+                .filter(scope -> context.stage.getSchedule().isLast()
+                        && (scope == layout.getFleetScope() || spansSites(lostCohorts, scope))
+                        && isMajority(lostCohorts, scope))
+                .findFirst();
+        lostScope.ifPresent(this::suspectOnce);
+        for (int cohort : lostCohorts) {
+            if (!judgedLosses.get(cohort) && lostScope.stream().noneMatch(scope -> layout.isMember(cohort, scope))) {
+                judgeLoss(cohort);
+            }
+            judgedLosses.set(cohort);
+        }
+    }
+
+    /** A probe gives the robots the old model when they return. A scope that is switched off every night gets only one. */
+    private void suspectOnce(int scope) {
+        if (!suspectedScopes.get(scope)) {
+            suspectedScopes.set(scope);
+            context.alarms.raiseAlarm(
+                    Alarm.ofSuspicion(scope, layout.findMetric(BuiltInMetrics.SILENCE), Cusum.THRESHOLD, 1));
+        }
+    }
+
     private void judgeLoss(int cohort) {
-        judgedLosses.set(cohort);
         int metric = layout.findMetric(BuiltInMetrics.SILENCE);
         boolean sharedByControls = Arrays.stream(layout.getScopes(cohort))
                 .anyMatch(scope -> computeLostControlShare(scope).orElse(0) > 10 * MAX_LOST_SHARE);
@@ -209,15 +260,16 @@ final class AvailabilityRules {
             return;
         }
         if (assignments.getMillisSinceSwitch(cohort) - LASTING_LOSS_MILLIS <= MAX_BLAMED_DELAY_MILLIS
-                && streamControls(layout.getSite(cohort)).anyMatch(this::isReachable)) {
+                && hasReachableControl(cohort)
+                && !context.stage.getSchedule().isLast()) {
             context.alarms.raiseAlarm(
                     Alarm.ofRule(
                             Evidence.Rule.RULE_SILENCE,
                             cohort,
                             metric,
                             "The cohort went silent soon after it switched and stayed so for 10 minutes, while the controls at its site reported."));
-        } else if (context.offsets.getOffset(cohort).equals(OffsetRecord.getDefaultInstance())) {
-            context.alarms.raiseAlarm(Alarm.ofSuspicion(cohort, metric, Cusum.THRESHOLD, 1));
+        } else {
+            suspectOnce(cohort);
         }
     }
 

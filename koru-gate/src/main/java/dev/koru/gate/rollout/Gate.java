@@ -40,6 +40,7 @@ public final class Gate implements AutoCloseable {
     private final Monitors monitors;
     private final EvidenceBuilder evidence;
     private final Probes probes;
+    private final PooledSuspicions pooledSuspicions;
     private final Stages stages;
     private final StageTests stageTests;
     private SavedRollout saved = SavedRollout.createInitial();
@@ -61,6 +62,7 @@ public final class Gate implements AutoCloseable {
         monitors = new Monitors(context);
         evidence = new EvidenceBuilder(context);
         probes = new Probes(context, monitors.detectors, evidence);
+        pooledSuspicions = new PooledSuspicions(context);
         stages = new Stages(context, probes);
         stageTests = new StageTests(context, probes);
         context.layout
@@ -214,16 +216,17 @@ public final class Gate implements AutoCloseable {
             events.findEvidence().ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
         }
         List<Alarm> alarms = context.alarms.takeAlarms();
-        if (!alarms.isEmpty()) {
+        if (!alarms.isEmpty() || pooledSuspicions.hasDeferrals()) {
             alarms.stream()
                     .filter(alarm -> !alarm.isSuspicion())
                     .sorted(Comparator.comparingInt(Alarm::scope).reversed())
                     .forEach(decision::actOnAlarm);
-            probes.startProbes(
-                    alarms.stream()
-                            .filter(alarm -> alarm.isSuspicion() && !decision.isFinal())
-                            .toList(),
-                    decision);
+            if (!decision.isFinal()) {
+                probes.startProbes(
+                        pooledSuspicions.selectDue(
+                                alarms.stream().filter(Alarm::isSuspicion).toList()),
+                        decision);
+            }
         }
     }
 

@@ -48,6 +48,8 @@ class AvailabilityRulesTest {
         fleet.start(createSpec(1));
         fleet.runFor(Duration.ofMinutes(25));
         stopRobots(robot -> true, lastFlags);
+        fleet.runFor(Duration.ofMinutes(11));
+        assertThat(fleet.listCandidateCohortIds().isEmpty()).isEqualTo(lastFlags == 0);
         fleet.runFor(Duration.ofHours(30));
         assertThat(fleet.gate.getSaved().promoted()).isFalse();
         assertThat(fleet.listHoldKinds()).contains(GateHold.Kind.KIND_NOT_ON_CANDIDATE);

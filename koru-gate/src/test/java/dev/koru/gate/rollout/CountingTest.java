@@ -130,6 +130,25 @@ class CountingTest {
     }
 
     @Test
+    void startsNoPooledProbeForARiseThatTheControlsShare() {
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.5));
+        fleet.setBehavior(robot -> robot.takeoverFactor = 2.5);
+        fleet.runFor(Duration.ofMinutes(5));
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
+    }
+
+    @Test
+    void letsTheLooksDecideALateOnsetBeforeAProbeStarts() {
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.5));
+        fleet.runFor(Duration.ofSeconds(90));
+        fleet.setBehavior(multiplyTakeovers(4));
+        assertThat(fleet.awaitRollback(Duration.ofMinutes(1)).getEvidence().getRule())
+                .isEqualTo(Evidence.Rule.RULE_LOOK);
+    }
+
+    @Test
     void judgesFailuresPerAttempt() {
         fleet.setBehavior(robot -> robot.hourlyPickCount *= robot.onCandidate ? 1.4 : 1);
         fleet.start(createSpec(0.2, 0.5));

@@ -1,0 +1,121 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.RobotGauge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Checks a pooled suspicion against the stage's own controls before it starts a probe. If they share the rise, it is
+ * dropped. If they do not, it waits briefly, because the looks are about to decide and a probe would take away their data.
+ */
+final class PooledSuspicions {
+    private static final int MIN_CANARY_COUNT = 8;
+
+    /** A suspicion waits for three times as long as its events took, unless that is longer than this. */
+    private static final long MAX_DELAY_MILLIS = 120_000;
+
+    private static final long LOOKBACK_MILLIS = Duration.ofHours(6).toMillis();
+
+    /** The controls share a rise if they have this many events, and this share of the candidate's level. */
+    private static final int MIN_CONTROL_EVENT_COUNT = 20;
+
+    private static final double MIN_SHARED_LEVEL = 0.75;
+
+    private record Deferral(Alarm suspicion, long dueMillis) {}
+
+    /** The latest events of a scope, back to the first of those on the candidate that raised the suspicion. */
+    private static final class Run {
+        int candidateCount;
+        int controlCount;
+        long startMillis;
+    }
+
+    private final RolloutContext context;
+    private final List<Deferral> deferrals = new ArrayList<>();
+
+    PooledSuspicions(RolloutContext context) {
+        this.context = context;
+    }
+
+    boolean hasDeferrals() {
+        return !deferrals.isEmpty();
+    }
+
+    /** Takes new {@code suspicions} of any scope, and returns all that are to be probed now. */
+    List<Alarm> selectDue(List<Alarm> suspicions) {
+        List<Alarm> due = new ArrayList<>();
+        for (Alarm suspicion : suspicions) {
+            if (!context.layout.isPooled(suspicion.scope())
+                    || context.layout.isDense(suspicion.metric())
+                    || context.stage.getSchedule().isLast()) {
+                due.add(suspicion);
+            } else if (deferrals.stream()
+                    .noneMatch(deferral -> deferral.suspicion().scope() == suspicion.scope()
+                            && deferral.suspicion().metric() == suspicion.metric())) {
+                Run run = readRun(suspicion);
+                if (!isSharedByControls(suspicion, run)) {
+                    deferrals.add(
+                            new Deferral(suspicion, context.getTimeMillis() + computeDelayMillis(suspicion, run)));
+                }
+            }
+        }
+        // They are released together, so that the strongest of overlapping ones is probed.
+        if (deferrals.stream().anyMatch(deferral -> deferral.dueMillis() <= context.getTimeMillis())) {
+            deferrals.forEach(deferral -> due.add(deferral.suspicion()));
+            deferrals.clear();
+        }
+        return due;
+    }
+
+    private Run readRun(Alarm suspicion) {
+        Run run = new Run();
+        run.startMillis = context.getTimeMillis();
+        context.eventLog.visitEvents(
+                suspicion.metric(), run.startMillis - LOOKBACK_MILLIS, (timeMillis, cohort, flags) -> {
+                    if ((run.candidateCount < suspicion.observedCount() || timeMillis == run.startMillis)
+                            && (flags & EventLog.COUNTED) != 0
+                            && isCompared(cohort, suspicion)) {
+                        boolean onCandidate = (flags & EventLog.ON_CANDIDATE) != 0;
+                        run.candidateCount += onCandidate ? 1 : 0;
+                        run.controlCount += onCandidate ? 0 : 1;
+                        run.startMillis = timeMillis;
+                    }
+                });
+        return run;
+    }
+
+    private boolean isCompared(int cohort, Alarm suspicion) {
+        return context.layout.isMember(cohort, suspicion.scope())
+                && context.assignments.isEligible(cohort)
+                && !context.assignments.isProbed(cohort);
+    }
+
+    private boolean isSharedByControls(Alarm suspicion, Run run) {
+        double candidateRate = 0;
+        double controlRate = 0;
+        for (int cohort : context.layout.getMembers(suspicion.scope())) {
+            double rate = isCompared(cohort, suspicion) ? context.offsets.getRate(suspicion.metric(), cohort) : 0;
+            int candidateRobotCount = context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING);
+            candidateRate += rate * candidateRobotCount;
+            controlRate += rate * (context.observations.getWorkingCount(cohort) - candidateRobotCount);
+        }
+        return run.controlCount >= MIN_CONTROL_EVENT_COUNT
+                && run.controlCount * candidateRate >= MIN_SHARED_LEVEL * run.candidateCount * controlRate;
+    }
+
+    private long computeDelayMillis(Alarm suspicion, Run run) {
+        long delayMillis = 3 * (context.getTimeMillis() - run.startMillis + 1000);
+        Experiment experiment = context.stage.getExperiment();
+        boolean looksCanDecide = !context.stage.isSwapping()
+                && experiment.findOrigin() != null
+                && experiment
+                                .getPeriod()
+                                .getDraw()
+                                .streamCanaryCohorts()
+                                .filter(cohort -> context.layout.isMember(cohort, suspicion.scope()))
+                                .count()
+                        >= MIN_CANARY_COUNT;
+        return looksCanDecide && delayMillis <= MAX_DELAY_MILLIS ? delayMillis : 0;
+    }
+}
