@@ -88,6 +88,11 @@ public final class PartitionClient {
         return response;
     }
 
+    /** Returns whether a replica answers as the leader, however long its pending requests take. */
+    public boolean reachesLeader() {
+        return leader != null && leader.silentPeriods < SEARCH_PERIODS;
+    }
+
     private void checkProgress() {
         if (pendingRequests.isEmpty()) {
             return;

@@ -121,7 +121,8 @@ public final class Controller {
         PartitionTracker tracker = new PartitionTracker(replicaLoop);
         GateRunner gateRunner = new GateRunner(environment, replica, tracker);
         NodeCaller nodes = new NodeCaller(environment.getNetwork(), context.directory(), peerLoop);
-        NodeService service = new NodeService(context, replica, gateRunner, nodes);
+        PartitionCaller partitions = new PartitionCaller(context, peerLoop, nodes);
+        NodeService service = new NodeService(context, replica, gateRunner, nodes, partitions);
         replica.getReverter().setListener(service::sendOrder);
         // The view is published first, so that nothing else delays a committed rollback.
         replica.addListener(service::onState);
@@ -152,7 +153,6 @@ public final class Controller {
 
         RequestExecutor requests = new RequestExecutor(environment, replica);
 
-        PartitionCaller partitions = new PartitionCaller(context, peerLoop);
         new RolloutAdopter(replica, partitions, requests.getBulkWorker()).start();
         ModelCopies modelCopies = new ModelCopies(nodes, replica);
         return new Controller(

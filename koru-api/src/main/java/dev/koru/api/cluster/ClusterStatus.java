@@ -68,6 +68,8 @@ public record ClusterStatus(
         FOLLOWER,
         LEARNER,
         /** Restarted, and not yet counted toward a majority. */
-        RECOVERING
+        RECOVERING,
+        /** Stopped until an operator acts; a warning says why. */
+        HALTED
     }
 }

@@ -42,8 +42,8 @@ record ClusterDescriber(
         return new ClusterStatus(
                 context.clusterId(),
                 context.nodeName(),
-                local.log().leaderName().orElse(null),
-                local.log().leaderName().isPresent(),
+                findLeaderName().orElse(null),
+                findLeaderName().isPresent(),
                 Decisions.toApiStamp(local.state().getStamp()),
                 FeatureLevels.getCommittedLevel(local.state().getSettings()),
                 nodes.stream().map(this::describeNode).toList(),
@@ -61,6 +61,17 @@ record ClusterDescriber(
                 heartbeat.hasConnectedRobotCount() ? heartbeat.getConnectedRobotCount() : null);
     }
 
+    /** This replica may be the only one that is cut off from the leader, or it may have halted. */
+    private Optional<String> findLeaderName() {
+        return local.log()
+                .leaderName()
+                .or(() -> nodes.stream()
+                        .flatMap(node -> node.controller().stream())
+                        .map(ReplicaStatus::getLeaderName)
+                        .filter(name -> !name.isEmpty())
+                        .findFirst());
+    }
+
     private boolean isReachable(NodeReplicas replicas) {
         return replicas.hasAnswered()
                 || local.heartbeats().containsKey(replicas.node().getName());
@@ -69,9 +80,10 @@ record ClusterDescriber(
     private ClusterStatus.ReplicaState classifyReplica(ReplicaStatus replica) {
         return switch (replica.getState()) {
             case STATE_ACTIVE ->
-                local.log().leaderName().equals(Optional.of(replica.getNodeName()))
+                findLeaderName().equals(Optional.of(replica.getNodeName()))
                         ? ClusterStatus.ReplicaState.LEADER
                         : ClusterStatus.ReplicaState.FOLLOWER;
+            case STATE_HALTED -> ClusterStatus.ReplicaState.HALTED;
             case STATE_RECOVERING -> ClusterStatus.ReplicaState.RECOVERING;
             default -> ClusterStatus.ReplicaState.LEARNER;
         };
@@ -103,11 +115,12 @@ record ClusterDescriber(
                 .map(Topology.Node::getName)
                 .sorted()
                 .toList();
-        if (local.log().leaderName().isEmpty()) {
+        if (findLeaderName().isEmpty()) {
             warnings.add(
                     "The controllers have no leader, so no decision can be saved and canaries revert when their leases expire."
                             + " Rollbacks and recalls still reach the robots. If a majority is lost for good, run: koru cluster recover");
-        } else if (!local.log().getVoterNames().equals(desired)) {
+        } else if (local.log().leaderName().isPresent()
+                && !local.log().getVoterNames().equals(desired)) {
             warnings.add(
                     "The voting controllers are changing from %s to %s. Start added nodes, and keep removed ones running until it is done."
                             .formatted(local.log().getVoterNames(), desired));
@@ -124,7 +137,7 @@ record ClusterDescriber(
                                     replicas.node().getHost(),
                                     replicas.node().getBasePort()));
         }
-        if (local.log().leaderName().isEmpty()
+        if (findLeaderName().isEmpty()
                 && replicas.controller()
                         .filter(replica -> replica.getGeneration() == 0)
                         .isPresent()) {

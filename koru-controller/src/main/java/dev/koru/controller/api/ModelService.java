@@ -35,21 +35,28 @@ import dev.koru.controller.state.StoredJson;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.BlockingCall;
+import dev.koru.runtime.Cancellable;
 import dev.koru.security.TrustRoots;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Implements the model registry operations. */
 public final class ModelService implements ModelApi {
+    private static final Duration DISK_CHECK_PERIOD = Duration.ofSeconds(1);
+
     private final RequestExecutor requests;
     private final TrustRoots trustRoots;
     private final UploadArea uploads;
     private final ModelCopies copies;
     private final Executor uploadWorker;
+    private final Supplier<String> diskProblem;
     private final BaselineCheck baselines;
 
     public ModelService(
@@ -63,6 +70,7 @@ public final class ModelService implements ModelApi {
         this.uploads = uploads;
         this.copies = copies;
         trustRoots = context.trustRoots();
+        diskProblem = context.diskProblem();
         uploadWorker = context.environment().createWorker("controller-model-upload");
     }
 
@@ -154,16 +162,26 @@ public final class ModelService implements ModelApi {
     }
 
     private <T> CompletableFuture<T> accessDisk(BlockingCall<T> operation) {
-        return CompletableFuture.supplyAsync(
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(
                 () -> {
                     try {
                         return operation.call();
                     } catch (IOException e) {
-                        throw new ApiException(
-                                ErrorCode.UNAVAILABLE, "the controller cannot store the upload: " + e.getMessage());
+                        throw createDiskError(e.getMessage());
                     }
                 },
                 uploadWorker);
+        // A large model can take minutes to verify, so a fixed timeout cannot detect a hung disk.
+        Cancellable watchdog = requests.getReplica().getEventLoop().scheduleRepeating(DISK_CHECK_PERIOD, () -> {
+            if (!diskProblem.get().isEmpty()) {
+                result.completeExceptionally(createDiskError(diskProblem.get()));
+            }
+        });
+        return result.whenComplete((value, failure) -> watchdog.cancel());
+    }
+
+    private static ApiException createDiskError(@Nullable String cause) {
+        return new ApiException(ErrorCode.UNAVAILABLE, "the controller cannot store the upload: " + cause);
     }
 
     private static CompletableFuture<ModelInfo> describeResult(

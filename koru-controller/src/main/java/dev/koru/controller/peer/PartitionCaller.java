@@ -6,9 +6,12 @@ import dev.koru.api.Validation;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.PartitionClient;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.protocol.Services;
+import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,15 +20,19 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Sends requests to partition leaders. Thread-safe. Futures fail with {@link ApiException}. */
+/** Sends requests to partition leaders, through another controller if the direct route fails. Thread-safe. Futures fail with {@link ApiException}. */
 public final class PartitionCaller {
     public static final Duration QUERY_TIMEOUT = Duration.ofSeconds(8);
 
+    private static final Duration RELAY_PERIOD = Duration.ofMillis(750);
+
     private final NodeContext context;
+    private final NodeCaller nodes;
     private final EventLoop eventLoop;
     private final Map<Integer, PartitionClient> clients = new HashMap<>();
 
-    public PartitionCaller(NodeContext context, EventLoop eventLoop) {
+    public PartitionCaller(NodeContext context, EventLoop eventLoop, NodeCaller nodes) {
+        this.nodes = nodes;
         this.context = context;
         this.eventLoop = eventLoop;
     }
@@ -44,8 +51,8 @@ public final class PartitionCaller {
     public CompletableFuture<IngestResponse> sendRequest(int partitionId, IngestRequest request, Duration timeout) {
         return Futures.startOn(
                         eventLoop,
-                        () -> clients.computeIfAbsent(partitionId, id -> new PartitionClient(context, eventLoop, id))
-                                .send(request.toBuilder(), timeout))
+                        () -> sendByAnyRoute(
+                                request.toBuilder().setPartitionId(partitionId).build(), timeout))
                 .handle((response, failure) -> {
                     if (failure != null) {
                         throw new ApiException(
@@ -57,5 +64,38 @@ public final class PartitionCaller {
                             response.getStatus() == IngestResponse.Status.STATUS_OK, response.getErrorMessage());
                     return response;
                 });
+    }
+
+    /** Sends another controller's request, by the direct route only. */
+    public CompletableFuture<IngestResponse> relayRequest(IngestRequest request) {
+        return Futures.startOn(eventLoop, () -> getClient(request).send(request.toBuilder(), RELAY_PERIOD));
+    }
+
+    private CompletableFuture<IngestResponse> sendByAnyRoute(IngestRequest request, Duration timeout) {
+        PartitionClient client = getClient(request);
+        CompletableFuture<IngestResponse> response = client.send(request.toBuilder(), timeout);
+        Cancellable relayTimer = eventLoop.scheduleRepeating(RELAY_PERIOD, () -> {
+            if (!client.reachesLeader()) {
+                sendToPeers(request, response);
+            }
+        });
+        response.whenComplete((result, failure) -> relayTimer.cancel());
+        return response;
+    }
+
+    private void sendToPeers(IngestRequest request, CompletableFuture<IngestResponse> response) {
+        List<ControllerRequest> relayed = List.of(
+                ControllerRequest.newBuilder().setPartitionRequest(request).build());
+        for (String name : context.directory()
+                .getNodeNames(node -> node.getController() && !node.getName().equals(context.nodeName()))) {
+            nodes.sendRequests(name, Services.CONTROLLER, relayed)
+                    .thenAcceptAsync(
+                            answers -> answers.forEach(answer -> response.complete(answer.getPartitionResponse())),
+                            eventLoop);
+        }
+    }
+
+    private PartitionClient getClient(IngestRequest request) {
+        return clients.computeIfAbsent(request.getPartitionId(), id -> new PartitionClient(context, eventLoop, id));
     }
 }

@@ -4,6 +4,7 @@ import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.peer.NodeCaller;
+import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
 import dev.koru.protocol.FeatureLevels;
@@ -40,6 +41,7 @@ public final class NodeService {
     private final Replica replica;
     private final GateRunner gateRunner;
     private final NodeCaller nodes;
+    private final PartitionCaller partitions;
     private final RecoveryHandler recovery;
     private final ViewBuilder viewBuilder = new ViewBuilder();
     private final Map<NodeSession, Contact> subscribers = new LinkedHashMap<>();
@@ -48,7 +50,9 @@ public final class NodeService {
     private PublishedView view = PublishedView.EMPTY;
     private CompletableFuture<?> forwarding = CompletableFuture.allOf();
 
-    public NodeService(NodeContext context, Replica replica, GateRunner gateRunner, NodeCaller nodes) {
+    public NodeService(
+            NodeContext context, Replica replica, GateRunner gateRunner, NodeCaller nodes, PartitionCaller partitions) {
+        this.partitions = partitions;
         this.replica = replica;
         this.gateRunner = gateRunner;
         this.nodes = nodes;
@@ -122,6 +126,12 @@ public final class NodeService {
             }
             case SUPERSEDED_VIEW -> recovery.recoverRevocations(request.getSupersededView());
             case ADMIN_TOKEN_SHA256 -> recovery.createAdminToken(session, request.getAdminTokenSha256());
+            case PARTITION_REQUEST ->
+                partitions
+                        .relayRequest(request.getPartitionRequest())
+                        .thenAccept(response -> session.sendResponse(ControllerResponse.newBuilder()
+                                .setPartitionResponse(response)
+                                .build()));
             case BODY_NOT_SET -> {}
         }
     }
@@ -202,6 +212,7 @@ public final class NodeService {
                 .setLastTerm(log.lastTerm())
                 .setLastIndex(log.lastIndex())
                 .setHaltReason(log.haltReason())
+                .setLeaderName(log.leaderName().orElse(""))
                 .setStorageProblem(diskProblem.get())
                 .setMinFeatureLevel(FeatureLevels.MIN_WRITTEN)
                 .setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);

@@ -71,6 +71,20 @@ class ClusterServiceTest {
     }
 
     @Test
+    void controllerWithStalledLinksShowsTheLeadersThatItsPeerReaches() {
+        String leader = cluster.awaitLeader();
+        String stalled = ControllerCluster.listOthers(leader).get(0);
+        cluster.getSimulation().getNetwork().block(leader, stalled);
+        cluster.getSimulation().getNetwork().block(stalled, ControllerCluster.EDGE_NAME);
+        cluster.runSeconds(5);
+
+        ClusterStatus status = cluster.await(cluster.getApi(stalled).cluster().getStatus());
+
+        assertThat(status.leader()).isEqualTo(leader);
+        assertThat(status.partitions().get(0).leader()).isEqualTo(ControllerCluster.EDGE_NAME);
+    }
+
+    @Test
     void statusShowsTheCommandThatEndsTheWaitOfRestartedNode() {
         cluster.getMachine("c1").kill();
         cluster.startController("c2");
