@@ -40,6 +40,12 @@ directive says both. A downgrade that was only a candidate is not revoked, becau
 The agent of the first release applies revocations to its two stored slots only. Keeping a retried candidate in
 `revoked_digests` thus demotes it on robots that missed the rollback, with no change to any agent.
 
+## Directive size
+
+A permanent revocation adds 66 bytes to every directive, so about 15 would fill a packet. A connection's first update and
+every grant have the whole list; later updates have only the additions. "Always send the newest few" fails when a gateway skips
+a promoted retry and its rollback, because the list then looks unchanged. A count of lifted revocations detects that.
+
 ## The gate's command
 
 The first schema had probes with ids and one action per event. It was replaced before use by the gate's own step message,

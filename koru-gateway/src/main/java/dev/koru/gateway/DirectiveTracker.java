@@ -18,6 +18,7 @@ final class DirectiveTracker {
     private final List<Long> orderIds = new ArrayList<>();
 
     private CohortDirective sent;
+    private boolean hasSentUpdate;
     private long addressListId;
     private int settledCount;
 
@@ -65,8 +66,11 @@ final class DirectiveTracker {
 
     /** Returns the current update, and records it as sent. */
     DirectiveUpdate.Builder takeUpdate(FleetView view, FleetView.Placement robot) {
+        Directive previous = hasSentUpdate ? sent.saved() : Directive.getDefaultInstance();
+        hasSentUpdate = true;
         sent = view.getDirective(robot.cohortId());
-        DirectiveUpdate.Builder update = DirectiveUpdate.newBuilder().setDirective(selectDirective(sent));
+        DirectiveUpdate.Builder update =
+                DirectiveUpdate.newBuilder().setDirective(SentRevocations.omitSent(selectDirective(sent), previous));
         if (!obeysOrders) {
             return update;
         }

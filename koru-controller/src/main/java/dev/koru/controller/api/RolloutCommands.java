@@ -65,7 +65,7 @@ final class RolloutCommands {
                 rollout,
                 requests.prepareAndSave(
                         command,
-                        state -> queries.readRollouts()
+                        state -> queries.readRollout(rollout)
                                 .thenCompose(describer -> prepareAdvance(describer, rollout, request))
                                 .thenApply(command::setStepRollout)));
     }

@@ -35,7 +35,7 @@ final class RolloutQueries {
     }
 
     CompletableFuture<List<RolloutStatus>> listRollouts(PageQuery page) {
-        return readRollouts()
+        return readRollouts(record -> true, false)
                 .thenApply(describer -> page
                         .selectPage(
                                 describer.state().getRolloutsList(), name -> Rollouts.getIndex(describer.state(), name))
@@ -45,7 +45,7 @@ final class RolloutQueries {
     }
 
     CompletableFuture<RolloutStatus> getStatus(String rollout) {
-        return readRollouts().thenApply(describer -> describer.describeStatus(rollout));
+        return readRollout(rollout).thenApply(describer -> describer.describeStatus(rollout));
     }
 
     CompletableFuture<RolloutSpec> getSpec(String rollout) {
@@ -65,9 +65,7 @@ final class RolloutQueries {
     }
 
     CompletableFuture<Explanation> explainRollout(String rollout) {
-        return readRollouts(record -> record.getName().equals(rollout)
-                        || Rollouts.formatId(record).equals(rollout))
-                .thenApply(describer -> describer.explainRollout(rollout));
+        return readRollouts(matchRollout(rollout), true).thenApply(describer -> describer.explainRollout(rollout));
     }
 
     CompletableFuture<List<Decision>> listDecisions(DecisionQuery query) {
@@ -76,23 +74,28 @@ final class RolloutQueries {
 
     /** Needs no second confirmation, whose failure would report a saved mutation as refused. */
     CompletableFuture<RolloutStatus> describeResult(String rollout, CompletableFuture<ControllerState> mutation) {
-        return mutation.thenCompose(saved -> requests.callOnReplica(() -> observeRollouts(record -> false)))
+        return mutation.thenCompose(
+                        saved -> requests.callOnReplica(() -> observeRollouts(matchRollout(rollout), false)))
                 .thenApply(describer -> describer.describeStatus(rollout));
     }
 
-    CompletableFuture<RolloutDescriber> readRollouts() {
-        return readRollouts(record -> false);
+    CompletableFuture<RolloutDescriber> readRollout(String nameOrId) {
+        return readRollouts(matchRollout(nameOrId), false);
     }
 
-    private CompletableFuture<RolloutDescriber> readRollouts(Predicate<RolloutRecord> needsEvidence) {
-        return requests.startOnReplica(
-                () -> requests.getReplica().confirmState().thenApply(confirmed -> observeRollouts(needsEvidence)));
+    private static Predicate<RolloutRecord> matchRollout(String nameOrId) {
+        return record ->
+                record.getName().equals(nameOrId) || Rollouts.formatId(record).equals(nameOrId);
     }
 
-    private RolloutDescriber observeRollouts(Predicate<RolloutRecord> needsEvidence) {
+    private CompletableFuture<RolloutDescriber> readRollouts(Predicate<RolloutRecord> filter, boolean withEvidence) {
+        return requests.startOnReplica(() ->
+                requests.getReplica().confirmState().thenApply(confirmed -> observeRollouts(filter, withEvidence)));
+    }
+
+    private RolloutDescriber observeRollouts(Predicate<RolloutRecord> filter, boolean withEvidence) {
+        ControllerState state = requests.getReplica().publishState();
         return new RolloutDescriber(
-                requests.getReplica().publishState(),
-                gateRunner.explainRollouts(needsEvidence),
-                requests.getWallTime());
+                state, gateRunner.explainRollouts(state, filter, withEvidence), requests.getWallTime());
     }
 }

@@ -104,11 +104,16 @@ public final class GateRunner {
                 : driver.prepareAdvance();
     }
 
-    /** Returns the current verdict of each active or watched rollout, by id. Only those of {@code needsEvidence} have rows. */
-    public Map<Long, Explanation> explainRollouts(Predicate<RolloutRecord> needsEvidence) {
+    /** Returns the current verdict of each active or watched rollout that matches {@code filter}, by id. */
+    public Map<Long, Explanation> explainRollouts(
+            ControllerState state, Predicate<RolloutRecord> filter, boolean withEvidence) {
         Map<Long, Explanation> explanations = new HashMap<>();
-        drivers.forEach(
-                (id, driver) -> explanations.put(id, driver.getExplainer().explainVerdict(needsEvidence)));
+        for (RolloutRecord rollout : state.getRolloutsList()) {
+            RolloutDriver driver = drivers.get(rollout.getId());
+            if (driver != null && filter.test(rollout)) {
+                explanations.put(rollout.getId(), driver.getExplainer().explainVerdict(record -> withEvidence));
+            }
+        }
         return explanations;
     }
 

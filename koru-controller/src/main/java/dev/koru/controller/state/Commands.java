@@ -56,6 +56,9 @@ public final class Commands {
         if (command.getFeatureLevel() > FeatureLevels.FIRST || !FirstLevelRules.tryApply(transaction, command)) {
             applyBody(transaction, command);
         }
+        if (transaction.hasFirstLevel()) {
+            FirstLevelRules.clearLaterFields(transaction.getState());
+        }
         AuditLog.appendRecord(transaction.getState(), command);
         return transaction.getState().build();
     }

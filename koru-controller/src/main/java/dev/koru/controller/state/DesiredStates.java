@@ -134,6 +134,7 @@ public final class DesiredStates {
     private static DesiredState.Builder describeLineage(ControllerStateOrBuilder state, Lineage lineage) {
         DesiredState.Builder desired = DesiredState.newBuilder()
                 .setWithdrawnRolloutId(lineage.getWithdrawnRolloutId())
+                .setLiftedRevocationCount(lineage.getLiftedRevocationCount())
                 .addAllRevokedDigests(lineage.getRevokedDigestsList());
         Lineages.findKnownGood(lineage)
                 .ifPresent(promotion -> desired.setKnownGood(

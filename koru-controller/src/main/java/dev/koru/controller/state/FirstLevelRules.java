@@ -49,6 +49,19 @@ final class FirstLevelRules {
         return true;
     }
 
+    /** Level 1 groups cohorts by equal lineages, so no later field may distinguish them. */
+    static void clearLaterFields(ControllerState.Builder state) {
+        if (state.getLineages().getLineagesList().stream()
+                .anyMatch(lineage -> lineage.getReverted() || lineage.getLiftedRevocationCount() > 0)) {
+            Lineages.changeAllCohorts(
+                    state,
+                    lineage -> lineage.toBuilder()
+                            .clearReverted()
+                            .clearLiftedRevocationCount()
+                            .build());
+        }
+    }
+
     private static void rollBack(Transaction transaction, RollBack command) {
         int index = Rollouts.getIndex(transaction.getState(), command.getRollout());
         if (command.getCohortIdsCount() > 0) {
@@ -149,14 +162,11 @@ final class FirstLevelRules {
     private static Lineage revokeInLineage(Lineage lineage, String digest) {
         List<String> otherDigests = Lists.removeMatches(lineage.getRevokedDigestsList(), digest::equals);
         return Lineages.revokeModel(
-                        lineage.toBuilder()
-                                .clearRevokedDigests()
-                                .addAllRevokedDigests(Lists.takeLast(otherDigests, MAX_REVOKED_COUNT - 1))
-                                .build(),
-                        digest)
-                .toBuilder()
-                .clearReverted()
-                .build();
+                lineage.toBuilder()
+                        .clearRevokedDigests()
+                        .addAllRevokedDigests(Lists.takeLast(otherDigests, MAX_REVOKED_COUNT - 1))
+                        .build(),
+                digest);
     }
 
     /**

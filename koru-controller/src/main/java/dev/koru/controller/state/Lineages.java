@@ -6,6 +6,7 @@ import dev.koru.controller.proto.LineageTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +166,8 @@ public final class Lineages {
                 : promotions.get(promotions.size() - 1).getDigest();
         return Lineage.newBuilder()
                 .setWithdrawnRolloutId(lineage.getWithdrawnRolloutId())
+                .setLiftedRevocationCount(lineage.getLiftedRevocationCount()
+                        + Collections.frequency(lineage.getRevokedDigestsList(), knownGoodDigest))
                 .setReverted(!promotions.isEmpty() && (lineage.getReverted() || !isKnownGood(lineage, knownGoodDigest)))
                 .addAllPromotions(promotions)
                 .addAllRevokedDigests(Lists.removeMatches(lineage.getRevokedDigestsList(), knownGoodDigest::equals));

@@ -117,7 +117,8 @@ public final class Rollouts {
             return isActive(rollout) ? getMemberCohorts(rollout) : new BitSet();
         }
         BitSet cohortIds = getRevertibleCohorts(state, rollout);
-        listActive(state)
+        state.getRolloutsList().stream()
+                .filter(other -> isActive(other) && hasAnyTarget(other, cohortIds))
                 .forEach(active ->
                         cohortIds.andNot(Cohorts.unite(getCanaryCohorts(active), getCohortsWithArms(active))));
         return cohortIds;
@@ -184,6 +185,16 @@ public final class Rollouts {
         return state.getRolloutsList().stream()
                 .filter(rollout -> hasModel(rollout, digest))
                 .reduce((earlier, later) -> later);
+    }
+
+    /** Allocates nothing, because every entry calls it for each pair of a watched and an active rollout. */
+    private static boolean hasAnyTarget(RolloutRecord rollout, BitSet cohortIds) {
+        for (int index = 0; index < rollout.getTargetCohortIdsCount(); index++) {
+            if (cohortIds.get(rollout.getTargetCohortIds(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static BitSet collectCohorts(List<RolloutRecord.Stage> stages) {

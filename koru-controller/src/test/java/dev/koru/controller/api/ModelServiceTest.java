@@ -63,9 +63,7 @@ class ModelServiceTest {
                 createRegistration("v1", false, ClusterAuthority.create().operator());
 
         assertFails(
-                ErrorCode.INVALID,
-                "expected digest " + valid.digest(),
-                () -> cluster.uploadModel(valid, createContent("v2")));
+                ErrorCode.INVALID, "expected " + valid.digest(), () -> cluster.uploadModel(valid, createContent("v2")));
         assertFails(ErrorCode.INVALID, "has 10 bytes", () -> cluster.uploadModel(valid, new byte[10]));
         assertFails(ErrorCode.INVALID, "longer than size_bytes", () -> cluster.uploadModel(valid, new byte[400_000]));
         assertFails(ErrorCode.INVALID, "signature", () -> cluster.uploadModel(foreign, createContent("v1")));

@@ -100,8 +100,8 @@ final class StateFixture {
                 .setId(state.getRolloutsCount() + 1L)
                 .setName(name)
                 .setModel(Models.getModel(state, model).getManifest());
-        stages.forEach(
-                cohortIds -> rollout.addStages(RolloutRecord.Stage.newBuilder().addAllAddedCohortIds(cohortIds)));
+        stages.forEach(cohortIds -> rollout.addAllTargetCohortIds(cohortIds)
+                .addStages(RolloutRecord.Stage.newBuilder().addAllAddedCohortIds(cohortIds)));
         applyCommand(command -> command.setStartRollout(
                 StartRollout.newBuilder().setRollout(rollout).setRetry(retry)));
     }

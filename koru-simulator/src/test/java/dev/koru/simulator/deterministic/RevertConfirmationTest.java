@@ -63,6 +63,9 @@ class RevertConfirmationTest {
         assertThat(robot.isRunning(MODEL.getDigest())).isTrue();
         assertThat(progress.remainingCount()).isOne();
         assertThat(formatRobots(progress)).containsExactly("robot-0 retired");
+
+        operator.revokeRobot("robot-0");
+        assertThat(readProgress().remainingCount()).isZero();
     }
 
     @Test
