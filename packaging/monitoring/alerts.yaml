@@ -1,7 +1,12 @@
 # Prometheus alert rules for one Koru cluster, scraped under the job name "koru". See docs/monitoring.md.
 groups:
   - name: koru
+    interval: 5s
     rules:
+      - record: koru:incidents_per_robot_hour
+        expr: >-
+          3600 * sum by (metric) (rate(koru_ingest_incidents_total[5m]))
+          / scalar(sum(rate(koru_ingest_working_seconds_total[5m])))
       - alert: KoruNodeDown
         expr: up{job="koru"} == 0
         for: 1m
@@ -9,11 +14,11 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} does not answer."
       - alert: KoruNoLeader
-        expr: absent(koru_controller_leader == 1)
+        expr: absent(koru_controller_has_leader == 1)
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "No controller leads, so no decision can be saved. Rollbacks and recalls still reach the robots."
+          summary: "No controller knows a leader, so no decision can be saved. Rollbacks still reach robots as revert orders."
       - alert: KoruControllerNotVoting
         expr: koru_controller_voting == 0
         for: 5m
@@ -21,7 +26,9 @@ groups:
         annotations:
           summary: "Controller {{ $labels.instance }} counts toward no majority. See 'koru cluster status'."
       - alert: KoruPartitionWithoutLeader
-        expr: max by (partition) (koru_ingest_leader) == 0
+        expr: >-
+          group by (partition) (last_over_time(koru_controller_data_age_seconds[1d]))
+          unless on (partition) koru_controller_data_age_seconds < 5
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -31,6 +38,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Node {{ $labels.instance }} has a report storage problem. See 'koru cluster status'."
+      - alert: KoruDiskSpaceLow
+        expr: disk_free_bytes{job="koru"} / disk_total_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} has {{ $value | humanizePercentage }} of its data disk free."
+      - alert: KoruCertificateExpiring
+        expr: koru_api_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "An API certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: KoruSiteOffline
+        expr: max by (site) (koru_site_offline_robots) > 0 and max by (site) (koru_site_connected_robots) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "No robot of site {{ $labels.site }} is connected."
       - alert: KoruReportsUnderReplicated
         expr: koru_ingest_missing_segments > 0
         for: 30m

@@ -36,9 +36,9 @@ export class TimedClient {
 
   /** Times a new browser from the start of navigation until the first animation frame in which every panel has data. */
   async timeDashboard(screenshotFile) {
-    const browser = await launchBrowser();
+    const browser = await launchBrowser(this.#cluster);
     try {
-      const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1440, height: 1100 } });
+      const page = await browser.newPage({ viewport: { width: 1440, height: 1100 } });
       await page.addInitScript((token) => sessionStorage.setItem("koru.token", token), this.#cluster.adminToken);
       await page.goto(this.#cluster.followerUrl, { waitUntil: "commit" });
       const loadTime = await page.waitForFunction(

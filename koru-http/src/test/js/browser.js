@@ -1,7 +1,27 @@
+import { mkdir } from "node:fs/promises";
+import { join } from "node:path";
 import { chromium } from "playwright-core";
 import { runProgram } from "./local-cluster.js";
 
-export async function launchBrowser() {
+/** Starts a browser that trusts the cluster's CA as a user's would: through its certificate database. */
+export async function launchBrowser(cluster) {
+  const database = join(cluster.directory, ".pki/nssdb");
+  await mkdir(database, { recursive: true });
+  await runProgram("certutil", ["-d", `sql:${database}`, "-A", "-t", "C,,", "-n", "koru", "-i", cluster.caFile]);
   const executablePath = process.env.CHROMIUM ?? (await runProgram("which", ["chromium"])).stdout.trim();
-  return chromium.launch({ executablePath });
+  return chromium.launch({ executablePath, env: { ...process.env, HOME: cluster.directory } });
+}
+
+export async function signIn(browser, url, token, pageOptions) {
+  const page = await browser.newPage(pageOptions);
+  await page.goto(url);
+  await page.getByLabel("API token").fill(token);
+  await page.getByRole("button", { name: "Sign in" }).click();
+  return page;
+}
+
+export async function submitAction(page, buttonName, reason = "") {
+  await page.getByRole("button", { name: buttonName }).click();
+  await page.getByLabel("Reason").fill(reason);
+  await page.getByRole("button", { name: "Confirm" }).click();
 }

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import generateTypes, { astToString } from "openapi-typescript";
-import { launchBrowser } from "./browser.js";
+import { launchBrowser, signIn, submitAction } from "./browser.js";
 import { LocalCluster, MARKUP_TEXT, runProgram } from "./local-cluster.js";
 
 const COHORT_COUNT = 60_000;
@@ -11,8 +11,8 @@ const cluster = new LocalCluster();
 let browser;
 
 before(async () => {
-  browser = await launchBrowser();
   await cluster.start();
+  browser = await launchBrowser(cluster);
 });
 
 after(async () => {
@@ -20,24 +20,18 @@ after(async () => {
   await cluster.stop();
 });
 
-async function signIn(token) {
-  const page = await browser.newPage({ ignoreHTTPSErrors: true });
-  await page.goto(cluster.followerUrl);
-  await page.getByLabel("API token").fill(token);
-  await page.getByRole("button", { name: "Sign in" }).click();
-  return page;
+function openDashboard(token) {
+  return signIn(browser, cluster.followerUrl, token);
 }
 
 async function confirmAction(page, buttonName, reason) {
-  await page.getByRole("button", { name: buttonName }).click();
-  await page.getByLabel("Reason").fill(reason);
-  await page.getByRole("button", { name: "Confirm" }).click();
+  await submitAction(page, buttonName, reason);
   await page.locator("#timeline").getByText(reason).waitFor();
 }
 
 test("the modules type-check against the served OpenAPI document", async () => {
-  const page = await browser.newPage({ ignoreHTTPSErrors: true });
-  const document = await (await page.request.get(`${cluster.followerUrl}/openapi.json`)).json();
+  const page = await browser.newPage();
+  const document = await (await page.goto(`${cluster.followerUrl}/openapi.json`)).json();
   await writeFile(
     "target/api-types.d.ts",
     astToString(await generateTypes(document, { rootTypes: true, rootTypesNoSchemaPrefix: true })),
@@ -46,13 +40,13 @@ test("the modules type-check against the served OpenAPI document", async () => {
 });
 
 test("an unknown token returns to the sign-in form", async () => {
-  const page = await signIn("unknown");
+  const page = await openDashboard("unknown");
   await page.getByText("Not signed in: the bearer token is missing, unknown, expired or revoked").waitFor();
   assert.ok(await page.getByLabel("API token").isVisible());
 });
 
 test("a rollout to 60,000 cohorts, through a follower", async (context) => {
-  const page = await signIn(await cluster.createToken("operator"));
+  const page = await openDashboard(await cluster.createToken("operator"));
   await page.getByText("None yet").waitFor();
   const rollout = await cluster.startRollout(COHORT_COUNT);
 
@@ -72,7 +66,7 @@ test("a rollout to 60,000 cohorts, through a follower", async (context) => {
   });
 
   await context.test("a viewer has no action buttons", async () => {
-    const viewerPage = await signIn(await cluster.createToken("viewer"));
+    const viewerPage = await openDashboard(await cluster.createToken("viewer"));
     await viewerPage.getByRole("heading", { name: "picker running" }).waitFor();
     assert.equal(await viewerPage.locator("#actions").getByRole("button").count(), 0);
     await viewerPage.close();
@@ -94,6 +88,7 @@ test("a rollout to 60,000 cohorts, through a follower", async (context) => {
     );
     await page.locator("#map-legend").getByText(` ${rollout.canary_cohort_count} rolled back`).waitFor();
     assert.equal(await page.locator("#injected").count(), 0);
+    await page.locator("#progress tr").nth(rollout.canary_robot_count).waitFor();
   });
 
   await context.test("an outage marks the data as out of date", async () => {

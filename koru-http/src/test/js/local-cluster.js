@@ -11,9 +11,15 @@ export const MARKUP_TEXT = "<b id=injected>text</b>";
 
 /** Three server processes in a temporary directory, driven through the command line. */
 export class LocalCluster {
+  /** With `links`, the nodes reach each other through those relays. */
+  constructor(links) {
+    this.links = links;
+  }
+
   async start(...initOptions) {
     this.directory = await mkdtemp(join(tmpdir(), "koru-"));
-    await this.runCommand("cluster", "init", ...initOptions);
+    const { cluster } = await this.runCommand("cluster", "init", ...initOptions);
+    await this.links?.start(join(this.directory, ".koru"), cluster.nodes);
     await this.runCommand("cluster", "start");
     const status = await this.runCommand("cluster", "status");
     const formatAddress = ({ node }) => `${node.host}:${node.base_port}`;
@@ -28,18 +34,25 @@ export class LocalCluster {
     this.simulation?.child.kill();
     await Promise.allSettled([this.simulation]);
     await this.runCommand("cluster", "stop");
+    this.links?.stop();
     await rm(this.directory, { recursive: true });
   }
 
   /** Returns a promise of the output, with the process as its `child`. */
   startCommand(...commandArguments) {
     // KORU_ variables could direct the commands at another cluster.
-    const env = Object.fromEntries(Object.entries(process.env).filter(([name]) => !name.startsWith("KORU_")));
+    const env = Object.fromEntries(
+      Object.entries(process.env).filter(([name]) => name === "KORU_PORT_RANGE" || !name.startsWith("KORU_")),
+    );
     return runProgram(join(REPOSITORY_ROOT, "koru"), commandArguments, { cwd: this.directory, env });
   }
 
   async runCommand(...commandArguments) {
     return JSON.parse((await this.startCommand(...commandArguments, "--json")).stdout);
+  }
+
+  async signalNode(name, signal) {
+    process.kill(Number(await readFile(join(this.directory, ".koru/nodes", name, "server.pid"), "utf8")), signal);
   }
 
   async createFile(name, content) {
@@ -79,13 +92,22 @@ export class LocalCluster {
       await this.createFile("fleet.csv", `robot_id,site,hardware_revision,task\n${rows.join("")}`),
     );
     await this.registerModels();
-    const spec = {
+    return this.startSpec({
       name: "picker",
       model: "v2",
-      allow_unwatched: true,
       stages: [{ percent: 1, require_approval: true }, { percent: 100 }],
-    };
-    return this.runCommand("rollout", "start", await this.createFile("rollout.yaml", JSON.stringify(spec)));
+    });
+  }
+
+  /** Registers a new model and starts a rollout of it, both named `name`. */
+  async startRelease(name) {
+    await this.runCommand("model", "register", await this.createFile("model.bin", name), "--name", name);
+    return this.startSpec({ name, model: name, stages: [{ percent: 50 }, { percent: 100 }] });
+  }
+
+  async startSpec(spec) {
+    const file = await this.createFile("rollout.yaml", JSON.stringify({ ...spec, allow_unwatched: true }));
+    return this.runCommand("rollout", "start", file);
   }
 }
 

@@ -17,6 +17,7 @@ before(async () => {
   await cluster.start();
   await cluster.startSimulation({
     fleet: { robots: 200, sites: 3, cohorts: 12 },
+    rates: { per_robot_hour: 40 },
     nuisance: { enabled: false },
     rollout: { stages: [{ percent: 25, require_approval: true }, { percent: 100 }] },
     live: { warm_up: "2s", timeout: "10m" },

@@ -1,7 +1,7 @@
 // The buttons that change a rollout, and their confirmation dialog.
 
 /** @import {RolloutStatus} from "api-types" */
-import { callApi, describeError, RefusedError } from "./api.js";
+import { ApiError, callApi, describeError } from "./api.js";
 import { getElement, getInput, setContent } from "./dom.js";
 
 /** @type {{name: string, effect: string, isOffered: (rollout: RolloutStatus) => boolean}[]} */
@@ -10,6 +10,11 @@ const ACTIONS = [
     name: "approve",
     effect: "The rollout leaves this stage as soon as the gate passes.",
     isOffered: (rollout) => rollout.awaiting_approval,
+  },
+  {
+    name: "acknowledge",
+    effect: "The rollout continues under the gate, without the cohorts that were rolled back.",
+    isOffered: (rollout) => rollout.awaiting_acknowledgement,
   },
   {
     name: "pause",
@@ -24,21 +29,20 @@ const ACTIONS = [
   {
     name: "rollback",
     effect: "Every robot of this rollout returns to its previous model. This cannot be undone.",
-    isOffered: (rollout) => rollout.state !== "rolled_back",
+    isOffered: (rollout) => rollout.state !== "rolled_back" && rollout.state !== "cancelled",
   },
 ];
 
 /** @type {RolloutStatus | undefined} */
 let newestStatus;
+/** The idempotency key of the action that the dialog shows. */
+let openKey = "";
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
 getElement("cancel").onclick = () => dialog.close();
 
-/**
- * @param {RolloutStatus} rollout
- * @param {boolean} permitted whether the token may change rollouts
- */
-export function renderActions(rollout, permitted) {
+/** @param {RolloutStatus} rollout */
+export function renderActions(rollout) {
   // A status poll that began before an action can finish after it.
   if (
     rollout.id === newestStatus?.id &&
@@ -50,7 +54,7 @@ export function renderActions(rollout, permitted) {
   newestStatus = rollout;
   for (const { name, effect, isOffered } of ACTIONS) {
     const button = getElement(name);
-    button.hidden = !permitted || !isOffered(rollout);
+    button.hidden = !isOffered(rollout);
     button.onclick = () => {
       setContent("confirmation-title", `${button.textContent}: ${rollout.name}, stage ${rollout.stage}`);
       setContent("confirmation-text", effect);
@@ -60,31 +64,51 @@ export function renderActions(rollout, permitted) {
 }
 
 /**
- * An approval names the revision that was displayed when the dialog opened, so it cannot apply to a later stage.
+ * An action that lets the rollout proceed names the revision that was displayed when the dialog opened, so it cannot
+ * undo a colleague's later decision.
  * @param {string} action
  * @param {RolloutStatus} rollout
  */
 function openDialog(action, rollout) {
   const idempotencyKey = crypto.randomUUID();
+  openKey = idempotencyKey;
   getInput("reason").value = "";
+  getElement("confirm").toggleAttribute("disabled", false);
   setContent("confirmation-error");
   getElement("confirmation-form").onsubmit = async (event) => {
     event.preventDefault();
     const body = {
       reason: getInput("reason").value || null,
-      ...(action === "approve" && { expected_revision: rollout.revision }),
+      ...(action !== "pause" && action !== "rollback" && { expected_revision: rollout.revision }),
     };
     getElement("confirm").toggleAttribute("disabled", true);
-    try {
-      renderActions(await callApi(`rollouts/${rollout.id}/${action}`, { body, idempotencyKey }), true);
-      dialog.close();
-    } catch (error) {
-      const outcome =
-        error instanceof RefusedError ? "This attempt was refused" : "Outcome unknown; confirming again is safe";
-      setContent("confirmation-error", `${outcome}: ${describeError(error)}`);
-    } finally {
+    setContent("action-outcome");
+    const failure = await callApi(`rollouts/${rollout.name}/${action}`, { body, idempotencyKey }).then((status) => {
+      if (status.id === newestStatus?.id) {
+        renderActions(status);
+      }
+    }, describeFailure);
+    // By now the dialog can be closed, or belong to another action.
+    if (!dialog.open || openKey !== idempotencyKey) {
+      setContent("action-outcome", failure ? `${action} of ${rollout.name}: ${failure}` : "");
+    } else if (failure) {
+      setContent("confirmation-error", failure);
       getElement("confirm").toggleAttribute("disabled", false);
+    } else {
+      dialog.close();
     }
   };
   dialog.showModal();
+}
+
+/** @param {unknown} error */
+function describeFailure(error) {
+  if (error instanceof ApiError && error.code === "reverting") {
+    return error.message;
+  }
+  const outcome =
+    error instanceof ApiError && error.refused
+      ? "This attempt was refused"
+      : "Outcome unknown; confirming again is safe";
+  return `${outcome}: ${describeError(error)}`;
 }

@@ -2,6 +2,23 @@
 
 const TOKEN_KEY = "koru.token";
 const TIMEOUT_MILLIS = 10_000;
+/** A request also goes to the next controller after this time without an answer. */
+const FAILOVER_DELAY_MILLIS = 1000;
+
+const RETRYABLE_CODES = ["not_leader", "no_majority", "unavailable", "outcome_unknown"];
+
+/** The controllers, the last one that answered first. */
+let origins = [location.origin];
+
+/** @param {string[]} controllerOrigins */
+export function addOrigins(controllerOrigins) {
+  origins = [
+    ...new Set([
+      ...origins.filter((origin) => controllerOrigins.includes(origin) || origin === location.origin),
+      ...controllerOrigins,
+    ]),
+  ];
+}
 
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
@@ -16,13 +33,78 @@ export function clearToken() {
   sessionStorage.removeItem(TOKEN_KEY);
 }
 
+/** @typedef {{body: object, idempotencyKey: string}} Mutation */
+
 /**
- * Resolves to the parsed response. A rejected token is forgotten.
- * @param {string} path relative to /v1/
- * @param {{body: object, idempotencyKey: string}} [mutation]
+ * Like {@link callApi}, but rejects if `signal` has aborted meanwhile, so that a closed view renders nothing.
+ * @param {string} path
+ * @param {AbortSignal} signal
+ * @param {Record<string, string | number | null | undefined>} [parameters] empty values are omitted
  */
-export async function callApi(path, mutation) {
-  const response = await fetch(`v1/${path}`, {
+export async function fetchForView(path, signal, parameters = {}) {
+  const query = new URLSearchParams(
+    Object.entries(parameters).flatMap(([name, value]) => (value ? [[name, String(value)]] : [])),
+  );
+  const result = await callApi(query.size > 0 ? `${path}?${query}` : path);
+  signal.throwIfAborted();
+  return result;
+}
+
+/**
+ * Races the controllers with staggered starts, and resolves to the first response. It rejects with a refusal only if
+ * no attempt can have had an effect.
+ * @param {string} path relative to /v1/
+ * @param {Mutation} [mutation]
+ * @returns {Promise<any>}
+ */
+export function callApi(path, mutation) {
+  const candidates = [...origins];
+  /** @type {ApiError[]} */
+  const failures = [];
+  let runningCount = 0;
+  let timer = 0;
+  return new Promise((resolve, reject) => {
+    const startAttempt = async () => {
+      clearTimeout(timer);
+      const origin = candidates.shift();
+      if (origin === undefined) {
+        if (runningCount === 0) {
+          reject((mutation && failures.find((failure) => !failure.refused)) ?? failures.at(-1));
+        }
+        return;
+      }
+      timer = setTimeout(startAttempt, FAILOVER_DELAY_MILLIS);
+      runningCount++;
+      try {
+        resolve(await sendRequest(origin, path, mutation));
+        candidates.length = 0;
+        origins = [...new Set([origin, ...origins])];
+      } catch (error) {
+        const failure =
+          error instanceof ApiError ? error : new ApiError("unavailable", `${origin} did not answer`, false);
+        failures.push(failure);
+        if (!RETRYABLE_CODES.includes(failure.code)) {
+          candidates.length = 0;
+          if (!mutation || !failure.refused) {
+            reject(failure);
+          }
+        }
+        runningCount--;
+        startAttempt();
+      }
+    };
+    startAttempt();
+  });
+}
+
+/**
+ * A rejected token is forgotten.
+ * @param {string} origin
+ * @param {string} path
+ * @param {Mutation} [mutation]
+ */
+async function sendRequest(origin, path, mutation) {
+  const response = await fetch(`${origin}/v1/${path}`, {
     method: mutation ? "POST" : "GET",
     headers: {
       Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
@@ -38,11 +120,21 @@ export async function callApi(path, mutation) {
   if (result.error === "unauthenticated") {
     clearToken();
   }
-  throw result.refused ? new RefusedError(result.message) : new Error(result.message);
+  throw new ApiError(result.error, result.message, result.refused);
 }
 
-/** A request that is known to have had no effect. */
-export class RefusedError extends Error {}
+export class ApiError extends Error {
+  /**
+   * @param {string} code
+   * @param {string} message
+   * @param {boolean} refused whether the request is known to have had no effect
+   */
+  constructor(code, message, refused) {
+    super(message);
+    this.code = code;
+    this.refused = refused;
+  }
+}
 
 /** @param {unknown} error */
 export function describeError(error) {

@@ -1,9 +1,30 @@
 /** @import {ClusterStatus} from "api-types" */
+import { addOrigins, fetchForView } from "./api.js";
 import { createElement, createTable, setContent } from "./dom.js";
 import { formatAge, formatCount } from "./format.js";
 
+import { startPolling } from "./poller.js";
+
+/** @param {AbortSignal} signal */
+export function pollCluster(signal) {
+  const refresh = async () => {
+    /** @type {ClusterStatus} */
+    const cluster = await fetchForView("cluster", signal);
+    addOrigins(
+      cluster.nodes
+        .filter(({ node }) => node.roles?.includes("controller"))
+        .map(
+          ({ node: { host, base_port } }) =>
+            new URL(`https://${host.includes(":") ? `[${host}]` : host}:${base_port}`).origin,
+        ),
+    );
+    renderCluster(cluster);
+  };
+  startPolling("cluster", refresh, signal);
+}
+
 /** @param {ClusterStatus} cluster */
-export function renderCluster(cluster) {
+function renderCluster(cluster) {
   setContent(
     "cluster-summary",
     cluster.majority_available ? `Leader ${cluster.leader}, epoch ${cluster.stamp.epoch}` : "No majority",

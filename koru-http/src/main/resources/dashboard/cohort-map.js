@@ -1,14 +1,16 @@
-/** @import {Cohort, Decision} from "api-types" */
-import { createElement, getElement, getInput, setContent } from "./dom.js";
-import { formatCount } from "./format.js";
+/** @import {Cohort, Decision, ModelInfo} from "api-types" */
+import { createElement, createTable, getElement, getInput, setContent } from "./dom.js";
+import { formatCohort, formatCount, formatModel } from "./format.js";
 import { computeLayout } from "./map-layout.js";
+import { createLink } from "./routes.js";
+
+const MAX_TABLE_ROW_COUNT = 1000;
 
 const STATE_COLORS = {
   canary: "--active",
-  control: "--control",
   promoted: "--good",
   "rolled back": "--bad",
-  "not involved": "--line",
+  "without the model": "--control",
 };
 
 /** @typedef {keyof typeof STATE_COLORS} CohortState */
@@ -17,6 +19,8 @@ const STATE_COLORS = {
 const STATES_BY_DECISION = {
   start: "canary",
   advance: "canary",
+  draw: "canary",
+  exclude: "without the model",
   promote: "promoted",
   rollback: "rolled back",
   cohort_rollback: "rolled back",
@@ -36,10 +40,17 @@ export class CohortMap {
   #decisions = [];
   /** @type {Map<number, CohortState>} */
   #states = new Map();
+  /** @type {ModelInfo[]} */
+  #models = [];
+  /** @type {number | undefined} */
+  #detailCohortId;
 
   constructor() {
     this.#filter.oninput = () => this.#drawMap();
-    this.#canvas.onmousemove = (event) => this.#showDetail(this.#findCohort(event));
+    this.#canvas.onmousemove = (event) => {
+      this.#detailCohortId = this.#findCohort(event)?.id ?? this.#detailCohortId;
+      this.#renderDetail();
+    };
     this.#canvas.onclick = (event) => {
       const site = this.#findCohort(event)?.site ?? "";
       this.#filter.value = site === this.#filter.value ? "" : site;
@@ -52,8 +63,12 @@ export class CohortMap {
     }).observe(this.#canvas);
   }
 
-  /** @param {Cohort[]} cohorts */
-  setCohorts(cohorts) {
+  /**
+   * @param {Cohort[]} cohorts
+   * @param {ModelInfo[]} models
+   */
+  setCohorts(cohorts, models) {
+    this.#models = models;
     this.#cohorts = cohorts;
     this.setDecisions(this.#decisions);
   }
@@ -61,7 +76,7 @@ export class CohortMap {
   /** @param {Decision[]} decisions of one rollout, in log order */
   setDecisions(decisions) {
     this.#decisions = decisions;
-    this.#states = computeStates(this.#cohorts, decisions);
+    this.#states = computeStates(decisions);
     this.#drawMap();
   }
 
@@ -85,6 +100,28 @@ export class CohortMap {
       return createElement("span", "", swatch, `${formatCount(stateCells.length)} ${state}`);
     });
     setContent("map-legend", ...legend);
+    this.#renderDetail();
+    this.#renderTable();
+  }
+
+  /** Lists the filtered cohorts, which the canvas shows only to someone with a pointer. */
+  #renderTable() {
+    const cohorts = this.#filter.value.trim() === "" ? [] : this.#layout.cells.map((cell) => cell.cohort);
+    const rows = cohorts
+      .slice(0, MAX_TABLE_ROW_COUNT)
+      .map((cohort) => [
+        createLink(formatCohort(cohort), "fleet", cohort.site, cohort.id),
+        formatCount(cohort.robot_count),
+        this.#getState(cohort),
+        formatModel(this.#models, cohort.desired_model),
+      ]);
+    setContent(
+      "map-table",
+      rows.length > 0 ? createTable(["Cohort", "Robots", "In this rollout", "Assigned model now"], rows) : "",
+      cohorts.length > rows.length
+        ? `Narrow the filter to see the other ${formatCount(cohorts.length - rows.length)}.`
+        : "",
+    );
   }
 
   /** Selects the site or the state that the filter names exactly, or else the cohorts whose names contain it. */
@@ -102,7 +139,7 @@ export class CohortMap {
 
   /** @param {Cohort} cohort */
   #getState(cohort) {
-    return this.#states.get(cohort.id) ?? "not involved";
+    return this.#states.get(cohort.id) ?? "without the model";
   }
 
   /** @param {MouseEvent} event */
@@ -112,39 +149,25 @@ export class CohortMap {
       ?.cohort;
   }
 
-  /** @param {Cohort | undefined} cohort */
-  #showDetail(cohort) {
-    if (cohort) {
-      setContent(
-        "map-detail",
-        `Cohort ${cohort.id}: ${formatCohort(cohort)}; robots: ${cohort.robot_count}; ${this.#getState(cohort)}`,
-      );
-    }
+  #renderDetail() {
+    const cohort = this.#layout.cells.find((cell) => cell.cohort.id === this.#detailCohortId)?.cohort;
+    setContent(
+      "map-detail",
+      cohort
+        ? `${formatCohort(cohort)}: ${cohort.robot_count} robots, ${this.#getState(cohort)}; assigned ${formatModel(this.#models, cohort.desired_model)}`
+        : "Each block is a site. Select one, or type a filter, to list its cohorts.",
+    );
   }
 }
 
-/** @param {Cohort} cohort */
-function formatCohort(cohort) {
-  return `${cohort.site} / ${cohort.hardware_revision} / ${cohort.task}`;
-}
-
-/**
- * @param {Cohort[]} cohorts
- * @param {Decision[]} decisions
- */
-function computeStates(cohorts, decisions) {
+/** @param {Decision[]} decisions */
+function computeStates(decisions) {
   /** @type {Map<number, CohortState>} */
   const states = new Map();
   for (const decision of decisions) {
     const state = STATES_BY_DECISION[decision.kind];
     if (state) {
       decision.cohort_ids.forEach((id) => states.set(id, state));
-    }
-  }
-  const canarySites = new Set(cohorts.filter((cohort) => states.has(cohort.id)).map((cohort) => cohort.site_id));
-  for (const cohort of cohorts) {
-    if (canarySites.has(cohort.site_id) && !states.has(cohort.id) && cohort.rollout === null) {
-      states.set(cohort.id, "control");
     }
   }
   return states;

@@ -79,3 +79,20 @@ export function createMeter(colorClass, fraction) {
     `${Math.floor(100 * Math.min(1, fraction))}%`,
   );
 }
+
+/**
+ * Creates an entry of a `.figures` list.
+ * @param {string} label
+ * @param {string} value
+ */
+export function createFigure(label, value, className = "") {
+  return createElement("div", "", createElement("dt", "muted", label), createElement("dd", className, value));
+}
+
+/**
+ * Shows one of the `main` elements, or none.
+ * @param {string | null} id
+ */
+export function showPage(id) {
+  document.querySelectorAll("main").forEach((page) => (page.hidden = page.id !== id));
+}

@@ -1,6 +1,6 @@
 /** @import {Evidence, Explanation} from "api-types" */
-import { createElement, createMeter, createSegment, createTable, setContent } from "./dom.js";
-import { formatConstant, formatCount, formatSeconds } from "./format.js";
+import { createElement, createMeter, createSegment, createTable, getElement, setContent } from "./dom.js";
+import { formatConstant, formatCount, formatRatio, formatSeconds, formatTime } from "./format.js";
 
 /** The interval plot has a logarithmic axis from the inverse of this rate ratio to this rate ratio. */
 const MAX_PLOTTED_RATIO = 20;
@@ -8,27 +8,51 @@ const MAX_ROW_COUNT = 100;
 /** A test with at least this share of the rollback threshold is listed before the fleet-wide tests. */
 const NOTABLE_EVIDENCE = 0.01;
 
-/** @param {Explanation} explanation */
-export function renderExplanation(explanation) {
+/** @param {Evidence} test */
+export function getTestKey(test) {
+  return JSON.stringify([test.metric, test.scope, test.scope_name]);
+}
+
+/**
+ * Returns the tests with an alarm or a probe first, and then the others by their evidence of harm.
+ * @param {Explanation} explanation
+ */
+export function rankTests(explanation) {
+  const tests = [...explanation.probes.map((probe) => probe.evidence), ...explanation.evidence];
+  const { alarming = [], other = [] } = Object.groupBy(tests, (test) =>
+    test.rule || test.rollback_evidence >= 1 ? "alarming" : "other",
+  );
+  return [
+    ...alarming,
+    ...other.toSorted((first, second) => computePriority(second) - computePriority(first)).slice(0, MAX_ROW_COUNT),
+  ];
+}
+
+/**
+ * @param {Explanation} explanation
+ * @param {(key: string) => void} onSelect receives the {@link getTestKey} of a row that the user selects
+ */
+export function renderExplanation(explanation, onSelect) {
+  getElement("evidence").onclick = ({ target }) => {
+    if (target instanceof HTMLButtonElement) {
+      onSelect(target.value);
+    }
+  };
   setContent(
     "reasons",
     ...explanation.reasons.map((reason) =>
       createElement("li", explanation.verdict === "roll_back" ? "bad" : "muted", reason),
     ),
+    ...explanation.probes.map((probe) =>
+      createElement(
+        "li",
+        "warning",
+        `A probe of ${formatConstant(probe.evidence.metric)} began on ${formatTime(probe.started_at)}: ${probe.old_model_cohort_count} of its ${probe.cohort_count} cohorts run the old model now.`,
+      ),
+    ),
   );
-  const rows = explanation.evidence
-    .toSorted((first, second) => computePriority(second) - computePriority(first))
-    .slice(0, MAX_ROW_COUNT)
-    .map(createCells);
-  const headers = [
-    "Metric",
-    "Scope",
-    "Canary events",
-    "Control events",
-    "Rate ratio and always-valid interval",
-    "Evidence to roll back",
-    "Evidence to advance",
-  ];
+  const rows = rankTests(explanation).map(createCells);
+  const headers = ["Metric", "Scope", "Canaries", "Controls", "Ratio and 99% interval", "To roll back", "To advance"];
   setContent("evidence", rows.length > 0 ? createTable(headers, rows) : "The gate has no evidence for this rollout.");
 }
 
@@ -39,11 +63,13 @@ function computePriority(test) {
 
 /** @param {Evidence} test */
 function createCells(test) {
+  const button = createElement("button", test.rule ? "link bad" : "link", formatConstant(test.metric));
+  button.setAttribute("value", getTestKey(test));
   return [
-    formatConstant(test.metric),
+    button,
     test.scope_name || test.scope,
-    `${formatCount(test.canary_event_count)} in ${formatSeconds(test.canary_exposure_seconds)}`,
-    `${formatCount(test.control_event_count)} in ${formatSeconds(test.control_exposure_seconds)}`,
+    `${test.canary_value?.toPrecision(3) ?? formatCount(test.canary_event_count)} in ${formatSeconds(test.canary_exposure_seconds)}`,
+    `${test.control_value?.toPrecision(3) ?? formatCount(test.control_event_count)} in ${formatSeconds(test.control_exposure_seconds)}`,
     createIntervalPlot(test),
     createMeter("bad", test.rollback_evidence),
     test.advance_evidence === null ? "" : createMeter("good", test.advance_evidence),
@@ -51,7 +77,7 @@ function createCells(test) {
 }
 
 /** @param {Evidence} test */
-function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_upper, control_event_count }) {
+function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_upper }) {
   const lower = rate_ratio_lower ?? 0;
   const upper = rate_ratio_upper ?? Infinity;
   if (lower === 0 && upper === Infinity) {
@@ -66,9 +92,9 @@ function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_up
     createSegment("marker muted", 0.5, 0.5),
   );
   const interval = `(${lower.toFixed(2)} to ${rate_ratio_upper?.toFixed(2) ?? "∞"})`;
-  if (ratio === null || control_event_count === 0) {
+  if (ratio === null) {
     return createElement("span", "", track, interval);
   }
   track.append(createSegment("marker", computePosition(ratio) - 0.015, computePosition(ratio) + 0.015));
-  return createElement("span", "", track, `×${ratio.toFixed(2)} ${interval}`);
+  return createElement("span", "", track, `${formatRatio(ratio)} ${interval}`);
 }

@@ -28,7 +28,26 @@ export function formatTime(time) {
   return new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long", hourCycle: "h23" });
 }
 
-/** @param {string} digest */
-export function formatDigest(digest) {
-  return digest.slice(0, 12);
+/** @param {string | number} time */
+export function formatTimeOfDay(time) {
+  return new Date(time).toLocaleTimeString(undefined, { hourCycle: "h23" });
+}
+
+/** @param {number} ratio */
+export function formatRatio(ratio) {
+  return `×${ratio.toFixed(ratio < 10 ? 2 : 0)}`;
+}
+
+/**
+ * Returns the name of a model, or the start of its digest if it is not registered.
+ * @param {{name: string, digest: string}[]} models
+ * @param {string | null} digest or a prefix of one
+ */
+export function formatModel(models, digest) {
+  return digest ? (models.find((model) => model.digest.startsWith(digest))?.name ?? digest.slice(0, 12)) : "none";
+}
+
+/** @param {{site: string, hardware_revision: string | null, task: string | null}} cohort */
+export function formatCohort(cohort) {
+  return `${cohort.site} / ${cohort.hardware_revision} / ${cohort.task}`;
 }

@@ -2,13 +2,15 @@ import { describeError, hasToken } from "./api.js";
 import { getElement, setContent } from "./dom.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
+/** A panel whose refresh takes longer is marked as out of date. */
+const OVERDUE_MILLIS = 1500;
 
 /** @type {Map<string, string>} */
 const failures = new Map();
 
 /**
  * Calls `refresh` once a second while signed in, until `signal` aborts. Each panel has its own loop, so a slow one
- * delays no other. While a call fails, the banner says that the panel is out of date.
+ * delays no other. While a call fails or is overdue, the banner says that the panel is out of date.
  * @param {string} subject
  * @param {() => Promise<void>} refresh
  * @param {AbortSignal} signal
@@ -16,7 +18,12 @@ const failures = new Map();
 export async function startPolling(subject, refresh, signal) {
   signal.addEventListener("abort", () => setFailure(subject, null));
   while (!signal.aborted && hasToken()) {
+    const timer = setTimeout(
+      () => signal.aborted || setFailure(subject, "no controller has answered yet"),
+      OVERDUE_MILLIS,
+    );
     const failure = await refresh().then(() => null, describeError);
+    clearTimeout(timer);
     if (signal.aborted) {
       return;
     }
@@ -24,6 +31,26 @@ export async function startPolling(subject, refresh, signal) {
     renderSession();
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
   }
+}
+
+/**
+ * Like {@link startPolling}, for data that is expensive to fetch: it refreshes only when the version has changed.
+ * @param {string} subject
+ * @param {() => string} getVersion
+ * @param {() => Promise<void>} refresh
+ * @param {AbortSignal} signal
+ */
+export function pollOnChange(subject, getVersion, refresh, signal) {
+  /** @type {string | undefined} */
+  let renderedVersion;
+  const refreshIfChanged = async () => {
+    const version = getVersion();
+    if (version !== renderedVersion) {
+      await refresh();
+      renderedVersion = version;
+    }
+  };
+  return startPolling(subject, refreshIfChanged, signal);
 }
 
 /** Shows either the sign-in form or the application. */
@@ -50,4 +77,6 @@ function setFailure(subject, message) {
     hasToken() ? `Out of date: ${[...failures.keys()].join(", ")} (${causes})` : `Not signed in: ${causes}`,
   );
   getElement("error-banner").hidden = failures.size === 0;
+  document.body.classList.toggle("stale-status", failures.has("rollouts"));
+  document.body.classList.toggle("stale-cluster", failures.has("cluster"));
 }

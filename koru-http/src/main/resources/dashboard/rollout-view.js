@@ -1,13 +1,15 @@
-/** @import {Decision, RolloutProgress, RolloutStatus} from "api-types" */
-import { createElement, createMeter, createTable, setContent } from "./dom.js";
-import { formatAge, formatConstant, formatCount, formatDigest, formatTime } from "./format.js";
+/** @import {Decision, RolloutStatus} from "api-types" */
+import { createElement, createFigure, setContent } from "./dom.js";
+import { formatAge, formatConstant, formatCount, formatTime } from "./format.js";
+import { createLink } from "./routes.js";
 
 /** The gate does not advance on older data. */
 const STALE_DATA_MILLIS = 5000;
-const MAX_ROBOT_ROW_COUNT = 100;
+const MAX_NAMED_COHORT_COUNT = 3;
 
 /** @type {Record<RolloutStatus["state"] | Decision["kind"], string>} */
-const COLOR_CLASSES = {
+export const COLOR_CLASSES = {
+  cancelled: "muted",
   running: "active",
   paused: "warning",
   promoted: "good",
@@ -23,6 +25,16 @@ const COLOR_CLASSES = {
   suspend: "bad",
   recall: "bad",
   notice: "warning",
+  draw: "active",
+  swap_start: "active",
+  probe_start: "warning",
+  probe_clear: "good",
+  probe_undecided: "warning",
+  page: "bad",
+  alarm: "bad",
+  watch_end: "muted",
+  exclude: "muted",
+  acknowledge: "muted",
 };
 
 /** @param {keyof typeof COLOR_CLASSES} constant */
@@ -36,8 +48,8 @@ function createBadge(constant) {
  */
 export function renderRolloutList(rollouts, selected) {
   const links = rollouts.toReversed().map((rollout) => {
-    const link = createElement("a", "", rollout.name, createBadge(rollout.state));
-    link.setAttribute("href", `#${rollout.name}`);
+    const link = createLink(rollout.name, "rollout", rollout.name);
+    link.append(createBadge(rollout.state));
     link.setAttribute("aria-current", String(rollout === selected));
     return link;
   });
@@ -49,6 +61,7 @@ export function renderStatus(rollout) {
   const warnings = [
     rollout.shadow && "shadow mode: no automatic rollback",
     rollout.awaiting_approval && "awaiting approval",
+    rollout.awaiting_acknowledgement && "awaiting acknowledgement",
     rollout.overdue && "overdue",
   ];
   setContent(
@@ -63,7 +76,8 @@ export function renderStatus(rollout) {
     createElement(
       "span",
       "muted",
-      `Model ${rollout.model_name} (${formatDigest(rollout.model_digest)}), started ${formatTime(rollout.started_at)}`,
+      `Model ${rollout.model_name}, started ${formatTime(rollout.started_at)}` +
+        (rollout.watched_until ? `, watched until ${formatTime(rollout.watched_until)}` : ""),
     ),
   );
   renderStages(rollout);
@@ -71,13 +85,12 @@ export function renderStatus(rollout) {
     createFigure(
       "Cohorts assigned the model",
       `${formatCount(rollout.canary_cohort_count)} of ${formatCount(rollout.target_cohort_count)}`,
-      false,
     ),
-    createFigure("Robots assigned the model", formatCount(rollout.canary_robot_count), false),
+    createFigure("Robots assigned the model", formatCount(rollout.canary_robot_count)),
     createFigure(
       "Cohorts rolled back",
       formatCount(rollout.rolled_back_cohort_count),
-      rollout.rolled_back_cohort_count > 0,
+      rollout.rolled_back_cohort_count > 0 ? "bad" : "",
     ),
   ];
   if (rollout.state === "running" || rollout.state === "paused") {
@@ -85,7 +98,7 @@ export function renderStatus(rollout) {
       createFigure(
         "Data age",
         formatAge(rollout.data_age_millis),
-        (rollout.data_age_millis ?? Infinity) > STALE_DATA_MILLIS,
+        (rollout.data_age_millis ?? Infinity) > STALE_DATA_MILLIS ? "data-age bad" : "data-age",
       ),
     );
   }
@@ -108,24 +121,17 @@ function renderStages(rollout) {
   setContent("stages", ...items);
 }
 
-/**
- * @param {string} label
- * @param {string} value
- * @param {boolean} isAlarming
- */
-function createFigure(label, value, isAlarming) {
-  return createElement(
-    "div",
-    "",
-    createElement("dt", "muted", label),
-    createElement("dd", isAlarming ? "bad" : "", value),
-  );
+/** @param {Decision} decision */
+function formatCohorts({ cohorts, cohort_ids }) {
+  const names = cohorts.slice(0, MAX_NAMED_COHORT_COUNT);
+  const unnamedCount = cohort_ids.length - names.length;
+  return names.join(", ") + (unnamedCount > 0 ? ` and ${formatCount(unnamedCount)} more cohorts` : "");
 }
 
 /** @param {Decision[]} decisions */
 export function renderTimeline(decisions) {
   const items = decisions.toReversed().map((decision) => {
-    const cohorts = decision.cohort_ids.length > 0 ? `, cohorts: ${formatCount(decision.cohort_ids.length)}` : "";
+    const cohorts = decision.cohort_ids.length > 0 ? `: ${formatCohorts(decision)}` : "";
     return createElement(
       "li",
       "",
@@ -135,57 +141,4 @@ export function renderTimeline(decisions) {
     );
   });
   setContent("timeline", ...items);
-}
-
-/**
- * @param {RolloutStatus} rollout
- * @param {RolloutProgress} progress
- */
-export function renderProgress(rollout, progress) {
-  /** @type {(label: string, colorClass: string, count: number, total: number) => HTMLElement[]} */
-  const createLine = (label, colorClass, count, total) =>
-    total > 0
-      ? [
-          createElement(
-            "div",
-            "",
-            createMeter(colorClass, count / total),
-            ` ${label}: ${formatCount(count)} of ${formatCount(total)} robots`,
-          ),
-        ]
-      : [];
-  const rolledBackCount = progress.robot_count - progress.desired_candidate_count;
-  const rows = progress.divergent_robots.slice(0, MAX_ROBOT_ROW_COUNT).map((robot) => {
-    const isUnreverted = robot.desired_model !== rollout.model_digest;
-    return [
-      createElement("span", isUnreverted ? "bad" : "", robot.robot_id),
-      robot.site,
-      formatConstant(robot.condition),
-      formatDigest(robot.desired_model),
-      formatDigest(robot.observed_model ?? "unknown"),
-      formatAge(robot.last_report_age_millis),
-    ];
-  });
-  setContent(
-    "progress",
-    ...createLine(
-      "running the model",
-      "active",
-      Math.min(progress.observed_candidate_count, progress.desired_candidate_count),
-      progress.desired_candidate_count,
-    ),
-    ...createLine("off the rolled-back model", "good", rolledBackCount - progress.unreverted_count, rolledBackCount),
-    createElement(
-      "p",
-      progress.unreverted_count > 0 ? "bad" : "muted",
-      (rolledBackCount > 0 ? `${formatCount(progress.unreverted_count)} have not confirmed the rollback, ` : "") +
-        `${formatCount(progress.unreachable_count)} unreachable`,
-    ),
-    ...(rows.length > 0
-      ? [createTable(["Robot", "Site", "Condition", "Desired", "Observed", "Report age"], rows)]
-      : []),
-    ...(progress.divergent_robots.length > rows.length
-      ? [createElement("p", "caption", `'koru rollout status ${rollout.name} --json' lists more robots.`)]
-      : []),
-  );
 }

@@ -74,7 +74,7 @@ final class ApiKeyManager extends X509ExtendedKeyManager {
         X509 names = new X509(COMPANY_ALIAS, company.getLeaf());
         List<SNIServerName> requested = session.getRequestedServerNames();
         return requested.isEmpty()
-                ? names.getHosts().stream().anyMatch(host -> host.matches("[0-9.]+|.*:.*"))
+                ? company.listHosts().stream().anyMatch(host -> host.matches("[0-9.]+|.*:.*"))
                 : requested.get(0) instanceof SNIHostName name && names.matches(name.getAsciiName());
     }
 

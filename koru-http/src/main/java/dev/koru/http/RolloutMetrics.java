@@ -1,6 +1,8 @@
 package dev.koru.http;
 
 import dev.koru.api.ControllerApi;
+import dev.koru.api.robot.RobotCounts;
+import dev.koru.api.robot.RobotCountsQuery;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutStatus;
 import io.micrometer.core.instrument.MultiGauge;
@@ -17,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Publishes the status and progress of each rollout as gauges, on the leader only. */
+/** Publishes the status and progress of each rollout, and the robots of each site, as gauges, on the leader only. */
 final class RolloutMetrics {
     private static final Logger LOGGER = LoggerFactory.getLogger(RolloutMetrics.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -38,7 +40,9 @@ final class RolloutMetrics {
     /** Returns all of the registry's metrics. A gauge that cannot be read now is omitted, never left at an old value. */
     synchronized String scrapeMetrics() {
         rows.values().forEach(List::clear);
+        CompletableFuture<List<RobotCounts>> sites = controller.robots().countRobots(new RobotCountsQuery(null));
         readValue(controller.rollouts().listRollouts()).ifPresent(this::addRollouts);
+        readValue(sites).ifPresent(counts -> counts.forEach(this::addSite));
         rows.forEach((name, values) -> gauges.computeIfAbsent(
                         name, key -> MultiGauge.builder(key).register(registry))
                 .register(values, true));
@@ -82,6 +86,13 @@ final class RolloutMetrics {
                 rollout.dataAgeMillis() == null ? Double.POSITIVE_INFINITY : rollout.dataAgeMillis() / 1000.0);
         addFlag("koru.rollout.overdue", tags, rollout.overdue());
         addFlag("koru.rollout.awaiting.approval", tags, rollout.awaitingApproval());
+    }
+
+    private void addSite(RobotCounts site) {
+        Tags tags = Tags.of("site", site.site());
+        addValue("koru.site.connected.robots", tags, site.connectedCount());
+        addValue("koru.site.offline.robots", tags, site.offlineCount());
+        addValue("koru.site.stuck.robots", tags, site.stuckCount());
     }
 
     private void addFlag(String name, Tags tags, boolean value) {

@@ -11,7 +11,9 @@ import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
@@ -41,9 +43,10 @@ public record ServerCertificate(PrivateKey privateKey, List<X509Certificate> cha
     }
 
     /** Returns the DNS names and IP addresses that the certificate covers. */
-    List<String> listHosts() {
+    public List<String> listHosts() {
         try {
-            return getLeaf().getSubjectAlternativeNames().stream()
+            return Stream.ofNullable(getLeaf().getSubjectAlternativeNames())
+                    .flatMap(Collection::stream)
                     .map(name -> name.get(1).toString())
                     .toList();
         } catch (CertificateException e) {

@@ -69,13 +69,17 @@ final class FailoverTransport {
         List<URI> candidates = Stream.concat(
                         servers.stream(), learned.stream().flatMap(endpoints -> endpoints.readEndpoints().stream()))
                 .toList();
-        while (true) {
+        for (int roundIndex = 0; ; roundIndex++) {
             Optional<AttemptRace.Winner<R>> winner = new AttemptRace<>(
                             candidates, preferredDestination, kind, createSender(request, readTimeout), failures)
                     .findWinner();
             preferredDestination = winner.map(AttemptRace.Winner::destination).orElse(null);
             if (winner.isPresent()) {
                 return winner.get().response();
+            }
+            if (kind.isSlow() && roundIndex == 0) {
+                // The first attempt of a slow request can outlast the whole retry timeout.
+                startNanos = System.nanoTime();
             }
             if (System.nanoTime() - startNanos >= retryTimeout.toNanos()) {
                 throw failures.summarizeFailures();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param stage the rollout's stage after the decision, counted from 1
  * @param modelDigest the rollout's candidate
  * @param cohortIds cohorts whose desired or known-good model the decision changed
+ * @param cohorts names of the first {@link #MAX_NAMED_COHORT_COUNT} of {@code cohortIds}
  */
 public record Decision(
         long sequence,
@@ -30,7 +31,10 @@ public record Decision(
         String modelDigest,
         List<Integer> cohortIds,
         String reason,
-        List<Evidence> evidence) {
+        List<Evidence> evidence,
+        String modelName,
+        List<String> cohorts) {
+    public static final int MAX_NAMED_COHORT_COUNT = 20;
     /** The actor of the gate's decisions. */
     public static final String GATE_ACTOR = "gate";
 }

@@ -1,6 +1,5 @@
 package dev.koru.cli.fleet;
 
-import dev.koru.api.PageQuery;
 import dev.koru.api.Validation;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.client.KoruClient;
@@ -8,7 +7,6 @@ import dev.koru.api.client.RequestBody;
 import dev.koru.api.csv.InventoryCsv;
 import dev.koru.api.endpoint.AccessEndpoints;
 import dev.koru.api.endpoint.FleetEndpoints;
-import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.endpoint.NoParameters;
 import dev.koru.api.endpoint.ReportEndpoints;
 import dev.koru.api.fleet.Cohort;
@@ -18,9 +16,9 @@ import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.Robot;
 import dev.koru.api.fleet.RobotQuery;
 import dev.koru.api.fleet.RobotRetirement;
-import dev.koru.api.model.ModelInfo;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.cli.common.PreviewOptions;
 import dev.koru.cli.common.ProgressBar;
@@ -31,9 +29,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -167,16 +163,15 @@ public final class FleetCommand {
     static final class ListCohorts extends ApiCommand {
         @Override
         protected void execute(KoruClient client) {
-            Map<String, String> modelNames = client.call(ModelEndpoints.LIST_MODELS, PageQuery.ALL).items().stream()
-                    .collect(Collectors.toMap(ModelInfo::digest, ModelInfo::name));
+            FleetNames names = new FleetNames(client);
             TextTable<Cohort> table = new TextTable<Cohort>()
                     .addColumn("ID", Cohort::id)
                     .addColumn("SITE", Cohort::site)
                     .addColumn("HARDWARE", Cohort::hardwareRevision)
                     .addColumn("TASK", Cohort::task)
                     .addColumn("ROBOTS", Cohort::robotCount)
-                    .addColumn("DESIRED", cohort -> modelNames.get(cohort.desiredModel()))
-                    .addColumn("KNOWN-GOOD", cohort -> modelNames.get(cohort.knownGoodModel()))
+                    .addColumn("DESIRED", cohort -> names.formatModel(cohort.desiredModel()))
+                    .addColumn("KNOWN-GOOD", cohort -> names.formatModel(cohort.knownGoodModel()))
                     .addColumn("ROLLOUT", Cohort::rollout)
                     .addColumn("LABELS", cohort -> String.join(" ", cohort.labels()));
             output.printResult(client.call(FleetEndpoints.LIST_COHORTS), table::formatItems);
@@ -189,9 +184,12 @@ public final class FleetCommand {
         @Nullable
         String site;
 
-        @Option(names = "--cohort", paramLabel = "ID", description = "Only this cohort.")
+        @Option(
+                names = "--cohort",
+                paramLabel = "COHORT",
+                description = "Only this cohort: SITE/HARDWARE/TASK or its id.")
         @Nullable
-        Integer cohortId;
+        String cohort;
 
         @Option(names = "--robot", paramLabel = "ROBOT", description = "Only this robot.")
         @Nullable
@@ -199,9 +197,11 @@ public final class FleetCommand {
 
         @Override
         protected void execute(KoruClient client) {
+            FleetNames names = new FleetNames(client);
+            Integer cohortId = cohort == null ? null : names.parseCohort(cohort);
             TextTable<Robot> table = new TextTable<Robot>()
                     .addColumn("ROBOT", Robot::robotId)
-                    .addColumn("COHORT", Robot::cohortId)
+                    .addColumn("COHORT", robot -> names.formatCohort(robot.cohortId()))
                     .addColumn("REVOKED", Robot::revoked);
             output.printResult(
                     client.call(FleetEndpoints.LIST_ROBOTS, new RobotQuery(site, cohortId, robotId)),

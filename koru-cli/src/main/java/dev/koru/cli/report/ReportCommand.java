@@ -9,6 +9,7 @@ import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.StoredReport;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import java.util.ArrayList;
@@ -96,11 +97,12 @@ public final class ReportCommand {
                     .flatMap(List::stream)
                     .limit(limit)
                     .toList();
+            FleetNames names = new FleetNames(client);
             TextTable<StoredReport> table = new TextTable<StoredReport>()
                     .addColumn("RECEIVED", StoredReport::receivedAt)
                     .addColumn("ROBOT", StoredReport::robotId)
                     .addColumn("SEQUENCE", StoredReport::sequence)
-                    .addColumn("MODEL", report -> TextFormats.formatDigest(report.modelId()))
+                    .addColumn("MODEL", report -> names.formatModel(report.modelId()))
                     .addColumn("WORKING", StoredReport::working)
                     .addColumn("LATE", StoredReport::late);
             output.printResult(new ItemList<>(reports), addEventColumns(table, StoredReport::events)::formatItems);

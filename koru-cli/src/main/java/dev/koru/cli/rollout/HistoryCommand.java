@@ -5,6 +5,7 @@ import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.TextTable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,16 +14,22 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "history", description = "List saved decisions. With --json, each has its cohorts and evidence.")
 final class HistoryCommand extends ApiCommand {
+    private static final int MAX_NAMED_COHORT_COUNT = 3;
+
     @Parameters(paramLabel = "ROLLOUT", arity = "0..1", description = "Name or id (default: all rollouts).")
     @Nullable
     String rollout;
 
-    @Option(names = "--cohort", paramLabel = "ID", description = "Only the decisions for this cohort.")
+    @Option(
+            names = "--cohort",
+            paramLabel = "COHORT",
+            description = "Only the decisions for this cohort: SITE/HARDWARE/TASK or its id.")
     @Nullable
-    Integer cohortId;
+    String cohort;
 
     @Override
     protected void execute(KoruClient client) {
+        Integer cohortId = cohort == null ? null : new FleetNames(client).parseCohort(cohort);
         TextTable<Decision> table = new TextTable<Decision>()
                 .addColumn("TIME", Decision::savedAt)
                 .addColumn("EPOCH", decision -> decision.stamp().epoch())
@@ -30,7 +37,11 @@ final class HistoryCommand extends ApiCommand {
                 .addColumn("ROLLOUT", Decision::rollout)
                 .addColumn("DECISION", Decision::kind)
                 .addColumn("STAGE", Decision::stage)
-                .addColumn("COHORTS", decision -> decision.cohortIds().size())
+                .addColumn(
+                        "COHORTS",
+                        decision -> decision.cohortIds().size() > MAX_NAMED_COHORT_COUNT
+                                ? decision.cohortIds().size()
+                                : decision.cohorts())
                 .addColumn("ACTOR", Decision::actor)
                 .addColumn("REASON", Decision::reason);
         output.printResult(

@@ -6,6 +6,7 @@ import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.RolloutPlan;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import java.io.IOException;
@@ -25,7 +26,9 @@ final class PlanCommand extends ApiCommand {
 
     @Override
     protected void execute(KoruClient client) throws IOException {
-        output.printResult(client.rollouts().planRollout(Yaml.read(file, RolloutSpec.class)), PlanCommand::formatPlan);
+        output.printResult(
+                client.rollouts().planRollout(Yaml.read(file, RolloutSpec.class)),
+                plan -> formatPlan(plan, new FleetNames(client)));
     }
 
     private static String formatDetections(RolloutPlan plan) {
@@ -68,7 +71,7 @@ final class PlanCommand extends ApiCommand {
         return (test.metric() + ", " + TextFormats.formatValue(test.scope()) + " " + test.scopeName()).strip();
     }
 
-    private static String formatPlan(RolloutPlan plan) {
+    private static String formatPlan(RolloutPlan plan, FleetNames names) {
         String stages = new TextTable<RolloutPlan.PlannedStage>()
                 .addColumn("STAGE", RolloutPlan.PlannedStage::stage)
                 .addColumn("COHORTS", RolloutPlan.PlannedStage::cohortCount)
@@ -80,7 +83,7 @@ final class PlanCommand extends ApiCommand {
                         stage -> TextFormats.formatNumber("x%.2f", stage.detectableRateRatio()))
                 .format(plan.stages());
         Double budget = plan.estimatedFalseRollbackRate();
-        return "Rollout " + plan.name() + ": model " + TextFormats.formatDigest(plan.modelDigest()) + " to "
+        return "Rollout " + plan.name() + ": model " + names.formatModel(plan.modelDigest()) + " to "
                 + plan.targetRobotCount() + " robots in " + plan.targetCohortCount() + " cohorts (seed " + plan.seed()
                 + ")\n\n"
                 + stages + formatDetections(plan) + formatLimits(plan) + "\nFalse rollback budget: "

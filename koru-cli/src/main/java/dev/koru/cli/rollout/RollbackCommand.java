@@ -5,6 +5,7 @@ import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.UnsavedRevert;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,14 +17,20 @@ import picocli.CommandLine.Option;
 
 @Command(name = "rollback", description = "Return a rollout, or some of its cohorts, to the known-good model.")
 final class RollbackCommand extends DecisionCommand {
-    @Option(names = "--cohort", paramLabel = "ID", split = ",", description = "Roll back only these cohorts.")
-    List<Integer> cohortIds = new ArrayList<>();
+    @Option(
+            names = "--cohort",
+            paramLabel = "COHORT",
+            split = ",",
+            description = "Roll back only these cohorts: SITE/HARDWARE/TASK or ids.")
+    List<String> cohorts = new ArrayList<>();
 
     @Mixin
     WaitOptions wait;
 
     @Override
     protected void execute(KoruClient client) throws InterruptedException {
+        List<Integer> cohortIds =
+                cohorts.stream().map(new FleetNames(client)::parseCohort).toList();
         Supplier<RolloutStatus> request =
                 () -> client.rollouts().rollBack(rollout, new RollbackRequest(cohortIds, reason.getText()));
         if (!wait.isEnabled()) {
@@ -47,7 +54,7 @@ final class RollbackCommand extends DecisionCommand {
 
     /** A rollback omits the cohorts that it would leave without a model. */
     private void checkCoverage(RolloutStatus status) {
-        if (cohortIds.isEmpty() && status.state() != RolloutState.ROLLED_BACK) {
+        if (cohorts.isEmpty() && status.state() != RolloutState.ROLLED_BACK) {
             output.printProgress(
                     "error: cohorts without a fallback keep model %1$s. Roll out another model, or stop them with: koru model recall %1$s --confirm"
                             .formatted(status.modelName()));

@@ -4,6 +4,7 @@ import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
+import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.TextFormats;
 import java.util.List;
@@ -39,7 +40,7 @@ final class RolloutText {
         return text + TextFormats.formatSection("The next advance waits for", truncateList(status.holdReasons()));
     }
 
-    static String formatReport(RolloutReport report) {
+    static String formatReport(RolloutReport report, FleetNames names) {
         StringBuilder text = new StringBuilder(formatStatus(report.status())).append('\n');
         RolloutProgress progress = report.progress();
         appendField(text, "Observed", formatObserved(progress));
@@ -47,7 +48,7 @@ final class RolloutText {
             text.append(TextFormats.formatSection(
                     "Robots that have not confirmed their desired model",
                     truncateList(progress.divergentRobots().stream()
-                            .map(RolloutText::formatRobot)
+                            .map(robot -> formatRobot(robot, names))
                             .toList())));
         }
         return text.toString();
@@ -123,13 +124,13 @@ final class RolloutText {
                         + progress.unreachableCount() + " unreachable";
     }
 
-    private static String formatRobot(RolloutProgress.DivergentRobot robot) {
+    private static String formatRobot(RolloutProgress.DivergentRobot robot, FleetNames names) {
         String observed = robot.observedModel() == null
                 ? "no report"
-                : "runs " + TextFormats.formatDigest(robot.observedModel()) + ", last report "
+                : "runs " + names.formatModel(robot.observedModel()) + ", last report "
                         + TextFormats.formatMillis(robot.lastReportAgeMillis()) + " ago";
         return robot.robotId() + " at " + robot.site() + " (" + robot.condition() + "): should run "
-                + TextFormats.formatDigest(robot.desiredModel()) + ", " + observed;
+                + names.formatModel(robot.desiredModel()) + ", " + observed;
     }
 
     private static String formatCount(int count, String description) {

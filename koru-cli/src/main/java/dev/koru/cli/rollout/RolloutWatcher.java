@@ -5,6 +5,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.cli.common.TextFormats;
 import java.time.Duration;
@@ -59,7 +60,7 @@ final class RolloutWatcher {
             fetched.ifPresent(current -> printIfChanged(RolloutText.formatProgressLine(current), output));
             report = fetched.orElse(report);
         }
-        output.printResult(report, RolloutText::formatReport);
+        output.printResult(report, result -> RolloutText.formatReport(result, new FleetNames(client)));
         if (!goal.isReached(report)) {
             printTimeout(output);
             return ExitCodes.WAIT_TIMEOUT;

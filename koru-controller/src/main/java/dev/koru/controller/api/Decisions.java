@@ -8,6 +8,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.Stamp;
 import java.time.Instant;
@@ -56,6 +57,11 @@ final class Decisions {
                 rollout.getModel().getDigest(),
                 decision.getCohortIdsList(),
                 decision.getReason(),
-                new EvidenceDescriber(state.getInventory().getTable()).describeDecision(decision));
+                new EvidenceDescriber(state.getInventory().getTable()).describeDecision(decision),
+                rollout.getModel().getName(),
+                decision.getCohortIdsList().stream()
+                        .limit(Decision.MAX_NAMED_COHORT_COUNT)
+                        .map(cohortId -> Cohorts.formatName(state.getInventory().getTable(), cohortId))
+                        .toList());
     }
 }

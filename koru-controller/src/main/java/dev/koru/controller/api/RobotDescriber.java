@@ -6,6 +6,7 @@ import dev.koru.api.robot.LiveState;
 import dev.koru.api.robot.WorstRobot;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.Enrollments;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.RobotConditions;
 import dev.koru.protocol.wire.Assignments;
@@ -20,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class RobotDescriber {
     private static final String DUPLICATE_CAUSE = "several agents report under this robot id";
 
+    private final ControllerState state;
     private final FleetTable table;
     private final Assignments assignments;
     private final ModelNames models;
 
     RobotDescriber(ControllerState state) {
+        this.state = state;
         table = state.getInventory().getTable();
         assignments = DesiredStates.buildAssignments(state);
         models = new ModelNames(state);
@@ -46,7 +49,7 @@ final class RobotDescriber {
                         .map(digest -> models.getName(ModelDigests.toModelId(digest)))
                         .orElse(null),
                 robot.hasStatus() ? Json.formatEnum(status.getCondition()).replace("condition_", "") : null,
-                robot.getDuplicated() ? DUPLICATE_CAUSE : toNullIfEmpty(status.getCause()),
+                findCause(robot),
                 robot.hasLastSeenAgeMillis() ? robot.getLastSeenAgeMillis() : null,
                 toNullIfEmpty(status.getAgentVersion()),
                 expirySeconds > 0 && expirySeconds < Instant.MAX.getEpochSecond()
@@ -63,6 +66,15 @@ final class RobotDescriber {
                 cohort.getTask(),
                 metric,
                 robot.getEventCount());
+    }
+
+    private @Nullable String findCause(RobotStatusPage.Robot robot) {
+        if (!robot.hasStatus() && !Enrollments.isEnrolled(state, robot.getRobotId())) {
+            return "not yet enrolled";
+        }
+        return robot.getDuplicated()
+                ? DUPLICATE_CAUSE
+                : toNullIfEmpty(robot.getStatus().getCause());
     }
 
     /** The partition may have applied an import that is newer than the state. */

@@ -9,6 +9,7 @@ import dev.koru.api.json.Json;
 import dev.koru.api.json.RequiredFields;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class SchemaRegistry {
 
     private final Map<String, ObjectNode> recordSchemas = new TreeMap<>();
 
+    private final Map<String, JavaType> typesByName = new HashMap<>();
     private final Set<Class<?>> requestRecords = new HashSet<>();
 
     /** Fields with defaults are optional in records that {@code requestTypes} contain. Responses have every field. */
@@ -83,6 +85,10 @@ final class SchemaRegistry {
         String name = type.hasRawClass(ItemList.class)
                 ? type.containedType(0).getRawClass().getSimpleName() + "List"
                 : type.getRawClass().getSimpleName();
+        if (!typesByName.computeIfAbsent(name, key -> type).equals(type)) {
+            // Another record has the same simple name.
+            name = type.getRawClass().getCanonicalName().replace("dev.koru.api.", "");
+        }
         ObjectNode schema = Json.MAPPER.createObjectNode().put("type", "object");
         if (recordSchemas.putIfAbsent(name, schema) != null) {
             return name;

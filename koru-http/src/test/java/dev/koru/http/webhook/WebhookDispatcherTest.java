@@ -199,6 +199,8 @@ class WebhookDispatcherTest {
                 "a".repeat(64),
                 List.of(4),
                 "passed",
-                List.of());
+                List.of(),
+                "v2",
+                List.of("bonn/rev-a/pick"));
     }
 }

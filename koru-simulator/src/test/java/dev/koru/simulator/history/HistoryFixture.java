@@ -62,6 +62,8 @@ public final class HistoryFixture {
                 hex.toHexDigits(CANDIDATE).repeat(4),
                 List.of(cohortId),
                 "",
+                List.of(),
+                "candidate",
                 List.of()));
         readLog(timeMillis);
     }

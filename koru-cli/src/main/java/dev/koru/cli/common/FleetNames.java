@@ -1,0 +1,66 @@
+package dev.koru.cli.common;
+
+import dev.koru.api.PageQuery;
+import dev.koru.api.Validation;
+import dev.koru.api.client.KoruClient;
+import dev.koru.api.endpoint.ModelEndpoints;
+import dev.koru.api.fleet.Cohort;
+import dev.koru.api.model.ModelInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Translates between ids and names. It fetches each list from the cluster when it is first needed. */
+public final class FleetNames {
+    private final KoruClient client;
+    private @Nullable List<ModelInfo> models;
+    private @Nullable Map<Integer, String> cohortNames;
+
+    public FleetNames(KoruClient client) {
+        this.client = client;
+    }
+
+    /** Returns the name of the model with this digest or digest prefix, or the short digest if it is not registered. */
+    public String formatModel(@Nullable String digest) {
+        if (models == null) {
+            models = client.call(ModelEndpoints.LIST_MODELS, PageQuery.ALL).items();
+        }
+        return models.stream()
+                .filter(model ->
+                        digest != null && !digest.isEmpty() && model.digest().startsWith(digest))
+                .map(ModelInfo::name)
+                .findFirst()
+                .orElseGet(() -> TextFormats.formatDigest(digest));
+    }
+
+    public String formatCohort(int cohortId) {
+        return getCohortNames().getOrDefault(cohortId, Integer.toString(cohortId));
+    }
+
+    /** Returns the id of {@code SITE/HARDWARE/TASK}. An id needs no request, so it works without a majority. */
+    public int parseCohort(String nameOrId) {
+        if (nameOrId.matches("-?\\d{1,9}")) {
+            return Integer.parseInt(nameOrId);
+        }
+        List<Integer> ids = getCohortNames().entrySet().stream()
+                .filter(entry -> entry.getValue().equals(nameOrId))
+                .map(Map.Entry::getKey)
+                .toList();
+        Validation.require(
+                ids.size() == 1,
+                ids.size() + " cohorts are named " + Validation.quote(nameOrId)
+                        + "; 'koru fleet cohorts' lists their ids");
+        return ids.get(0);
+    }
+
+    private Map<Integer, String> getCohortNames() {
+        if (cohortNames == null) {
+            cohortNames = client.fleet().listCohorts().stream()
+                    .collect(Collectors.toMap(
+                            Cohort::id,
+                            cohort -> String.join("/", cohort.site(), cohort.hardwareRevision(), cohort.task())));
+        }
+        return cohortNames;
+    }
+}

@@ -1,0 +1,115 @@
+/** @import {Decision, Evidence} from "api-types" */
+import { formatConstant, formatTime, formatTimeOfDay } from "./format.js";
+import { COLOR_CLASSES } from "./rollout-view.js";
+
+const HEIGHT = 190;
+const [LEFT, TOP, BOTTOM] = [44, 34, HEIGHT - 20];
+const LABEL_WIDTH = 100;
+
+/** @typedef {{time: number, label: string, className: string}} Marker */
+
+/**
+ * Plots the canaries and the controls of a test against their baselines, and marks the onset and the decisions.
+ * @param {Evidence} test with at least one point in its series
+ * @param {Decision[]} decisions
+ * @param {number} width in pixels
+ */
+export function createChart(test, decisions, width) {
+  const { series } = test;
+  const start = Date.parse(series[0].start_at);
+  // The margin shows a decision that directly follows the last interval.
+  const end = start + 1.05 * Math.max(1000, Date.parse(series[series.length - 1].end_at) - start);
+  const maxRatio = Math.ceil(
+    Math.max(2, ...series.flatMap((point) => [point.canary_ratio ?? 0, point.control_ratio ?? 0])),
+  );
+  /** @param {number} time */
+  const toX = (time) => LEFT + ((width - LEFT - 1) * (time - start)) / (end - start);
+  /** @param {number} ratio */
+  const toY = (ratio) => BOTTOM - ((BOTTOM - TOP) * ratio) / maxRatio;
+  /** @type {(field: "canary_ratio" | "control_ratio", className: string) => SVGElement} */
+  const createLine = (field, className) => {
+    const steps = series.map((point, index) => {
+      const ratio = point[field];
+      const command = (series[index - 1]?.[field] ?? null) === null ? "M" : "L";
+      return ratio === null
+        ? ""
+        : `${command}${toX(Date.parse(point.start_at))},${toY(ratio)}H${toX(Date.parse(point.end_at))}`;
+    });
+    return createShape("path", { class: `series ${className}`, d: steps.join("") });
+  };
+  const markers = listMarkers(test, decisions).filter(({ time }) => time >= start && time <= end);
+  const formatAxisTime = end - start < 43_200_000 ? formatTimeOfDay : formatTime;
+  return createShape(
+    "svg",
+    { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": "Canary and control rates over time" },
+    ...[0, maxRatio / 2, maxRatio].flatMap((ratio) => [
+      createShape("path", { class: "grid", d: `M${LEFT},${toY(ratio)}H${width}` }),
+      createLabel(`×${ratio}`, LEFT - 6, toY(ratio) + 4, "end", "muted"),
+    ]),
+    createLabel(formatAxisTime(start), LEFT, HEIGHT - 4, "start", "muted"),
+    createLabel(formatAxisTime(end), width, HEIGHT - 4, "end", "muted"),
+    createLabel("━ canaries", width / 2 - 6, HEIGHT - 4, "end", "active"),
+    createLabel("━ controls", width / 2 + 6, HEIGHT - 4, "start", "muted"),
+    ...createMarkers(markers, toX),
+    createLine("control_ratio", "muted"),
+    createLine("canary_ratio", "active"),
+  );
+}
+
+/**
+ * @param {Evidence} test
+ * @param {Decision[]} decisions
+ * @returns {Marker[]} those whose labels matter most first
+ */
+function listMarkers(test, decisions) {
+  return [
+    ...(test.onset_at ? [{ time: Date.parse(test.onset_at), label: "onset", className: "warning" }] : []),
+    ...decisions
+      .toReversed()
+      .map(({ saved_at, kind }) => ({
+        time: Date.parse(saved_at),
+        label: formatConstant(kind),
+        className: COLOR_CLASSES[kind],
+      })),
+  ];
+}
+
+/**
+ * Labels take one of two rows, and are omitted where they would overlap in both.
+ * @param {Marker[]} markers
+ * @param {(time: number) => number} toX
+ */
+function createMarkers(markers, toX) {
+  /** @type {number[][]} */
+  const labelRows = [[], []];
+  return markers.flatMap(({ time, label, className }) => {
+    const x = toX(time);
+    const line = createShape(
+      "path",
+      { class: `event ${className}`, d: `M${x},${TOP - 4}V${BOTTOM}` },
+      createShape("title", {}, `${label}, ${formatTime(time)}`),
+    );
+    const rowIndex = labelRows.findIndex((row) => row.every((other) => Math.abs(other - x) > LABEL_WIDTH));
+    labelRows[rowIndex]?.push(x);
+    return rowIndex < 0
+      ? [line]
+      : [line, createLabel(label, x, TOP - 8 - 13 * rowIndex, x < LABEL_WIDTH ? "start" : "end", className)];
+  });
+}
+
+/** @type {(text: string, x: number, y: number, anchor: string, className: string) => SVGElement} */
+function createLabel(text, x, y, anchor, className) {
+  return createShape("text", { x, y, "text-anchor": anchor, class: className }, text);
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {(Node | string)[]} children
+ */
+function createShape(tag, attributes, ...children) {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, String(value)));
+  shape.append(...children);
+  return shape;
+}

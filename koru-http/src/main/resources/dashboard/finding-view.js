@@ -1,0 +1,141 @@
+/** @import {Contribution, Decision, Evidence, Explanation, WorstRobot} from "api-types" */
+import { ApiError, fetchForView } from "./api.js";
+import { createChart } from "./chart.js";
+import { createElement, createFigure, createTable, getElement, setContent } from "./dom.js";
+import { getTestKey, rankTests } from "./evidence-view.js";
+import { formatConstant, formatCount, formatRatio, formatTimeOfDay } from "./format.js";
+import { pollOnChange } from "./poller.js";
+import { createLink } from "./routes.js";
+
+const WORST_ROBOT_COUNT = 5;
+const WORST_ROBOT_PERIOD_MILLIS = 10_000;
+
+/** The details of one test: its onset, its chart, and where the events were. By default it is the most alarming test. */
+export class FindingView {
+  /** @type {Evidence[]} */
+  #tests = [];
+  /** @type {Decision[]} */
+  #decisions = [];
+  #selectedKey = "";
+  #rankedMetric = "";
+  #ranking = new AbortController();
+  #rolloutId;
+  #signal;
+
+  /**
+   * @param {string} rolloutId
+   * @param {AbortSignal} signal
+   */
+  constructor(rolloutId, signal) {
+    this.#rolloutId = rolloutId;
+    this.#signal = signal;
+    this.#renderTest();
+  }
+
+  /** @param {Explanation} explanation */
+  setExplanation(explanation) {
+    this.#tests = rankTests(explanation);
+    this.#renderTest();
+  }
+
+  /** @param {Decision[]} decisions */
+  setDecisions(decisions) {
+    this.#decisions = decisions;
+    this.#renderTest();
+  }
+
+  /** @param {string} key */
+  selectTest(key) {
+    this.#selectedKey = key;
+    this.#renderTest();
+  }
+
+  #renderTest() {
+    const test = this.#tests.find((candidate) => getTestKey(candidate) === this.#selectedKey) ?? this.#tests.at(0);
+    getElement("finding").hidden = !test;
+    if (test) {
+      setContent("finding-title", `${formatConstant(test.metric)} in ${test.scope_name || "the fleet"}`);
+      setContent("finding-figures", ...createFigures(test));
+      setContent(
+        "chart",
+        test.series.length > 0 ? createChart(test, this.#decisions, getElement("chart").clientWidth) : "",
+        ...test.notes.map((note) => createElement("p", "caption", note)),
+      );
+      setContent("worst-sites", createContributions("Worst sites", test.worst_sites));
+      setContent("worst-cohorts", createContributions("Worst cohorts", test.worst_cohorts));
+      if (test.metric !== this.#rankedMetric) {
+        this.#pollWorstRobots(test.metric);
+      }
+    }
+  }
+
+  /** @param {string} metric */
+  #pollWorstRobots(metric) {
+    this.#rankedMetric = metric;
+    this.#ranking.abort();
+    this.#ranking = new AbortController();
+    const signal = AbortSignal.any([this.#signal, this.#ranking.signal]);
+    setContent("worst-robots");
+    const refresh = async () => {
+      /** @type {{items: WorstRobot[]}} */
+      const { items } = await fetchForView(`rollouts/${this.#rolloutId}/robots`, signal, {
+        metric,
+        limit: WORST_ROBOT_COUNT,
+      })
+        // Only metrics that count events have a ranking.
+        .catch((error) =>
+          error instanceof ApiError && ["invalid", "not_found"].includes(error.code)
+            ? { items: [] }
+            : Promise.reject(error),
+        );
+      const rows = items.map((robot) => [
+        createLink(robot.robot_id, "robot", robot.robot_id),
+        robot.site,
+        formatCount(robot.event_count),
+      ]);
+      setContent("worst-robots", rows.length > 0 ? createTable(["Worst robots", "Site", "Reported"], rows) : "");
+    };
+    pollOnChange("worst robots", () => String(Math.floor(Date.now() / WORST_ROBOT_PERIOD_MILLIS)), refresh, signal);
+  }
+}
+
+/** @param {Evidence} test */
+function createFigures(test) {
+  /** @type {(arm: string, value: number | null, rawCount: number | null, count: number) => HTMLElement} */
+  const createArmFigure = (arm, value, rawCount, count) =>
+    value !== null
+      ? createFigure(`${arm} value`, value.toPrecision(3))
+      : createFigure(`${arm} events, reported (counted)`, `${formatCount(rawCount ?? count)} (${formatCount(count)})`);
+  const ratio = test.rate_ratio_since_onset ?? test.rate_ratio;
+  return [
+    test.onset_at
+      ? createFigure(
+          `Estimated onset, ${new Date(test.onset_at).toLocaleDateString(undefined, { dateStyle: "medium" })}`,
+          formatTimeOfDay(test.onset_at),
+        )
+      : "",
+    ratio === null
+      ? ""
+      : createFigure(
+          test.rate_ratio_since_onset === null ? "Ratio" : "Ratio since the onset",
+          formatRatio(ratio),
+          test.rule ? "bad" : "",
+        ),
+    createArmFigure("Canary", test.canary_value, test.canary_raw_event_count, test.canary_event_count),
+    createArmFigure("Control", test.control_value, test.control_raw_event_count, test.control_event_count),
+  ];
+}
+
+/**
+ * @param {string} heading
+ * @param {Contribution[]} contributions
+ */
+function createContributions(heading, contributions) {
+  const rows = contributions.map(({ name, cohort_id, event_count, expected_count, rate_ratio }) => [
+    cohort_id === null ? createLink(name, "fleet", name) : createLink(name, "fleet", "", cohort_id),
+    formatCount(event_count),
+    expected_count.toFixed(1),
+    formatRatio(rate_ratio),
+  ]);
+  return rows.length > 0 ? createTable([heading, "Counted", "Expected", "Ratio"], rows) : "";
+}

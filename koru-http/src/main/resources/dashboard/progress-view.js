@@ -1,0 +1,72 @@
+/** @import {ModelInfo, RolloutProgress, RolloutStatus} from "api-types" */
+import { createElement, createMeter, createTable, setContent } from "./dom.js";
+import { formatAge, formatConstant, formatCount, formatModel } from "./format.js";
+import { createLink } from "./routes.js";
+
+/**
+ * @param {RolloutProgress} progress
+ * @param {RolloutStatus} rollout
+ * @param {ModelInfo[]} models
+ */
+export function renderProgress(progress, rollout, models) {
+  /** @type {[number, string, string][]} */
+  const problems = [
+    [progress.unreverted_count, "bad", "have not confirmed the rollback"],
+    [progress.out_of_service_count, "bad", "have no model to run"],
+    [progress.remaining_count, "bad", "keep the model despite the rollback"],
+    [progress.missing_candidate_count, "warning", "should run the model now, and have not reported it"],
+  ];
+  const unlistedCount = problems.reduce((sum, [count]) => sum + count, 0) - progress.divergent_robots.length;
+  const rows = progress.divergent_robots.map((robot) => [
+    createLink(robot.robot_id, "robot", robot.robot_id),
+    createLink(robot.site, "fleet", robot.site),
+    formatConstant(robot.condition),
+    formatModel(models, robot.desired_model),
+    formatModel(models, robot.observed_model),
+    formatAge(robot.last_report_age_millis),
+  ]);
+  setContent(
+    "progress",
+    createSummary(progress, rollout),
+    ...problems
+      .filter(([count]) => count > 0)
+      .map(([count, colorClass, text]) => createElement("p", colorClass, `${formatCount(count)} robots ${text}.`)),
+    rows.length > 0 ? createTable(["Robot", "Site", "Condition", "Desired", "Observed", "Report age"], rows) : "",
+    unlistedCount > 0
+      ? createElement(
+          "p",
+          "caption",
+          `The other ${formatCount(unlistedCount)} are in the `,
+          createLink("fleet view", "fleet"),
+          ".",
+        )
+      : "",
+  );
+}
+
+/**
+ * Later rollouts change what robots run, so the summary of a finished rollout comes from its saved status.
+ * @param {RolloutProgress} progress
+ * @param {RolloutStatus} rollout
+ */
+function createSummary(progress, rollout) {
+  const desiredCount = progress.desired_candidate_count;
+  const runningCount = desiredCount - progress.missing_candidate_count;
+  switch (rollout.state) {
+    case "promoted":
+      return `Promoted on ${formatCount(rollout.canary_robot_count)} robots.`;
+    case "rolled_back":
+      return progress.unreverted_count + progress.remaining_count === 0
+        ? createElement("span", "good", "Every robot has confirmed the rollback.")
+        : "";
+    case "cancelled":
+      return "Every cohort has left this rollout.";
+    default:
+      return createElement(
+        "div",
+        "",
+        createMeter("active", runningCount / Math.max(1, desiredCount)),
+        ` running the model: ${formatCount(runningCount)} of ${formatCount(desiredCount)} robots; ${formatCount(progress.unreachable_count)} unreachable`,
+      );
+  }
+}

@@ -1,0 +1,99 @@
+/** @import {Decision, FleetSummary, ModelInfo, RolloutStatus} from "api-types" */
+import { renderActions } from "./actions.js";
+import { fetchForView } from "./api.js";
+import { CohortMap } from "./cohort-map.js";
+import { setContent, showPage } from "./dom.js";
+import { renderExplanation } from "./evidence-view.js";
+import { FindingView } from "./finding-view.js";
+import { pollOnChange, startPolling } from "./poller.js";
+import { renderProgress } from "./progress-view.js";
+import { renderRolloutList, renderStatus, renderTimeline } from "./rollout-view.js";
+
+const cohortMap = new CohortMap();
+
+/**
+ * Keeps the list of rollouts current, and shows one of them.
+ * @param {AbortSignal} signal
+ * @param {string | null} name empty for the newest rollout, and null for none
+ */
+export function pollRollouts(signal, name) {
+  /** @type {RolloutStatus | undefined} */
+  let selected;
+  let fleetVersion = "";
+  const refresh = async () => {
+    /** @type {[{items: RolloutStatus[]}, FleetSummary]} */
+    const [{ items: rollouts }, fleet] = await Promise.all([
+      fetchForView("rollouts", signal),
+      fetchForView("fleet", signal),
+    ]);
+    const rollout =
+      name === "" ? rollouts.at(-1) : rollouts.find((candidate) => [candidate.name, candidate.id].includes(name ?? ""));
+    fleetVersion = JSON.stringify([fleet, rollouts.map(({ revision }) => revision)]);
+    renderRolloutList(rollouts, rollout);
+    if (rollout) {
+      // The view stays on its rollout when a newer one starts, so that no button changes its target.
+      name = rollout.name;
+      showPage("rollout");
+      renderStatus(rollout);
+      renderActions(rollout);
+      if (!selected) {
+        pollDetails(
+          () => selected ?? rollout,
+          () => fleetVersion,
+          signal,
+        );
+      }
+      selected = rollout;
+    } else if (name) {
+      setContent("missing-text", `No rollout is named '${name}'.`);
+      showPage("missing");
+    }
+  };
+  startPolling("rollouts", refresh, signal);
+}
+
+/**
+ * @param {() => RolloutStatus} getStatus
+ * @param {() => string} getFleetVersion changes with the size of the fleet and with each decision
+ * @param {AbortSignal} signal
+ */
+function pollDetails(getStatus, getFleetVersion, signal) {
+  const { id } = getStatus();
+  const finding = new FindingView(id, signal);
+  /** @type {ModelInfo[]} */
+  let models = [];
+  /** @type {Decision[]} */
+  const decisions = [];
+  ["action-outcome", "reasons", "evidence", "timeline", "progress"].forEach((elementId) => setContent(elementId));
+  cohortMap.setDecisions([]);
+
+  const refreshEvidence = async () => {
+    const explanation = await fetchForView(`rollouts/${id}/explanation`, signal);
+    renderExplanation(explanation, (key) => finding.selectTest(key));
+    finding.setExplanation(explanation);
+  };
+  const refreshDecisions = async () => {
+    const { items } = await fetchForView("decisions", signal, {
+      rollout: id,
+      after_sequence: decisions.at(-1)?.sequence,
+    });
+    if (items.length > 0) {
+      decisions.push(...items);
+      renderTimeline(decisions);
+      cohortMap.setDecisions(decisions);
+      finding.setDecisions(decisions);
+    }
+  };
+  const refreshCohorts = async () => {
+    models = (await fetchForView("models", signal)).items;
+    cohortMap.setCohorts((await fetchForView("cohorts", signal)).items, models);
+  };
+  startPolling("evidence", refreshEvidence, signal);
+  startPolling("decisions", refreshDecisions, signal);
+  pollOnChange("cohorts", getFleetVersion, refreshCohorts, signal);
+  startPolling(
+    "observed models",
+    async () => renderProgress(await fetchForView(`rollouts/${id}/progress`, signal), getStatus(), models),
+    signal,
+  );
+}

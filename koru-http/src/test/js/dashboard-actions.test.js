@@ -1,0 +1,161 @@
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+import { launchBrowser, signIn, submitAction } from "./browser.js";
+import { LocalCluster, waitUntilPassing } from "./local-cluster.js";
+import { NodeLinks } from "./node-links.js";
+
+const links = new NodeLinks();
+const cluster = new LocalCluster(links);
+let browser;
+let page;
+
+before(async () => {
+  await cluster.start();
+  await cluster.startRollout(300);
+  browser = await launchBrowser(cluster);
+});
+
+afterEach(async () => {
+  assert.deepEqual(await page.pageErrors(), []);
+  await page.close();
+});
+
+after(async () => {
+  await browser.close();
+  await cluster.stop();
+});
+
+/** Opens the dashboard of the current leader, and returns that node's name. */
+async function openPage(fragment, pageOptions) {
+  const { node } = await waitUntilPassing(async () => {
+    const status = await cluster.runCommand("cluster", "status");
+    return status.nodes.find(({ node }) => node.name === status.leader) ?? assert.fail("no leader");
+  });
+  page = await signIn(browser, `https://${node.host}:${node.base_port}/#${fragment}`, cluster.adminToken, pageOptions);
+  await page.locator("#cluster").getByText("node-3").first().waitFor();
+  return node.name;
+}
+
+async function assertState(rollout, expectedState) {
+  assert.equal((await cluster.runCommand("rollout", "status", rollout)).state, expectedState);
+}
+
+/** Holds the requests that match `pattern` until the returned function is called. */
+async function holdRequests(pattern) {
+  let release;
+  const released = new Promise((resolve) => (release = resolve));
+  await page.route(pattern, (route) => released.then(() => route.continue()));
+  return release;
+}
+
+async function rollBackInBrowser(rollout) {
+  await submitAction(page, "Roll back");
+  await page.getByRole("heading", { name: `${rollout} rolled back`, includeHidden: true }).waitFor();
+  await assertState(rollout, "rolled_back");
+}
+
+test("an unknown name shows no other rollout", async () => {
+  await openPage("packer");
+  await page.getByText("No rollout is named 'packer'.").waitFor();
+  assert.ok(await page.locator("#rollout").isHidden());
+});
+
+test("a slow pause does not close the dialog of a rollback", async () => {
+  await openPage("picker");
+  const release = await holdRequests("**/pause");
+  await submitAction(page, "Pause");
+  await page.keyboard.press("Escape");
+  await page.getByRole("button", { name: "Roll back" }).click();
+  release();
+  await page.locator("#timeline").getByText("pause").waitFor();
+  assert.ok(await page.getByRole("heading", { name: "Roll back: picker" }).isVisible());
+  assert.ok(await page.getByRole("button", { name: "Confirm" }).isEnabled());
+});
+
+test("a resume does not lift a colleague's later pause", async () => {
+  await cluster.runCommand("rollout", "pause", "picker");
+  await openPage("picker");
+  await page.getByRole("button", { name: "Resume" }).click();
+  await cluster.runCommand("rollout", "resume", "picker");
+  await cluster.runCommand("rollout", "pause", "picker");
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.getByText("This attempt was refused").waitFor();
+  await assertState("picker", "paused");
+});
+
+test("a phone lists the models of a filtered site by name", async () => {
+  await openPage("picker", { viewport: { width: 390, height: 800 }, hasTouch: true, isMobile: true });
+  await page.getByLabel("Filter cohorts").fill("site-1");
+  await page
+    .locator("#map-table")
+    .getByRole("row", { name: /site-1 \/ rev-0 \/ task-0 .* v[12]$/ })
+    .waitFor();
+  assert.equal(await page.locator("html").evaluate((root) => root.scrollWidth), 390);
+});
+
+test("the map's detail line follows a rollback", async () => {
+  await openPage("picker");
+  await page.getByLabel("Filter cohorts").fill("canary");
+  await page.locator("#map-table tr").nth(1).waitFor();
+  await page.locator("#map").hover({ position: { x: 1, y: 1 } });
+  await page.mouse.move(0, 0);
+  await page.getByLabel("Filter cohorts").clear();
+  await page.locator("#map-detail").getByText("canary; assigned v2").waitFor();
+  await cluster.runCommand("rollout", "rollback", "picker");
+  await page.locator("#map-detail").getByText("rolled back; assigned v1").waitFor();
+});
+
+test("the audit log can be filtered", async () => {
+  await openPage("/audit");
+  await page.getByRole("cell", { name: "fleet.import" }).waitFor();
+  await page.getByLabel("Target").fill("v2");
+  await page.getByRole("button", { name: "Filter" }).click();
+  await page.getByRole("cell", { name: "fleet.import" }).waitFor({ state: "detached" });
+  assert.equal(await page.getByRole("cell", { name: "model.register" }).count(), 1);
+});
+
+test("a promoted rollout does not change when the next one starts", async () => {
+  await cluster.startRelease("promoted");
+  for (const reason of ["stage 2", "promotion"]) {
+    await cluster.runCommand("rollout", "advance", "promoted", "--override", "--reason", reason);
+  }
+  await openPage("promoted");
+  await page.locator("#map-legend").getByText("300 promoted").waitFor();
+  const readCounts = () => page.locator("#figures, #map-legend").allInnerTexts();
+  const counts = await readCounts();
+  await cluster.startRelease("next");
+  await page.getByRole("link", { name: "next" }).waitFor();
+  await page.waitForResponse("**/progress");
+  await page.waitForResponse("**/progress");
+  assert.deepEqual(await readCounts(), counts);
+  assert.match(await page.locator("#progress").innerText(), /^Promoted on 300 robots(?![^]*roll(ed-)?back)/);
+  await cluster.runCommand("rollout", "rollback", "next");
+});
+
+test("a rollback gets through while the serving node is frozen, and frozen data is marked stale", async () => {
+  await cluster.startRelease("frozen");
+  const servingName = await openPage("frozen");
+  const otherNames = ["node-1", "node-2", "node-3"].filter((name) => name !== servingName);
+  await page.locator(".data-age").waitFor();
+  await Promise.all([servingName, ...otherNames].map((name) => cluster.signalNode(name, "SIGSTOP")));
+  // This cause appears only before the requests time out.
+  await page.getByText(/Out of date: .*rollouts.*\(no controller has answered yet\)/).waitFor();
+  assert.equal(await page.locator(".stale-status .data-age").count(), 1);
+  await Promise.all(otherNames.map((name) => cluster.signalNode(name, "SIGCONT")));
+  await rollBackInBrowser("frozen");
+  await cluster.signalNode(servingName, "SIGCONT");
+});
+
+test("a rollback gets through while the serving node is cut off from its peers", async () => {
+  await cluster.startRelease("partitioned");
+  links.isolatedName = await openPage("partitioned");
+  await page.locator("#cluster-summary").filter({ hasNotText: links.isolatedName }).waitFor();
+  await rollBackInBrowser("partitioned");
+  links.isolatedName = null;
+});
+
+test("a rollback gets through after the serving node is killed", async () => {
+  await cluster.startRelease("killed");
+  await cluster.signalNode(await openPage("killed"), "SIGKILL");
+  await rollBackInBrowser("killed");
+});
