@@ -7,11 +7,12 @@ only tests enable. Half of the agents stay on the earlier release.
 Usage: upgrade.py LAUNCHER_OF_THE_EARLIER_RELEASE
 """
 
+import signal
 import sys
 from pathlib import Path
 
 from client import get_time
-from run import LAUNCHER, PromiseCheck, require_condition, run_check
+from run import LAUNCHER, NODE_NAMES, PromiseCheck, require_condition, run_check
 
 
 def read_resource(check: PromiseCheck, path: str) -> dict:
@@ -64,8 +65,28 @@ def upgrade_with_full_stop(check: PromiseCheck) -> None:
     require_model(check, promoted_digest)
 
 
+def upgrade_node_by_node(check: PromiseCheck) -> None:
+    level = read_resource(check, "/cluster")["feature_level"]
+    digest = check.start_rollout("rolling", len(check.robots))
+    start_time = get_time()
+    check.java_options += f" -Dkoru.test.maxFeatureLevel={level + 1}"
+    for name in NODE_NAMES:
+        if read_resource(check, "/cluster")["feature_level"] != level:
+            check.violations.append(f"the feature level rose before {name} was upgraded")
+        check.signal_nodes([name], signal.SIGKILL)
+        check.recover_cluster()
+    require_condition("next feature level", lambda: read_resource(check, "/cluster")["feature_level"] == level + 1)
+    check.violations += [
+        f"{robot.name} left the candidate during the rolling upgrade"
+        for robot in check.robots
+        if robot.switches[-1][0] > start_time
+    ]
+    check.roll_back("rolling", digest)
+
+
 def upgrade_cluster(check: PromiseCheck) -> None:
     upgrade_with_full_stop(check)
+    upgrade_node_by_node(check)
     check.check_robots([])
 
 
