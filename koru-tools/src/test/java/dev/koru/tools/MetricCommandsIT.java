@@ -1,0 +1,207 @@
+package dev.koru.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.koru.api.csv.InventoryCsv;
+import dev.koru.api.csv.ReportCsv;
+import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.report.StoredReport;
+import dev.koru.cli.common.ExitCodes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A fleet's own metrics, from the control sockets of real agents to the command line. Each robot is a cohort. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(600)
+class MetricCommandsIT {
+    private static final int ROBOT_COUNT = 40;
+    private static final List<ReportingRobot> ROBOTS = new CopyOnWriteArrayList<>();
+    private static final ScheduledExecutorService REPORTER = Executors.newSingleThreadScheduledExecutor();
+
+    @RegisterExtension
+    static final ClusterExtension cluster = new ClusterExtension();
+
+    @BeforeAll
+    static void startRobots() throws Exception {
+        List<InventoryRow> rows = IntStream.range(0, ROBOT_COUNT)
+                .mapToObj(index -> new InventoryRow("sorter-" + index, "hub-" + index % 4, "rev-" + index / 4, "sort"))
+                .toList();
+        Files.write(cluster.resolvePath("sorters.csv"), InventoryCsv.format(rows));
+        cluster.runCommand("fleet import ./sorters.csv", 0);
+        cluster.runCommand("model baseline base", 0);
+        cluster.runCommand("metric define cycle_time --kind values --unit seconds", 0);
+        cluster.runCommand("metric define collision_count --kind incidents", 0);
+        SplittableRandom random = new SplittableRandom(1);
+        REPORTER.scheduleAtFixedRate(() -> ROBOTS.forEach(robot -> sendReport(robot, random)), 0, 1, TimeUnit.SECONDS);
+        for (InventoryRow row : rows) {
+            ROBOTS.add(new ReportingRobot(cluster, row.robotId()));
+        }
+        waitUntil(
+                "report totals --per-robot --site hub-3",
+                totals -> totals.at("/robots/9/report_count").asInt() >= 30);
+    }
+
+    @AfterAll
+    static void stopRobots() throws IOException {
+        REPORTER.shutdown();
+        for (ReportingRobot robot : ROBOTS) {
+            robot.close();
+        }
+    }
+
+    @Test
+    void slowModelIsRolledBackForItsCycleTime() throws Exception {
+        startRollout("slow", "");
+
+        waitUntil(
+                "rollout status slow",
+                status -> status.findValuesAsText("state").contains("rolled_back"));
+
+        assertThat(cluster.runCommand("rollout history slow", 0).output()).contains("cycle_time");
+    }
+
+    @Test
+    void postedCollisionRollsBackAndNamesItsRobot() throws Exception {
+        startRollout("clumsy", "metrics: [takeover]\ncritical_events: [{metric: collision_count, count: 1}]");
+        String robotId = findRobotOnModel(
+                        waitUntil(
+                                "robot list --task sort",
+                                list -> findRobotOnModel(list, "clumsy").isPresent()),
+                        "clumsy")
+                .orElseThrow();
+        Files.writeString(
+                cluster.resolvePath("incidents.csv"),
+                "robot_id,metric,time,idempotency_key\n%s,collision_count,%s,ticket-7\n"
+                        .formatted(robotId, Instant.now()));
+
+        assertThat(queryJson("report post-incidents ./incidents.csv")
+                        .get("counted_count")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(queryJson("report post-incidents ./incidents.csv")
+                        .get("duplicate_count")
+                        .asInt())
+                .isEqualTo(1);
+
+        waitUntil(
+                "rollout status clumsy",
+                status -> status.findValuesAsText("state").contains("rolled_back"));
+        assertThat(queryJson("robot worst clumsy --metric collision_count").findValuesAsText("robot_id"))
+                .containsExactly(robotId);
+        JsonNode timeline = waitUntil(
+                "robot timeline " + robotId,
+                found -> found.at("/robot/model").asText().equals("base"));
+        assertThat(timeline.get("changes").findValuesAsText("model")).endsWith("clumsy", "base");
+        assertThat(timeline.findValuesAsText("decision")).endsWith("start", "rollback");
+    }
+
+    @Test
+    void undefinedNameIsListedStoredAndExported() throws IOException {
+        assertThat(queryJson("metric list").get("undefined").findValuesAsText("name"))
+                .containsExactly("grip_force");
+
+        cluster.runCommand("report export ./reports.csv.gz --robot sorter-0", 0);
+        cluster.runCommand("report export ./hourly.csv --hourly --site hub-1", 0);
+
+        List<StoredReport> reports = new ArrayList<>();
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(cluster.resolvePath("reports.csv.gz")))) {
+            ReportCsv.read(input, reports::add);
+        }
+        assertThat(reports)
+                .isNotEmpty()
+                .allSatisfy(report -> assertThat(report.values()).containsEntry("grip_force", List.of(35.5)));
+        List<String> sums = Files.readAllLines(cluster.resolvePath("hourly.csv"));
+        assertThat(sums.get(0)).endsWith("grip_force.count,grip_force.mean");
+        assertThat(sums.subList(1, sums.size()))
+                .hasSizeGreaterThanOrEqualTo(10)
+                .allMatch(line -> line.contains(",hub-1,rev-") && line.endsWith(",35.5"));
+    }
+
+    @Test
+    void robotsAreCountedAndListedByState() throws IOException {
+        assertThat(queryJson("robot list --state never_connected --site bonn").findValuesAsText("robot_id"))
+                .containsExactlyInAnyOrder("bonn-pick", "bonn-tote");
+        assertThat(queryJson("robot list --state connected").get("items")).hasSize(ROBOT_COUNT);
+        assertThat(queryJson("robot summary --site hub-2").findValuesAsText("connected_count"))
+                .hasSize(10)
+                .containsOnly("1");
+    }
+
+    @Test
+    void invalidDefinitionsAreRefusedWithTheirCause() {
+        assertThat(cluster.runCommand("metric define Cycle-Time --kind values", ExitCodes.INVALID_INPUT)
+                        .errors())
+                .contains("lowercase");
+        assertThat(cluster.runCommand("metric define drops --kind incidents --limit 3", ExitCodes.INVALID_INPUT)
+                        .errors())
+                .contains("needs the kind values");
+        assertThat(cluster.runCommand("metric delete takeover", ExitCodes.CONFLICT)
+                        .errors())
+                .contains("built in");
+    }
+
+    private static void sendReport(ReportingRobot robot, SplittableRandom random) {
+        try {
+            double cycleSeconds = (robot.readActiveModel().equals("slow") ? 6 : 4) + random.nextDouble();
+            robot.sendReport(
+                    "\"collision_count\":0,\"values\":{\"grip_force\":35.5,\"cycle_time\":" + cycleSeconds + "}");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void startRollout(String name, String extraFields) throws IOException {
+        Files.writeString(cluster.resolvePath("model.bin"), name);
+        cluster.runCommand("model register ./model.bin --name " + name, 0);
+        Files.writeString(cluster.resolvePath("rollout.yaml"), """
+                name: %1$s
+                model: %1$s
+                selector: {tasks: [sort]}
+                stages: [{percent: 50}, {percent: 100}]
+                %2$s
+                """.formatted(name, extraFields));
+        cluster.runCommand("rollout start ./rollout.yaml", 0);
+    }
+
+    private static Optional<String> findRobotOnModel(JsonNode list, String model) {
+        return list.get("items")
+                .valueStream()
+                .filter(robot -> robot.get("model").asText().equals(model))
+                .map(robot -> robot.get("robot_id").asText())
+                .findFirst();
+    }
+
+    private static JsonNode waitUntil(String command, Predicate<JsonNode> condition) throws Exception {
+        JsonNode result =
+                Polling.pollUntil(() -> queryJson(command), condition, Duration.ofMillis(500), Duration.ofMinutes(4));
+        assertThat(condition).accepts(result);
+        return result;
+    }
+
+    private static JsonNode queryJson(String command) throws IOException {
+        return cluster.runCommand(command + " --json", 0).parseJson();
+    }
+}
