@@ -13,6 +13,9 @@ public final class FleetChanges {
         for (int index = 0; index < change.getMovedRobotIdsCount(); index++) {
             table.setRobotCohortIds(change.getMovedRobotIds(index), change.getMovedCohortIds(index));
         }
+        for (int siteId = 0; siteId < change.getSitePartitionIdsCount(); siteId++) {
+            table.getSitesBuilder(siteId).setPartitionId(change.getSitePartitionIds(siteId));
+        }
         return table;
     }
 
@@ -28,6 +31,9 @@ public final class FleetChanges {
             if (later.getRobotCohortIds(robotId) != earlier.getRobotCohortIds(robotId)) {
                 change.addMovedRobotIds(robotId).addMovedCohortIds(later.getRobotCohortIds(robotId));
             }
+        }
+        if (!later.getSitesList().subList(0, earlier.getSitesCount()).equals(earlier.getSitesList())) {
+            later.getSitesList().forEach(site -> change.addSitePartitionIds(site.getPartitionId()));
         }
         return change.build();
     }

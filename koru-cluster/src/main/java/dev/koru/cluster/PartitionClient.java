@@ -101,7 +101,8 @@ public final class PartitionClient {
         unansweredPeriods++;
         if (isSearching()) {
             Set<String> names = new TreeSet<>(
-                    context.directory().getTopology().getPartitions(partitionId).getNodeNamesList());
+                    SitePartitions.getPartition(context.directory().getTopology(), partitionId)
+                            .getNodeNamesList());
             names.add(leaderHint);
             names.addAll(links.keySet());
             for (String name : names) {

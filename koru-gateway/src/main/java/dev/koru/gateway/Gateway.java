@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The gateway role. Shards own the robots' connections, one thread forwards reports to the partitions, and one thread
@@ -48,10 +47,8 @@ public final class Gateway {
         modelCache = new ModelCache(context);
         EventLoop forwardLoop = environment.createEventLoop("gateway-forward");
         long bootId = environment.createRandom().nextLong();
-        List<PartitionLink> partitions = IntStream.range(
-                        0, context.directory().getTopology().getPartitionsCount())
-                .mapToObj(partitionId -> new PartitionLink(context, forwardLoop, partitionId, bootId))
-                .toList();
+        PartitionLinks partitions =
+                new PartitionLinks(partitionId -> new PartitionLink(context, forwardLoop, partitionId, bootId));
         services = new GatewayServices(
                 environment.getNetwork(),
                 confirmer,
@@ -94,7 +91,7 @@ public final class Gateway {
                         () -> shards.forEach(shard -> shard.getEventLoop().execute(shard::scanSessions)));
         new SuspendService(context, keeper, relay, services.sessions()).listen(controlLoop);
         modelCache.start();
-        services.partitions().forEach(PartitionLink::start);
+
         List<EventLoop> eventLoops = shards.stream().map(Shard::getEventLoop).toList();
         context.environment()
                 .getNetwork()
@@ -107,7 +104,7 @@ public final class Gateway {
 
     private void publishView(FleetView published) {
         hasView = published.getGeneration() != 0;
-        services.partitions().forEach(partition -> partition.setGeneration(published.getGeneration()));
+        services.partitions().applyTopology(context.directory().getTopology(), published.getGeneration());
         shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.applyView(published)));
         modelCache.applyView(published);
         confirmer.applyView(published);

@@ -50,6 +50,12 @@ final class PartitionLink {
         backlogLane = createBlockLane(BACKLOG_LIMITS, bulkClient);
     }
 
+    /** Keeps robots from leaving the gateway in the moment before a new partition first answers. */
+    void inheritHealth(PartitionLink parent) {
+        healthySinceMillis = parent.healthySinceMillis;
+        healthyUntilMillis = parent.healthyUntilMillis;
+    }
+
     void start() {
         eventLoop.execute(this::flushLanes);
     }

@@ -1,6 +1,5 @@
 package dev.koru.gateway;
 
-import dev.koru.cluster.SitePartitions;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportBatchWriter;
@@ -31,7 +30,7 @@ final class ReportForwarder {
     private final int robotId;
     private final long bootId;
     private final long generation;
-    private final PartitionLink partition;
+    private final int siteId;
     private final LeaseRenewal lease = new LeaseRenewal();
     private final List<SequenceRange> storedRanges = new ArrayList<>(1);
     private final Deque<Long> summaryStorageTimesMillis = new ArrayDeque<>(2);
@@ -49,11 +48,11 @@ final class ReportForwarder {
         this.robotId = placement.robotId();
         this.bootId = bootId;
         this.generation = shard.getView().getGeneration();
-        this.partition = getSitePartition(shard, placement.siteId());
+        this.siteId = placement.siteId();
     }
 
     PartitionLink getPartition() {
-        return partition;
+        return shard.getServices().partitions().getSiteLink(siteId);
     }
 
     LeaseRenewal getLease() {
@@ -62,14 +61,16 @@ final class ReportForwarder {
 
     void forwardFrame(ReportFrame frame, List<BlockTotals> blockTotals, boolean viewIsCurrent, long nowMillis) {
         if (frame.getSummariesCount() > 0 || frame.hasStatus()) {
-            partition.getSummaryLane().addItem(new SummaryItem(frame, nowMillis));
+            getPartition().getSummaryLane().addItem(new SummaryItem(frame, nowMillis));
         }
         for (int index = 0; index < frame.getBlocksCount(); index++) {
             ReportBlock block = frame.getBlocks(index);
             unacknowledgedBytes += RobotLimits.getBlockCost(block);
             HealthReport.checkRange(
                     "the cost of the unacknowledged blocks", unacknowledgedBytes, RobotLimits.BULK_WINDOW_BYTES);
-            getSitePartition(shard, block.getSiteId())
+            shard.getServices()
+                    .partitions()
+                    .getSiteLink(block.getSiteId())
                     .selectBlockLane(block.getAgeMillis())
                     .addItem(new BlockItem(markRemovedSite(block, viewIsCurrent), blockTotals.get(index), nowMillis));
         }
@@ -77,7 +78,7 @@ final class ReportForwarder {
 
     void forwardDisconnection(boolean gatewayFault, long nowMillis) {
         if (statusCount.get() > 0) {
-            partition.getSummaryLane().addItem(new DisconnectionItem(gatewayFault, nowMillis));
+            getPartition().getSummaryLane().addItem(new DisconnectionItem(gatewayFault, nowMillis));
         }
     }
 
@@ -113,12 +114,6 @@ final class ReportForwarder {
             throw new IllegalArgumentException("the gateway does not know site " + block.getSiteId() + " yet");
         }
         return block.toBuilder().setSiteId(ReportBatchWriter.REMOVED_SITE_ID).build();
-    }
-
-    /** Does not read the inventory, from which a restore can remove the site of a spooled block. */
-    private static PartitionLink getSitePartition(Shard shard, int siteId) {
-        List<PartitionLink> partitions = shard.getServices().partitions();
-        return partitions.get(SitePartitions.getPartitionId(siteId, partitions.size()));
     }
 
     private final class SummaryItem extends LaneItem<SummaryBatchWriter> {

@@ -2,6 +2,7 @@ package dev.koru.ingest;
 
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.NodeContext;
+import dev.koru.cluster.SitePartitions;
 import dev.koru.consensus.GroupAdmin;
 import dev.koru.consensus.RaftHost;
 import dev.koru.ingest.replica.ClientSession;
@@ -99,6 +100,7 @@ public final class IngestNode {
                 new NodeServices(
                         context,
                         raftHost,
+                        openLogDirectory(dataDisk),
                         options.logOptions(),
                         options.segmentBytes(),
                         storage,
@@ -124,7 +126,9 @@ public final class IngestNode {
     /** Returns true if every assigned replica votes and knows its leader. */
     public boolean isReady() {
         NodeContext context = services.context();
-        return listAssignedPartitions(context.directory().getTopology(), context.nodeName()).stream()
+        Topology topology = context.directory().getTopology();
+        return listAssignedPartitions(topology, context.nodeName()).stream()
+                .filter(partitionId -> partitionId < topology.getPartitionsCount())
                 .map(hosts::get)
                 .allMatch(host -> host != null && host.isReady());
     }
@@ -141,14 +145,16 @@ public final class IngestNode {
     /** A cluster's only partition shares the thread of the Raft sockets. One of several would stall the others' messages. */
     private EventLoop selectEventLoop(int partitionId) {
         NodeContext context = services.context();
-        return context.directory().getTopology().getPartitionsCount() == 1
+        return context.directory().getTopology().getPartitionsCount() == 1 && partitionId == 0
                 ? raftLoop
                 : context.environment().createEventLoop("ingest-" + PartitionHost.toGroupName(partitionId));
     }
 
     private static List<Integer> listAssignedPartitions(Topology topology, String nodeName) {
-        return IntStream.range(0, topology.getPartitionsCount())
-                .filter(id -> topology.getPartitions(id).getNodeNamesList().contains(nodeName))
+        return IntStream.range(0, topology.getPartitionsCount() + topology.getNewPartitionsCount())
+                .filter(id -> SitePartitions.getPartition(topology, id)
+                        .getNodeNamesList()
+                        .contains(nodeName))
                 .boxed()
                 .toList();
     }

@@ -26,7 +26,14 @@ final class ReportingRobot implements Closeable {
 
     ReportingRobot(ClusterExtension cluster, String robotId) throws IOException {
         directory = cluster.resolvePath(robotId);
-CommandResult.run("agent", "enroll", robotId, "--installed-model=" + cluster.resolvePath("base.bin"), "--directory=" + directory, "--cluster-directory=" + cluster.resolvePath("cluster")).expectExitCode(0);
+        CommandResult.run(
+                        "agent",
+                        "enroll",
+                        robotId,
+                        "--installed-model=" + cluster.resolvePath("base.bin"),
+                        "--directory=" + directory,
+                        "--cluster-directory=" + cluster.resolvePath("cluster"))
+                .expectExitCode(0);
         Files.writeString(directory.resolve("agent.yaml"), HOOKS, StandardOpenOption.APPEND);
         AgentDirectory agentDirectory = new AgentDirectory(directory);
         agent = new AgentDaemon(agentDirectory);

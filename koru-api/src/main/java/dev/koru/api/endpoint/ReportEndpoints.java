@@ -1,5 +1,6 @@
 package dev.koru.api.endpoint;
 
+import static dev.koru.api.access.Role.ADMIN;
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
 import static dev.koru.api.endpoint.Endpoint.Kind.CSV_UPLOAD;
@@ -13,6 +14,7 @@ import dev.koru.api.report.IncidentSummary;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.ReportTotals;
+import dev.koru.api.report.SplitRequest;
 import dev.koru.api.report.TotalsQuery;
 
 /** The endpoints of reports and history. */
@@ -38,6 +40,14 @@ public final class ReportEndpoints {
             IncidentBatch.class,
             IncidentSummary.class,
             "Post incidents that robots do not report");
+
+    public static final Endpoint<SplitRequest, SplitRequest> SPLIT_PARTITIONS = Endpoint.of(
+            SLOW_ACTION,
+            "/partitions/split",
+            ADMIN,
+            SplitRequest.class,
+            SplitRequest.class,
+            "Double the number of ingest partitions");
 
     private ReportEndpoints() {}
 }

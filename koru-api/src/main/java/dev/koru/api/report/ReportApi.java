@@ -17,6 +17,9 @@ public interface ReportApi {
     /** Counts each incident whose idempotency key is new. After a failure, repeat the whole call. */
     CompletableFuture<IncidentSummary> postIncidents(IncidentBatch batch);
 
+    /** Completes once every partition serves its sites. */
+    CompletableFuture<SplitRequest> splitPartitions(MutationContext context, SplitRequest request);
+
     /** Replaces the imported history of the cohorts that {@code rows} name, atomically for each cohort. */
     CompletableFuture<HistorySummary> importHistory(MutationContext context, List<HistoryRow> rows);
 }

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             StopCommand.class,
             StatusCommand.class,
             SettingsCommand.class,
+            SplitCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             RebuildCommand.class,

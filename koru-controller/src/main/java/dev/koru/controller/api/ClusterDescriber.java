@@ -203,6 +203,12 @@ record ClusterDescriber(
             warnings.add("Partition " + partitionId
                     + " is not fully replicated. Do not stop or discard another of its nodes.");
         }
+        int knownCount = local.state().getTopology().getPartitionsCount();
+        if (report.get().getPartitionCount() > knownCount) {
+            warnings.add(
+                    "Partition %d was split after the restored backup, and accepts no reports. Run 'koru cluster split --partitions %d'."
+                            .formatted(partitionId, 2 * knownCount));
+        }
         if (!report.get().getBulkLaneStopReason().isEmpty()) {
             warnings.add("Partition " + partitionId + " accepts no raw reports: "
                     + report.get().getBulkLaneStopReason());

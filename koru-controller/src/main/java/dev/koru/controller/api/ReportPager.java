@@ -10,6 +10,7 @@ import dev.koru.api.report.HourlySumPage;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.StoredReport;
+import dev.koru.cluster.SitePartitions;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
@@ -81,10 +82,13 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
                     "%d report segments of partition %d have no intact replica, so the result would be incomplete; narrow the time range"
                             .formatted(page.getLostSegmentCount(), partitionId));
         }
-        int nextPartitionId = page.getNextPageToken().isEmpty() ? partitionId + 1 : partitionId;
+        int nextIndex =
+                partitionIds.indexOf(partitionId) + (page.getNextPageToken().isEmpty() ? 1 : 0);
         return new Page(
                 page,
-                partitionIds.contains(nextPartitionId) ? formatCursor(nextPartitionId, page.getNextPageToken()) : null);
+                nextIndex < partitionIds.size()
+                        ? formatCursor(partitionIds.get(nextIndex), page.getNextPageToken())
+                        : null);
     }
 
     private static HourlySum convertSum(StoredReportPage.Sum sum) {
@@ -110,7 +114,7 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
         Cohorts.checkSites(table, List.of(siteName));
         return table.getSitesList().stream()
                 .filter(site -> site.getName().equals(siteName))
-                .map(FleetTable.Site::getPartitionId)
+                .flatMap(site -> SitePartitions.listAncestry(state.getTopology(), site.getPartitionId()).stream())
                 .toList();
     }
 

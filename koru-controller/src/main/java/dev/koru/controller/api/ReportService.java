@@ -12,6 +12,7 @@ import dev.koru.api.report.ReportApi;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.ReportTotals;
+import dev.koru.api.report.SplitRequest;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Command;
 import java.util.List;
@@ -102,5 +103,13 @@ public final class ReportService implements ReportApi {
                             return new HistorySummary(
                                     rows.size(), history.getCohortCount(), HistoryImporter.countIgnoredRows(rows));
                         }));
+    }
+
+    @Override
+    public CompletableFuture<SplitRequest> splitPartitions(MutationContext context, SplitRequest request) {
+        return requests.readState()
+                .thenCompose(state -> new SplitCoordinator(requests, partitions, context)
+                        .splitPartitions(state, request.partitionCount()))
+                .thenApply(done -> request);
     }
 }

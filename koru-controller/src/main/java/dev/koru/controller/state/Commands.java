@@ -89,6 +89,8 @@ public final class Commands {
             case SAVE_WEBHOOK_CURSOR -> WebhookControl.saveCursor(transaction, command.getSaveWebhookCursor());
             case DEFINE_METRIC -> MetricControl.defineMetric(transaction, command.getDefineMetric());
             case DELETE_METRIC -> MetricControl.deleteMetric(transaction, command.getDeleteMetric());
+            case PREPARE_SPLIT -> SplitControl.prepareSplit(transaction, command.getPrepareSplit());
+            case COMMIT_SPLIT -> SplitControl.commitSplit(transaction, command.getCommitSplit());
             case CHANGE_NODES -> ClusterControl.changeNodes(transaction, command.getChangeNodes());
             case CHANGE_SETTINGS -> ClusterControl.changeSettings(transaction, command.getChangeSettings());
             case LOWER_GRANT_BOUND -> ClusterControl.lowerGrantBound(transaction, command.getLowerGrantBound());

@@ -45,9 +45,10 @@ public final class PartitionPlacement {
         placement.addMissingReplicas();
         placement.balanceReplicas();
         placement.balanceLeaders();
-        Topology.Builder balanced = topology.toBuilder().clearPartitions();
-        placement.partitions.forEach(replicas ->
-                balanced.addPartitions(Topology.Partition.newBuilder().addAllNodeNames(replicas)));
+        Topology.Builder balanced = topology.toBuilder();
+        for (int id = 0; id < balanced.getPartitionsCount(); id++) {
+            balanced.getPartitionsBuilder(id).clearNodeNames().addAllNodeNames(placement.partitions.get(id));
+        }
         return balanced.build();
     }
 

@@ -23,6 +23,7 @@ final class ConfigurationProposer {
 
     private final ReplicaContext context;
     private final PartitionLog log;
+    private final PartitionSplitter splitter;
     /** Robots of the fleet that sent frames without being in the inventory, because they have left the partition. */
     private final BitSet requestedRobotIds = new BitSet();
 
@@ -30,7 +31,8 @@ final class ConfigurationProposer {
     private boolean proposing;
     private boolean failed;
 
-    ConfigurationProposer(ReplicaContext context, PartitionLog log) {
+    ConfigurationProposer(ReplicaContext context, PartitionLog log, PartitionSplitter splitter) {
+        this.splitter = splitter;
         this.context = context;
         this.log = log;
     }
@@ -43,6 +45,11 @@ final class ConfigurationProposer {
     /** Returns true if the last proposal failed, so that new robots or metrics may be uncounted. */
     boolean hasFailed() {
         return failed;
+    }
+
+    /** Returns true if a split has created the partition, and its state has not arrived yet. */
+    boolean isAwaitingHandoff() {
+        return splitter.isAwaitingHandoff();
     }
 
     void requestRobots(Collection<Integer> robotIds) {
@@ -64,7 +71,10 @@ final class ConfigurationProposer {
         ClusterView view = context.services().controllers().findView().orElse(appliedView);
         PartitionConfiguration applied = log.getState().getConfiguration();
         boolean unchanged = view.stamp().equals(appliedView.stamp()) && requestedRobotIds.isEmpty();
-        if (proposing || unchanged || Stamps.isOlder(view.stamp(), applied.getStamp())) {
+        if (proposing
+                || unchanged
+                || !splitter.matchesTopology(view.topology())
+                || Stamps.isOlder(view.stamp(), applied.getStamp())) {
             return;
         }
         PartitionConfiguration target = buildConfiguration(view, applied);

@@ -1,8 +1,12 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.cluster.SitePartitions;
+import dev.koru.consensus.GroupAdmin;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
+import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.EventLoop;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +26,7 @@ public final class PartitionHost {
     private final int partitionId;
     private final EventLoop eventLoop;
     private volatile @Nullable PartitionReplica replica;
-    private boolean deleting;
+    private boolean changingFiles;
 
     private PartitionHost(NodeServices services, int partitionId, EventLoop eventLoop) {
         this.services = services;
@@ -70,16 +74,50 @@ public final class PartitionHost {
     }
 
     private void openReplica() {
-        replica = new PartitionReplica(new ReplicaContext(services, partitionId, eventLoop));
+        ReplicaContext context = new ReplicaContext(services, partitionId, eventLoop);
+        Topology topology = services.context().directory().getTopology();
+        Topology.Partition partition = SitePartitions.getPartition(topology, partitionId);
+        if (partitionId < topology.getPartitionsCount()
+                || partition.getFirstGeneration() == 0
+                || !partition.getNodeNamesList().contains(context.getNodeName())) {
+            replica = new PartitionReplica(context);
+            return;
+        }
+        changingFiles = true;
+        services.storage()
+                .createSplitWorker(eventLoop)
+                .submitAction(() -> formatNewPartition(partition))
+                .whenComplete((result, failure) -> {
+                    changingFiles = false;
+                    if (failure == null) {
+                        replica = new PartitionReplica(context);
+                    } else {
+                        LOG.warn("The files of partition {} cannot be created: {}", partitionId, failure.toString());
+                    }
+                });
+    }
+
+    /** A node that repeats this on a new disk is like one with an old copy of its disk, which the restart rule covers. */
+    private void formatNewPartition(Topology.Partition partition) throws IOException {
+        try {
+            GroupAdmin.formatGroup(
+                    services.logDirectory(),
+                    toGroupName(partitionId),
+                    services.context().nodeName(),
+                    partition.getNodeNamesList(),
+                    partition.getFirstGeneration());
+        } catch (IllegalStateException alreadyFormatted) {
+            LOG.debug("Partition {} keeps its files: {}", partitionId, alreadyFormatted.getMessage());
+        }
     }
 
     private void runTick() {
         PartitionReplica current = replica;
         if (current == null) {
-            if (!deleting && new ReplicaContext(services, partitionId, eventLoop).isAssigned()) {
+            if (!changingFiles && new ReplicaContext(services, partitionId, eventLoop).isAssigned()) {
                 openReplica();
             }
-        } else if (current.isRedundant()) {
+        } else if (current.isRedundant() || current.isAbandoned()) {
             deleteReplica(current);
         } else {
             current.runTick();
@@ -89,11 +127,11 @@ public final class PartitionHost {
     private void deleteReplica(PartitionReplica current) {
         LOG.info("Deleting the replica of partition {}, because its assigned nodes have all of its data", partitionId);
         replica = null;
-        deleting = true;
+        changingFiles = true;
         current.deleteFiles()
                 .whenCompleteAsync(
                         (result, failure) -> {
-                            deleting = false;
+                            changingFiles = false;
                             if (failure != null) {
                                 LOG.warn("The files of partition {} cannot be deleted", partitionId, failure);
                             }

@@ -67,7 +67,9 @@ final class PartitionLog {
 
     void onStateChanged() {
         long nowMillis = context.eventLoop().getTimeMillis();
-        clock.observeEntry(leader ? clock.getClockMillis(nowMillis) : getState().getClockMillis(), nowMillis);
+        long stateMillis = getState().getClockMillis();
+        // The state of a new partition jumps to the clock of its parent.
+        clock.observeEntry(leader ? Math.max(stateMillis, clock.getClockMillis(nowMillis)) : stateMillis, nowMillis);
     }
 
     CompletableFuture<ApplyResult> proposeEntry(PartitionEntry.Builder entry) {

@@ -17,6 +17,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     private final SegmentStore store;
     private final Optional<SegmentArchiver> archiver;
     private final PartitionLog log;
+    private final PartitionSplitter splitter;
     private final ConfigurationProposer configuration;
     private final CountPublisher publisher;
     private final ReplicaStatuses statuses;
@@ -32,7 +33,8 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         store = storage.createStore(context.getGroupName(), context.eventLoop(), this::fetchFromLeader);
         archiver = storage.createArchiver(store, context.getGroupName(), context.eventLoop());
         log = new PartitionLog(context, new PartitionStateMachine(store, this));
-        configuration = new ConfigurationProposer(context, log);
+        splitter = new PartitionSplitter(context, log, storage.createSplitWorker(context.eventLoop()));
+        configuration = new ConfigurationProposer(context, log, splitter);
         statuses = new ReplicaStatuses(context, log, store, archiver);
         publisher = new CountPublisher(context, log);
         placement = new ReplicaPlacement(context, log, statuses);
@@ -60,6 +62,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     @Override
     public void onLeadershipGained() {
         log.setLeader(true);
+        splitter.continueSplit();
         configuration.proposeChanges();
         publisher.restartStreams();
     }
@@ -85,6 +88,12 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
                 && status.leaderName().isPresent();
     }
 
+    /** Returns true if the replica belongs to an attempt at a split that a later one has replaced. It never had data. */
+    boolean isAbandoned() {
+        long generation = log.getGroup().getStatus().generation();
+        return generation > 0 && generation < context.getPartition().getFirstGeneration();
+    }
+
     boolean isRedundant() {
         return placement.isRedundant()
                 && store.isListed()
@@ -93,12 +102,14 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
 
     void onViewChanged() {
         if (log.isLeader()) {
+            splitter.continueSplit();
             configuration.proposeChanges();
         }
     }
 
     void runTick() {
         if (log.isLeader()) {
+            splitter.continueSplit();
             configuration.proposeChanges();
             log.advanceIdleClock();
             publisher.publishCounts();

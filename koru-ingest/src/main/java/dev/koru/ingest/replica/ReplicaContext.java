@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.cluster.SitePartitions;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.EventLoop;
 import java.util.List;
@@ -14,12 +15,13 @@ record ReplicaContext(NodeServices services, int partitionId, EventLoop eventLoo
         return PartitionHost.toGroupName(partitionId);
     }
 
+    Topology.Partition getPartition() {
+        return SitePartitions.getPartition(services.context().directory().getTopology(), partitionId);
+    }
+
     /** Returns the nodes that the topology assigns to the partition, the preferred leader first. */
     List<String> getAssignedNodes() {
-        Topology topology = services.context().directory().getTopology();
-        return partitionId < topology.getPartitionsCount()
-                ? topology.getPartitions(partitionId).getNodeNamesList()
-                : List.of();
+        return getPartition().getNodeNamesList();
     }
 
     boolean isAssigned() {

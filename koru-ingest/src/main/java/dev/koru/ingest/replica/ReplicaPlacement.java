@@ -76,6 +76,7 @@ final class ReplicaPlacement {
         return log.getState()
                 .describeRetention()
                 .setLeaderName(context.getNodeName())
+                .setPartitionCount(log.getState().getSplits().getPartitionCount())
                 .addAllReplicas(replicas)
                 .setFullyReplicated(fullyReplicated)
                 .setBulkLaneStopReason(statuses.findStorageProblem().orElse(""))

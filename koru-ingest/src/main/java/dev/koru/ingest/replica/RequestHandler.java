@@ -16,12 +16,19 @@ import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.SegmentQuery;
 import dev.koru.runtime.Futures;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Answers the requests for one replica. A batch is acknowledged once it is durable on a majority and applied here. */
 final class RequestHandler {
+    private static final Set<IngestRequest.BodyCase> SERVED_BEFORE_HANDOFF = EnumSet.of(
+            IngestRequest.BodyCase.BODY_NOT_SET,
+            IngestRequest.BodyCase.PARTITION_STATUS_QUERY,
+            IngestRequest.BodyCase.HANDOFF_CHUNK);
+
     private final ReplicaContext context;
     private final PartitionLog log;
     private final SegmentStore store;
@@ -80,6 +87,9 @@ final class RequestHandler {
         if (!log.isLeader()) {
             return CompletableFuture.completedFuture(createRedirect());
         }
+        if (configuration.isAwaitingHandoff() && !SERVED_BEFORE_HANDOFF.contains(request.getBodyCase())) {
+            return Responses.deferRequest("the partition has not received its state from its parent yet");
+        }
         if (!configuration.hasApplied(request.getMinStamp())) {
             return Responses.deferRequest("the partition has not applied the view at min_stamp yet");
         }
@@ -101,6 +111,9 @@ final class RequestHandler {
             case WORST_ROBOTS_QUERY ->
                 readState(state ->
                         response.setWorstRobots(state.getRobots().findWorstRobots(request.getWorstRobotsQuery())));
+            case HANDOFF_CHUNK ->
+                log.proposeEntry(PartitionEntry.newBuilder().setHandoffChunk(request.getHandoffChunk()))
+                        .thenApply(Responses::fromResult);
             case HISTORY_QUERY ->
                 readState(PartitionQueries::captureHistory)
                         .thenCompose(history -> exportWorker.submitTask(() ->
@@ -111,7 +124,13 @@ final class RequestHandler {
             case ROBOT_STATUS_QUERY ->
                 readState(state ->
                         response.setRobotStatusPage(state.getRobots().getStatuses(request.getRobotStatusQuery())));
-            case PARTITION_STATUS_QUERY -> placement.describePartition().thenApply(response::setPartitionStatus);
+            case PARTITION_STATUS_QUERY ->
+                placement
+                        .describePartition()
+                        .thenCompose(status -> status.getFullyReplicated()
+                                        || !request.getPartitionStatusQuery().getAwaitFullReplication()
+                                ? CompletableFuture.completedFuture(response.setPartitionStatus(status))
+                                : Responses.deferRequest("the partition is not fully replicated yet"));
             case REPORT_QUERY -> exporter.readPage(request.getReportQuery()).thenApply(response::setReportPage);
             default -> CompletableFuture.completedFuture(response);
         };

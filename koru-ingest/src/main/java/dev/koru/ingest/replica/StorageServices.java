@@ -19,6 +19,7 @@ public final class StorageServices {
     private final long reservedBytes;
     private final Executor segmentWorker;
     private final Executor exportWorker;
+    private final Executor splitWorker;
     private final Optional<Archive> archive;
 
     public StorageServices(
@@ -32,6 +33,7 @@ public final class StorageServices {
         this.reservedBytes = reservedBytes;
         segmentWorker = environment.createWorker("ingest-segments");
         exportWorker = environment.createWorker("ingest-export");
+        splitWorker = environment.createWorker("ingest-splits");
         archive = archiveDisk.map(disk -> new Archive(disk, environment.createWorker("ingest-archive")));
     }
 
@@ -48,6 +50,10 @@ public final class StorageServices {
                 store,
                 new SegmentFiles(target.disk(), groupName, nodeName),
                 new BlockingWorker(target.worker(), eventLoop)));
+    }
+
+    BlockingWorker createSplitWorker(EventLoop eventLoop) {
+        return new BlockingWorker(splitWorker, eventLoop);
     }
 
     BlockingWorker createExportWorker(EventLoop eventLoop) {

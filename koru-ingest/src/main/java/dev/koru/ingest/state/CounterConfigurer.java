@@ -55,7 +55,7 @@ final class CounterConfigurer {
         return cohorts;
     }
 
-    private static long getKnownGoodModelId(PartitionConfiguration configuration, int cohortIndex) {
+    static long getKnownGoodModelId(PartitionConfiguration configuration, int cohortIndex) {
         if (configuration.getDesiredModelIdsCount() == 0) {
             return configuration.getKnownGoodModelIds(cohortIndex);
         }

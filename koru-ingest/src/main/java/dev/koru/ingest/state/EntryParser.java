@@ -101,6 +101,9 @@ public final class EntryParser {
                     };
                 }
                 case INCIDENT_POSTING -> state -> IncidentApplier.applyPosting(state, entry.getIncidentPosting());
+                case SPLIT -> state -> state.splits.splitParent(state, entry.getSplit());
+                case RELEASED_CHILD_ID -> state -> state.splits.releaseHandoff(entry.getReleasedChildId());
+                case HANDOFF_CHUNK -> state -> state.splits.receiveChunk(state, entry.getHandoffChunk());
                 case BODY_NOT_SET -> state -> ApplyResult.APPLIED;
             };
         } catch (InvalidProtocolBufferException | IllegalArgumentException | ZstdException e) {

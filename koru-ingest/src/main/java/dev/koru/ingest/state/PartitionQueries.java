@@ -18,6 +18,10 @@ public final class PartitionQueries {
         return new RobotQueries(state);
     }
 
+    public SplitState getSplits() {
+        return state.splits;
+    }
+
     public int getFeatureLevel() {
         return state.featureLevel;
     }

@@ -9,6 +9,7 @@ import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.PartitionSnapshot;
 import dev.koru.ingest.proto.RobotSnapshot;
+import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.OpenSegment;
 import dev.koru.ingest.segment.SegmentCatalog;
 import dev.koru.protocol.BuiltInMetrics;
@@ -20,6 +21,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,7 @@ final class PartitionState {
     final GatewayWatermarks gateways;
     final PartitionCounter counter;
     final IncidentKeys incidentKeys;
+    final SplitState splits;
     EventTally tally = new EventTally();
     RobotIncidents robotIncidents = new RobotIncidents();
 
@@ -69,6 +72,7 @@ final class PartitionState {
     private PartitionState(
             PartitionSnapshot snapshot, PartitionCounter counter, OpenSegment openSegment, RobotRows rows) {
         incidentKeys = new IncidentKeys(snapshot);
+        splits = new SplitState(snapshot);
         featureLevel = Math.max(FeatureLevels.MIN_WRITTEN, snapshot.getFeatureLevel());
         metricTotals = new MetricTotals(snapshot);
         robots = new RobotTable(rows);
@@ -113,25 +117,38 @@ final class PartitionState {
     }
 
     SnapshotWriter captureSnapshot() {
+        PartitionSnapshot.Builder builder = PartitionSnapshot.newBuilder()
+                .addAllPeriods(catalog.periods())
+                .setNextSegmentNumber(catalog.nextSegmentNumber())
+                .setOpenSegment(openSegment.captureRows());
+        Arrays.stream(totals).forEach(builder::addTotals);
+        metricTotals.writeTo(builder);
+        return completeSnapshot(builder);
+    }
+
+    /** Captures a snapshot that has no stored reports and no totals. */
+    SnapshotWriter captureWithoutReports() {
+        return completeSnapshot(PartitionSnapshot.newBuilder()
+                .setOpenSegment(new OpenSegment().captureRows())
+                .addAllTotals(Collections.nCopies(totals.length, 0L)));
+    }
+
+    private SnapshotWriter completeSnapshot(PartitionSnapshot.Builder builder) {
         List<RobotSnapshot> robotSnapshots = robots.captureRobots();
         RobotRows rows = robots.rows.copyRows(robotSnapshots.size());
-        PartitionSnapshot.Builder builder = PartitionSnapshot.newBuilder()
-                .setFeatureLevel(featureLevel)
+        builder.setFeatureLevel(featureLevel)
                 .setClockMillis(clockMillis)
                 .setTerm(term)
                 .setConfiguration(configuration)
-                .addAllPeriods(catalog.periods())
-                .setNextSegmentNumber(catalog.nextSegmentNumber())
-                .setOpenSegment(openSegment.captureRows())
                 .setRobotCount(robotSnapshots.size());
-        Arrays.stream(totals).forEach(builder::addTotals);
         gateways.writeTo(builder);
-        metricTotals.writeTo(builder);
         MessageLite counterSnapshot = counter.createSnapshot();
         Consumer<PartitionSnapshot.Builder> keyWriter = incidentKeys.captureKeys();
         RobotIncidents incidents = robotIncidents.createCopy();
+        BlockingWorker.Task<PartitionSnapshot> splitFields = splits.captureState();
         return output -> {
-            PartitionSnapshot.Builder header = builder.clone().setCounter(counterSnapshot.toByteString());
+            PartitionSnapshot.Builder header =
+                    builder.clone().mergeFrom(splitFields.call()).setCounter(counterSnapshot.toByteString());
             keyWriter.accept(header);
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
             messages.writeMessageNoTag(header.build());

@@ -66,6 +66,9 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         state.epochMillis = entry.getEpochMillis();
         advanceClock(Math.max(state.clockMillis, entry.getClockMillis()));
         ApplyResult result = change.applyTo(state);
+        if (state.splits.hasReceivedHandoff()) {
+            state = state.splits.openHandoff();
+        }
         if (state.openSegment.isFull(entry.getSealThresholdBytes())) {
             sealSegment(true);
         }

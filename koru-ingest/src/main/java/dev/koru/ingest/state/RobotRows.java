@@ -84,6 +84,14 @@ final class RobotRows {
         return new RobotRows(Arrays.copyOf(values, (lastSlot + 1) * ROW_LENGTH));
     }
 
+    /** Resets what refers to the reports that a partition has stored. */
+    void clearStoredReports() {
+        for (int slot = 0; slot < values.length / ROW_LENGTH; slot++) {
+            set(slot, Field.STREAM_NUMBER, 0);
+            Arrays.fill(values, slot * ROW_LENGTH + COUNTERS_OFFSET, (slot + 1) * ROW_LENGTH, 0);
+        }
+    }
+
     void reserveRow(int slot) {
         if (slot * ROW_LENGTH >= values.length) {
             values = Arrays.copyOf(values, (slot + 1 + slot / 4) * ROW_LENGTH);

@@ -129,14 +129,19 @@ final class RobotState {
                                 && boot.scoredSequences.getRangeCount() == 0);
     }
 
+    /** Drops the status and the model changes, which another partition now keeps. Deduplication state remains. */
+    void forgetPresence() {
+        saveCurrentBoot();
+        currentBoot = null;
+        timeline = ModelTimeline.EMPTY;
+        boots.forEach(boot -> boot.status = null);
+        rows.set(slot, Field.CONNECTION, RobotRows.NEVER_CONNECTED);
+    }
+
     void setCurrentBoot(BootState boot, long arrivalMillis) {
-        mergeScoredTail();
+        saveCurrentBoot();
         if (!boot.equals(currentBoot)) {
             rows.set(slot, Field.SCORED_NEXT_SEQUENCE, 0);
-        }
-        if (currentBoot != null) {
-            currentBoot.lastSeenMillis = rows.get(slot, Field.LAST_SEEN_MILLIS);
-            currentBoot.summarySequence = rows.get(slot, Field.SUMMARY_SEQUENCE);
         }
         boot.firstSeenMillis = Math.min(boot.firstSeenMillis, arrivalMillis);
         currentBoot = boot;
@@ -208,6 +213,15 @@ final class RobotState {
     private void mergeTail(long bootId, RangeSet sequences) {
         if (rows.isTailBoot(slot, bootId)) {
             sequences.addRange(sequences.getLastOrZero(), rows.get(slot, Field.TAIL_NEXT_SEQUENCE) - 1);
+        }
+    }
+
+    /** Copies the values that only the row has into the current boot. */
+    private void saveCurrentBoot() {
+        mergeScoredTail();
+        if (currentBoot != null) {
+            currentBoot.lastSeenMillis = rows.get(slot, Field.LAST_SEEN_MILLIS);
+            currentBoot.summarySequence = rows.get(slot, Field.SUMMARY_SEQUENCE);
         }
     }
 

@@ -109,6 +109,14 @@ final class RobotTable {
         return getRobot(slot);
     }
 
+    /** Records that a split has given the robot's site to another partition. */
+    void releaseRobot(RobotState robot) {
+        if (robot.slot != RobotRows.NO_SLOT) {
+            getRobotForChange(robot.slot).forgetPresence();
+        }
+        robot.cohortId = RobotState.NO_COHORT;
+    }
+
     boolean hasRobot(String name) {
         return robotsByName.containsKey(name);
     }

@@ -134,6 +134,10 @@ final class SummaryApplier {
 
     private @Nullable BootState updateBoot(int row, SummaryBatch.ConnectionChange change, boolean isLatestFrame) {
         RobotState robot = state.robots.getRobotForChange(slots[row]);
+        if (robot.cohortId == RobotState.NO_COHORT && robot.getLastSeenMillis().isEmpty()) {
+            // The gateway has not learned of a split or a move, so the robot must send the frame again.
+            return null;
+        }
         BootState boot = robot.useBoot(columns.getLong(row, SummaryColumn.BOOT_ID));
         if (boot == null) {
             return null;

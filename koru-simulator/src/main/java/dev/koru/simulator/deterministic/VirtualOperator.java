@@ -5,6 +5,7 @@ import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.RecallRequest;
+import dev.koru.api.report.SplitRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RollbackRequest;
@@ -73,6 +74,8 @@ final class VirtualOperator {
             client.mutate((api, context) -> api.fleet().importInventory(context, move));
         } else if (choice == 2 && remainingNodeChanges-- > 0) {
             changeNodes();
+        } else if (choice == 2) {
+            splitPartitions();
         } else if (choice == 3 && modelCount > 1) {
             String model = new VirtualModel(modelCount - simulation.getRandom().nextInt(2)).getName();
             client.mutate((api, context) -> api.models().recallModel(context, model, new RecallRequest(REASON, true)));
@@ -144,6 +147,16 @@ final class VirtualOperator {
                 .divergentRobots()
                 .forEach(robot -> unconfirmedRobots.add(robot.robotId()));
         progressReads.add(new History.ProgressRead(simulation.getTimeMillis(), rolloutId, unconfirmedRobots));
+    }
+
+    private void splitPartitions() {
+        int partitionCount =
+                client.call(api -> api.cluster().getStatus()).partitions().size();
+        if (partitionCount <= 3) {
+            LOG.info("Splitting {} partitions", partitionCount);
+            client.mutate(
+                    (api, context) -> api.reports().splitPartitions(context, new SplitRequest(2 * partitionCount)));
+        }
     }
 
     private void changeNodes() {
