@@ -1,7 +1,9 @@
 package dev.koru.gate.offline;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.gate.proto.TotalsRecord;
 import dev.koru.gate.rollout.Gate;
 import dev.koru.gate.rollout.SavedRollout;
 import dev.koru.protocol.wire.GateStep;
@@ -73,9 +75,10 @@ final class OfflineRollout {
         saved = copyRollout(saved, saved.records(), cohortIds);
     }
 
-    /** Takes everything but the origins from {@code followed}. */
+    /** Takes everything from {@code followed} but the totals of its origins, so that both gates look at the same times. */
     void followRollout(SavedRollout followed) {
         Map<String, ByteString> ownOrigins = mergeRecords(Map.of(), saved.records(), Gate::isOriginKey);
+        ownOrigins.replaceAll((key, own) -> copyOriginTime(followed.records().getOrDefault(key, own), own));
         saved = copyRollout(
                 followed,
                 mergeRecords(ownOrigins, followed.records(), key -> !Gate.isOriginKey(key)),
@@ -92,6 +95,17 @@ final class OfflineRollout {
                                 && !step.hasAdvance()
                                 && !step.getRecordsOrThrow(key).isEmpty()),
                 saved.excludedCohortIds());
+    }
+
+    private static ByteString copyOriginTime(ByteString source, ByteString target) {
+        try {
+            return TotalsRecord.parseFrom(target).toBuilder()
+                    .setTimeMillis(TotalsRecord.parseFrom(source).getTimeMillis())
+                    .build()
+                    .toByteString();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("an origin record is malformed", e);
+        }
     }
 
     private static SavedRollout copyRollout(

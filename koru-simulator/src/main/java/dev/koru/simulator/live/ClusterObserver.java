@@ -8,6 +8,7 @@ import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.protocol.wire.MonitoredRollout;
+import dev.koru.protocol.wire.Stamp;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.measurement.ReferenceGate;
@@ -29,7 +30,7 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
     private final BackgroundTasks tasks;
     private final Executor gateThread;
     private final ReferenceGate referenceGate;
-    private ClusterView followedView = ClusterView.EMPTY;
+    private Stamp followedStamp = Stamp.getDefaultInstance();
 
     /** Whether the reference gate lacks a change of the view. Confined to its thread. */
     private boolean stateOutdated;
@@ -69,9 +70,8 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
 
     @Override
     public void onView(ClusterView view) {
-        if (!view.assignments().equals(followedView.assignments())
-                || !view.fleet().equals(followedView.fleet())) {
-            followedView = view;
+        if (!view.stamp().equals(followedStamp)) {
+            followedStamp = view.stamp();
             gateThread.execute(() -> stateOutdated = true);
         }
         for (MonitoredRollout rollout : view.rollouts().getRolloutsList()) {
