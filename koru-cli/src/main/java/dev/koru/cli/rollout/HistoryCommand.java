@@ -27,10 +27,18 @@ final class HistoryCommand extends ApiCommand {
     @Nullable
     String cohort;
 
+    @Option(names = "--after", paramLabel = "SEQUENCE", description = "Only the decisions after this one.")
+    long afterSequence;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Only the oldest N.")
+    @Nullable
+    Integer limit;
+
     @Override
     protected void execute(KoruClient client) {
         Integer cohortId = cohort == null ? null : new FleetNames(client).parseCohort(cohort);
         TextTable<Decision> table = new TextTable<Decision>()
+                .addColumn("SEQUENCE", Decision::sequence)
                 .addColumn("TIME", Decision::savedAt)
                 .addColumn("EPOCH", decision -> decision.stamp().epoch())
                 .addColumn("INDEX", decision -> decision.stamp().index())
@@ -45,7 +53,8 @@ final class HistoryCommand extends ApiCommand {
                 .addColumn("ACTOR", Decision::actor)
                 .addColumn("REASON", Decision::reason);
         output.printResult(
-                client.call(RolloutEndpoints.LIST_DECISIONS, new DecisionQuery(rollout, cohortId, 0, null)),
+                client.call(
+                        RolloutEndpoints.LIST_DECISIONS, new DecisionQuery(rollout, cohortId, afterSequence, limit)),
                 table::formatItems);
     }
 }

@@ -6,7 +6,6 @@ import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
-import dev.koru.protocol.wire.ModelManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -42,7 +41,6 @@ final class CohortInheritance {
 
     private final Map<List<String>, Lineage> lineagesByClass = new HashMap<>();
     private final Map<Integer, Set<Integer>> lineageIndexesBySite = new HashMap<>();
-    private final Map<String, ModelManifest> manifestsByDigest = new HashMap<>();
 
     private CohortInheritance(ControllerState.Builder state, Inventory previous) {
         this.state = state;
@@ -69,15 +67,17 @@ final class CohortInheritance {
         indexPreviousCohorts();
         LineageTable.Builder changed = lineages.toBuilder();
         Map<Lineage, Integer> addedIndexes = new LinkedHashMap<>();
+        Map<Map.Entry<Lineage, String>, Lineage> supportedLineages = new HashMap<>();
         Lineage initial = createInitialLineage();
         cohortIds.stream().forEach(cohortId -> {
             boolean existed = cohortId < lineages.getCohortLineageIndexesCount();
             Lineage own = existed ? Lineages.getLineage(lineages, cohortId) : initial;
-            Lineage lineage = removeUnsupportedModels(
-                    findTemplate(cohortId)
-                            .map(template -> mergeRevocations(template, own))
-                            .orElse(own),
-                    cohortId);
+            Lineage inherited = findTemplate(cohortId)
+                    .map(template -> mergeRevocations(template, own))
+                    .orElse(own);
+            Lineage lineage = supportedLineages.computeIfAbsent(
+                    Map.entry(inherited, table.getCohorts(cohortId).getHardwareRevision()),
+                    key -> removeUnsupportedModels(key.getKey(), key.getValue()));
             int index =
                     lineages.getLineagesCount() + addedIndexes.computeIfAbsent(lineage, absent -> addedIndexes.size());
             if (existed) {
@@ -139,6 +139,9 @@ final class CohortInheritance {
 
     /** Finds the known-good model of over half of {@code robotCount} robots, and returns the lineage of its largest cohort. */
     private Optional<Lineage> findMajority(Collection<Integer> cohortIds, IntUnaryOperator weights, int robotCount) {
+        if (cohortIds.isEmpty()) {
+            return Optional.empty();
+        }
         Map<String, Map<Integer, Integer>> weightsByModel = new HashMap<>();
         for (int cohortId : cohortIds) {
             Lineages.findKnownGood(Lineages.getLineage(lineages, cohortId))
@@ -158,14 +161,10 @@ final class CohortInheritance {
     }
 
     /** A cohort for whose hardware the known-good release has no files keeps its installed model. */
-    private Lineage removeUnsupportedModels(Lineage lineage, int cohortId) {
-        String revision = table.getCohorts(cohortId).getHardwareRevision();
+    private Lineage removeUnsupportedModels(Lineage lineage, String revision) {
         List<Lineage.Promotion> supported = lineage.getPromotionsList().stream()
                 .filter(promotion -> Releases.supportsRevision(
-                        manifestsByDigest.computeIfAbsent(
-                                promotion.getDigest(),
-                                digest -> Models.getModel(state, digest).getManifest()),
-                        revision))
+                        Models.getModel(state, promotion.getDigest()).getManifest(), revision))
                 .toList();
         boolean keepsKnownGood =
                 Lineages.findKnownGood(lineage).filter(supported::contains).isPresent();

@@ -49,7 +49,10 @@ final class InventoryControl {
         state.getStagedFragmentsList().forEach(fragment -> FleetChanges.applyChange(table, fragment.getChange()));
         Inventory.Builder inventory =
                 previous.toBuilder().setRevision(previous.getRevision() + 1).setTable(table);
-        state.getStagedFragmentsList().forEach(fragment -> inventory.putAllCohortLabels(fragment.getCohortLabelsMap()));
+        // Even an empty addition would copy the whole map.
+        state.getStagedFragmentsList().stream()
+                .filter(fragment -> fragment.getCohortLabelsCount() > 0)
+                .forEach(fragment -> inventory.putAllCohortLabels(fragment.getCohortLabelsMap()));
         countRobots(inventory);
         state.clearStagedFragments().setInventory(inventory);
     }

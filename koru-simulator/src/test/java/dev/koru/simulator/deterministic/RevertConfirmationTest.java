@@ -39,19 +39,14 @@ class RevertConfirmationTest {
 
     @BeforeEach
     void startFleet() throws IOException {
-        VirtualCluster cluster = new VirtualCluster(simulation);
-        VirtualFleet fleet = new VirtualFleet(simulation);
-        client = new VirtualClient(simulation, cluster);
-        operator = new VirtualOperator(simulation, cluster, fleet, client);
-        runSeconds(5);
-        operator.loadFleet();
+        RunningFleet fleet = RunningFleet.start(simulation);
+        client = fleet.client();
+        operator = fleet.operator();
+        robot = fleet.robots().get(0);
         client.mutate((api, context) -> api.models()
                 .openUpload(MODEL.createRegistration())
                 .thenCompose(
                         upload -> upload.write(MODEL.getContent()).thenCompose(written -> upload.commit(context))));
-        fleet.startRobots(cluster.listGatewayAddresses());
-        robot = fleet.listRobots().get(0);
-        runSeconds(10);
     }
 
     @Test
