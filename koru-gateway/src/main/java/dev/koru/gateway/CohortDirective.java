@@ -19,8 +19,10 @@ record CohortDirective(Directive saved, List<RevertOrder> orders, Directive mask
         DesiredState desired = saved.getDesired();
         Directive masked = saved;
         for (RevertOrder order : orders) {
-            if (order.getRolloutId() == 0
-                    || RevertOrders.matchesModel(order, getTargetDigest(desired), desired.getRolloutId())) {
+            boolean isCandidate =
+                    order.getDigest().equals(desired.getCandidate().getDigest());
+            if (RevertOrders.matchesModel(
+                    order, order.getDigest(), isCandidate ? desired.getRolloutId() : desired.getKnownGoodRolloutId())) {
                 masked = masked.toBuilder()
                         .setDesired(revokeModel(masked.getDesired(), order.getDigest()))
                         .build();
@@ -57,6 +59,10 @@ record CohortDirective(Directive saved, List<RevertOrder> orders, Directive mask
             // The robots run a model that the view does not name.
             return !earlier.orders.containsAll(orders)
                     || !before.getRevokedDigestsList().equals(now.getRevokedDigestsList());
+        }
+        if (before.hasKnownGood()
+                && now.getRevokedDigestsList().contains(before.getKnownGood().getDigest())) {
+            return true;
         }
         if (digest.equals(now.getCandidate().getDigest())
                 || digest.equals(now.getKnownGood().getDigest())) {

@@ -8,6 +8,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.replica.Reverter;
 import dev.koru.controller.state.AuditLog;
+import dev.koru.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -45,7 +46,7 @@ record RevertRequest(Replica replica, Command command) {
     }
 
     private CompletableFuture<ControllerState> awaitSettlement(Reverter.PendingOrder pending) {
-        CompletableFuture<ControllerState> result = pending.settlement().thenApply(this::requireSaved);
+        CompletableFuture<ControllerState> result = pending.settlement().thenCompose(settled -> confirmSaving());
         Duration saveTimeout = ELECTION_TIMEOUT.plus(replica.getTakeoverWait());
         Duration leaderSilence = replica.getLeaderSilence();
         Duration electionWait =
@@ -58,13 +59,14 @@ record RevertRequest(Replica replica, Command command) {
         return result;
     }
 
-    private ControllerState requireSaved(ControllerState settled) {
-        if (!AuditLog.containsRequest(settled, command)) {
+    /** A settled order without the request's record was rejected, or was saved from a robot's copy. The leader knows which. */
+    private CompletableFuture<ControllerState> confirmSaving() {
+        return saveWithoutOrder().exceptionally(failure -> {
             throw new ApiException(
                     ErrorCode.OUTCOME_UNKNOWN,
-                    "robots may have reverted, but the majority rejected the order, so they return; repeat the request to learn why");
-        }
-        return settled;
+                    "robots may have reverted, and return unless the request is saved: "
+                            + Futures.unwrapFailure(failure).getMessage());
+        });
     }
 
     private static ApiException describeProgress(Reverter.PendingOrder pending) {

@@ -5,7 +5,6 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
-import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.FeatureLevels;
@@ -121,12 +120,12 @@ public final class OrderControl {
         }
     }
 
-    /** An order has no command if the operator key signed it, or if only a robot kept it. */
+    /** An order has no command if the operator key signed it, or if only a robot kept it. The result has no idempotency key,
+     * because a repetition of the original request would conflict with it.
+     */
     private static Command.Builder reconstructCommand(ControllerState state, RevertOrder order) {
         boolean suspension = order.getActor().isEmpty();
-        Command.Builder command = Commands.createCommand(Origin.newBuilder()
-                        .setActor(suspension ? Commands.SYSTEM_ACTOR : order.getActor())
-                        .setIdempotencyKey(order.getIdempotencyKey()))
+        Command.Builder command = Commands.createCommand(suspension ? Commands.SYSTEM_ACTOR : order.getActor())
                 .setReason(order.getReason());
         if (order.getRolloutId() == 0) {
             // The issuer has required a confirmation if one was needed.

@@ -63,7 +63,8 @@ public final class RecoveryControl {
             }
         }
         for (String digest : lost.getRecalledDigestsList()) {
-            if (Models.findIndex(state, digest).isPresent()) {
+            if (Models.findIndex(state, digest).isPresent()
+                    && !Models.listRecalledDigests(state).contains(digest)) {
                 ModelControl.recallModel(transaction, digest);
             }
         }

@@ -112,6 +112,25 @@ class ReverterTest {
     }
 
     @Test
+    void repeatedRequestSucceedsAfterARobotsCopyOfItsOrderWasSaved() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        cluster.getSimulation()
+                .getNetwork()
+                .partition(List.of(follower, "gateway"), ControllerCluster.listOthers(follower));
+        MutationContext context = cluster.createContext();
+        assertFails(ErrorCode.REVERTING, "not yet saved", () -> cluster.await(requestRollback(follower, context)));
+
+        gateway.orders
+                .values()
+                .forEach(order -> cluster.getEdge()
+                        .broadcast(ControllerRequest.newBuilder()
+                                .setRevertOrder(order.toBuilder().clearCommand())));
+        cluster.awaitRelease(status -> status.state() == RolloutState.ROLLED_BACK);
+
+        assertThat(cluster.await(requestRollback(leader, context)).state()).isEqualTo(RolloutState.ROLLED_BACK);
+    }
+
+    @Test
     void orderOfAnErasedRolloutRevokesItsModel() {
         String digest = ControllerCluster.getDigest("erased");
         RevertOrder order = OrderSignatures.signAsOperator(

@@ -49,6 +49,10 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
             root.rename(previousName, nodesName);
             throw e;
         }
+        if (root.openDirectory(previousName).listNames().isEmpty()) {
+            root.delete(previousName);
+        }
+        root.sync();
         return description;
     }
 

@@ -1,0 +1,48 @@
+# Restores that cannot harm a live cluster
+
+## Problem
+
+On `1197fe1`, a copy of a node directory was given spare addresses and restored from a backup. It still knew the live nodes'
+addresses, and its first Raft request carried a higher generation. The live controllers discarded their logs, with a saved
+rollback. The same backup could not rebuild a cluster elsewhere, and a restore from the middle of a rollout moved robots back
+a release.
+
+## Who may supersede a log
+
+| Option | Result |
+|---|---|
+| Any message of a higher generation (before) | A copy destroys the cluster |
+| Ignore higher generations until an operator acts | After a real restore on one node, the other two keep a majority. They answer "saved" for decisions that no gateway follows |
+| Halt on any such message | No data is lost, but a copy stops the live cluster |
+| **Halt on a response only; discard on `node rejoin`** | Chosen |
+
+A response comes from the address that the replica itself dialled, so it proves that the real member was restored. A request
+proves only that somebody has that member's key. The price is one more command per controller in a real restore.
+
+A copy also impersonates its original in the partitions, where the generation is equal. So a node now refuses to start or
+be restored if `node.yaml` gives it another address than the cluster has. `cluster drill` goes further and creates new
+authorities, so that no handshake with a live node can succeed. It also drops the webhooks, which would have announced the
+restore's rollbacks to the live receivers.
+
+## What a restore assumes about lost decisions
+
+The first release assumed that each active rollout had been rolled back, and revoked its model. If it had been promoted
+instead, that took the current model off its canary cohorts and blocked `model baseline`. Now a restore ends the rollout and
+revokes nothing: leased robots leave the candidate, and robots that accepted it keep it.
+
+That is safe only if lost rollbacks come back some other way. Gateways have the last view on disk, and return its
+revocations when they see a new generation. The model sends these as revert orders. The code sends the whole view instead,
+because orders cannot carry robot or token revocations, and a rollback of 60,000 cohorts would need dozens of them. A view
+older than the backup is ignored, since it can hold a revocation that a retry has lifted.
+
+Taking the known-good models from that view too would save the `model baseline` step. It was rejected: the one gateway that
+survives may have missed the last rollback.
+
+## Mistakes on the way
+
+- Halting on any `IOException` from a snapshot parser halted replicas for good after one transient read error, in 3 of 450
+  whole-cluster seeds. Protobuf wraps the disk's error. The loader now watches the stream itself.
+- `cluster start` hung after a restore when a halted controller answered its status queries with "no majority". A
+  controller now also reports a leader that a peer knows.
+- Gateway views were first going to be written only when their content changed. The stored stamp would then be older than
+  the robots', and agents of the first release would ignore a revocation sent under it.
