@@ -38,6 +38,9 @@ public final class Layout {
     private final int[][] scopesByCohort;
     private final int[][] membersByScope;
     private final int[] metricsById;
+    private final int[] metricIds;
+    private final int[] cohortIds;
+    private final int[] robotCounts;
     private final int firstPooledScope;
     private final int incidentMetricCount;
 
@@ -45,6 +48,11 @@ public final class Layout {
     public Layout(GatePlan plan) {
         StoredFormat.checkVersion("gate plan", plan.getFormatVersion(), Planner.FORMAT_VERSION);
         this.plan = plan;
+        cohortIds =
+                plan.getCohortsList().stream().mapToInt(GatePlan.Cohort::getId).toArray();
+        robotCounts = plan.getCohortsList().stream()
+                .mapToInt(GatePlan.Cohort::getRobotCount)
+                .toArray();
         scopesByCohort = new int[plan.getCohortsCount()][KINDS.size()];
         List<int[]> members = new ArrayList<>();
         for (Scope.Kind kind : KINDS) {
@@ -66,6 +74,7 @@ public final class Layout {
         metricsById =
                 new int[metrics.stream().mapToInt(MetricDefinition::getId).max().orElse(0) + 1];
         Arrays.fill(metricsById, -1);
+        metricIds = metrics.stream().mapToInt(MetricDefinition::getId).toArray();
         IntStream.range(0, metrics.size())
                 .forEach(metric -> metricsById[metrics.get(metric).getId()] = metric);
         incidentMetricCount =
@@ -90,11 +99,11 @@ public final class Layout {
     }
 
     public int getCohortId(int cohort) {
-        return plan.getCohorts(cohort).getId();
+        return cohortIds[cohort];
     }
 
     public int getRobotCount(int cohort) {
-        return plan.getCohorts(cohort).getRobotCount();
+        return robotCounts[cohort];
     }
 
     public List<Integer> listCohortIds(IntStream cohorts) {
@@ -165,7 +174,11 @@ public final class Layout {
     }
 
     public int getMetricCount() {
-        return getSpec().getMetricsCount();
+        return metricIds.length;
+    }
+
+    public int getMetricId(int metric) {
+        return metricIds[metric];
     }
 
     public int getIncidentMetricCount() {

@@ -11,17 +11,7 @@ public final class NumberTables {
     public static NumberTable encodeColumns(double[][] columns, int rowCount) {
         NumberTable.Builder table = NumberTable.newBuilder().setRowCount(rowCount);
         for (double[] values : columns) {
-            NumberTable.Column.Builder column = NumberTable.Column.newBuilder();
-            if (Arrays.stream(values).anyMatch(value -> value != Math.rint(value))) {
-                if (Arrays.stream(values).allMatch(value -> value == (float) value)) {
-                    Arrays.stream(values).forEach(value -> column.addFloats((float) value));
-                } else {
-                    Arrays.stream(values).forEach(column::addDoubles);
-                }
-            } else if (Arrays.stream(values).anyMatch(value -> value != 0)) {
-                Arrays.stream(values).forEach(value -> column.addIntegers((long) value));
-            }
-            table.addColumns(column);
+            table.addColumns(encodeColumn(values));
         }
         return table.build();
     }
@@ -30,6 +20,28 @@ public final class NumberTables {
         return table.getColumnsList().stream()
                 .map(column -> decodeColumn(column, table.getRowCount()))
                 .toArray(double[][]::new);
+    }
+
+    private static NumberTable.Column encodeColumn(double[] values) {
+        boolean zero = true;
+        boolean integral = true;
+        boolean singlePrecision = true;
+        for (double value : values) {
+            zero &= value == 0;
+            integral &= value == Math.rint(value);
+            singlePrecision &= value == (float) value;
+        }
+        NumberTable.Column.Builder column = NumberTable.Column.newBuilder();
+        for (int row = 0; row < values.length && !zero; row++) {
+            if (integral) {
+                column.addIntegers((long) values[row]);
+            } else if (singlePrecision) {
+                column.addFloats((float) values[row]);
+            } else {
+                column.addDoubles(values[row]);
+            }
+        }
+        return column.build();
     }
 
     private static double[] decodeColumn(NumberTable.Column column, int rowCount) {

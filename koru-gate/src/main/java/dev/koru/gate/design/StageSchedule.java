@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** How many canaries one stage has, how long it counts, and which rate ratios it certifies. No draw affects any of it. */
@@ -41,12 +42,19 @@ public final class StageSchedule {
 
     private final Layout layout;
     private final int stageIndex;
+    private final int pilotCohortCount;
     private final GateSpec.Stage stage;
 
     public StageSchedule(Layout layout, int stageIndex) {
         this.layout = layout;
         this.stageIndex = stageIndex;
         stage = layout.getSpec().getStages(stageIndex);
+        Set<Integer> pilotSiteIds = Set.copyOf(stage.getPilotSiteIdsList());
+        pilotCohortCount = pilotSiteIds.isEmpty()
+                ? 0
+                : (int) layout.getPlan().getCohortsList().stream()
+                        .filter(cohort -> pilotSiteIds.contains(cohort.getSiteId()))
+                        .count();
     }
 
     public GateSpec.Stage getStage() {
@@ -62,11 +70,13 @@ public final class StageSchedule {
         return !isLast() && (stageIndex == 0 || stage.getFraction() <= 0.25);
     }
 
+    /** Pilot sites that fill a stage leave no draw, and a swap would move the candidate to other sites. */
     public boolean isCertifying() {
         return !isLast()
                 && (stage.hasFleetLimit()
                         || stage.hasClassLimit()
-                        || stageIndex == layout.getSpec().getStagesCount() - 2);
+                        || (stageIndex == layout.getSpec().getStagesCount() - 2
+                                && pilotCohortCount < getCanaryCount()));
     }
 
     public boolean isLargeFleet() {
@@ -94,7 +104,7 @@ public final class StageSchedule {
         long count = stage.getFraction() == 1
                 ? Math.max(cohortCount / 2, cohortCount - layout.getSiteCount())
                 : Math.round(stage.getFraction() * cohortCount);
-        return (int) Math.max(1, Math.min(cohortCount - 1, count));
+        return (int) Math.max(Math.max(1, pilotCohortCount), Math.min(cohortCount - 1, count));
     }
 
     /** Returns the planned counting time, or the length of one period if the stage certifies. */
@@ -218,6 +228,6 @@ public final class StageSchedule {
 
     /** Returns the information per event, relative to two equal arms. A lone cohort alternates between them. */
     private double getBalance() {
-        return layout.getCohortCount() == 1 ? 1 : 4 * getCanaryShare() * (1 - getCanaryShare());
+        return getCanaryShare() == 1 ? 1 : 4 * getCanaryShare() * (1 - getCanaryShare());
     }
 }

@@ -89,8 +89,10 @@ public final class CountSample {
                 / (Arrays.stream(expectedCounts).sum() + 1e-12);
         int[] scores = new int[members.length];
         for (int row = 0; row < scores.length; row++) {
-            long score = Math.round(
-                    SCORE_SCALE * (Math.sqrt(observedCounts[row] + 1) - Math.sqrt(expectedCounts[row] * level + 1)));
+            long score = !members[row]
+                    ? 0
+                    : Math.round(SCORE_SCALE
+                            * (Math.sqrt(observedCounts[row] + 1) - Math.sqrt(expectedCounts[row] * level + 1)));
             scores[row] = sign * (int) Math.max(-MAX_SCORE, Math.min(MAX_SCORE, score));
         }
         return draw.computeUpperTail(scores);

@@ -172,6 +172,9 @@ public final class Draw {
     public double computeUpperTail(int[] scores) {
         ScoreDistribution distribution = new ScoreDistribution();
         for (int block = 0; block < getBlockCount(); block++) {
+            if (isZero(scores, block)) {
+                continue;
+            }
             int[] slotScores = new int[getSlotCount(block)];
             for (int slot = 0; slot < getBlockSize(block); slot++) {
                 slotScores[slot] = (inverted ? -1 : 1) * scores[blockStarts[block] + slot];
@@ -198,7 +201,9 @@ public final class Draw {
                 sum += likelihood;
                 drawn = slot == drawnSlots[block] ? likelihood : drawn;
             }
-            logPayoff += Math.log(HEDGE + (1 - HEDGE) * drawn * getSlotCount(block) / sum);
+            logPayoff += drawn == 1 && sum == getSlotCount(block)
+                    ? 0
+                    : Math.log(HEDGE + (1 - HEDGE) * drawn * getSlotCount(block) / sum);
         }
         return logPayoff;
     }
@@ -225,6 +230,14 @@ public final class Draw {
         IntStream.range(0, getBlockCount())
                 .forEach(block -> record.addBlockSizes(getBlockSize(block)).addDrawnSlots(drawnSlots[block]));
         return record;
+    }
+
+    private boolean isZero(int[] scores, int block) {
+        int bits = 0;
+        for (int row = blockStarts[block]; row < blockStarts[block + 1]; row++) {
+            bits |= scores[row];
+        }
+        return bits == 0;
     }
 
     private int getBlockSize(int block) {

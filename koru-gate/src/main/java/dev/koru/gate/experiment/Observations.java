@@ -77,7 +77,7 @@ public final class Observations {
     }
 
     double readField(Field field, int metric, int cohort) {
-        int metricId = layout.getMetric(metric).getId();
+        int metricId = layout.getMetricId(metric);
         return switch (field) {
             case COUNTED -> (double) cohorts[cohort].getEventCount(metricId);
             case CANDIDATE_COUNTED -> (double) getCandidate(cohort).getEventCount(metricId);

@@ -1,10 +1,10 @@
 package dev.koru.gate.experiment;
 
+import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.design.NumberTables;
 import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.proto.TotalsRecord;
 import java.util.Arrays;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -32,17 +32,24 @@ public final class Origin {
         timeMillis = observations.getTimeMillis();
         columns = new double
                 [FIRST_METRIC_COLUMN + FIELD_COUNT * observations.getLayout().getMetricCount()][0];
-        columns[WORKING_MILLIS] =
-                readColumn(cohort -> observations.getCohort(cohort).isKnown()
-                        ? Math.rint(1000 * observations.getCohort(cohort).getWorkingSeconds())
-                        : UNKNOWN);
-        columns[CANDIDATE_MILLIS] = readColumn(
-                cohort -> Math.rint(1000 * observations.getCandidate(cohort).getWorkingSeconds()));
-        IntStream.range(0, observations.getLayout().getMetricCount()).forEach(metric -> {
-            for (Field field : fields) {
-                columns[getColumn(field, metric)] = readColumn(cohort -> observations.readField(field, metric, cohort));
+        int metricCount = observations.getLayout().getMetricCount();
+        columns[WORKING_MILLIS] = new double[cohorts.length];
+        columns[CANDIDATE_MILLIS] = new double[cohorts.length];
+        IntStream.range(0, metricCount)
+                .forEach(metric -> Arrays.stream(fields)
+                        .forEach(field -> columns[getColumn(field, metric)] = new double[cohorts.length]));
+        // Row by row, because loading a cohort's counts into the CPU cache is the main cost.
+        for (int row = 0; row < cohorts.length; row++) {
+            CohortCounts cohort = observations.getCohort(cohorts[row]);
+            columns[WORKING_MILLIS][row] = cohort.isKnown() ? Math.rint(1000 * cohort.getWorkingSeconds()) : UNKNOWN;
+            columns[CANDIDATE_MILLIS][row] =
+                    Math.rint(1000 * observations.getCandidate(cohorts[row]).getWorkingSeconds());
+            for (int metric = 0; metric < metricCount; metric++) {
+                for (Field field : fields) {
+                    columns[getColumn(field, metric)][row] = observations.readField(field, metric, cohorts[row]);
+                }
             }
-        });
+        }
     }
 
     public Origin(Observations observations, int[] cohorts, TotalsRecord record) {
@@ -94,11 +101,5 @@ public final class Origin {
 
     private double subtractOrigin(double total, int column, int row) {
         return columns[WORKING_MILLIS][row] == UNKNOWN ? 0 : Math.max(0, total - columns[column][row]);
-    }
-
-    private double[] readColumn(IntToDoubleFunction reader) {
-        double[] values = new double[cohorts.length];
-        Arrays.setAll(values, row -> reader.applyAsDouble(cohorts[row]));
-        return values;
     }
 }

@@ -50,7 +50,7 @@ public final class Period {
             MetricSums sums = observations.getCohort(cohort).getSums();
             columns[WORKING_COUNT][row] = observations.getWorkingCount(cohort);
             for (int metric = 0; metric < layout.getMetricCount(); metric++) {
-                int metricId = layout.getMetric(metric).getId();
+                int metricId = layout.getMetricId(metric);
                 getColumn(metric, RECENT_DENOMINATOR)[row] = (float) sums.getRecentDenominator(metricId);
                 getColumn(metric, RATE)[row] = (float)
                         (layout.isDense(metric) ? sums.getRecentNumerator(metricId) : rates.getRate(metric, cohort));
@@ -112,10 +112,13 @@ public final class Period {
                 : OptionalDouble.empty();
     }
 
-    /** Compares the arms' exposure to {@code metric}. Attempts are those since {@code origin}. */
+    /** Compares the arms' exposure to {@code metric}. More attempts since {@code origin} excuse more failures. Fewer
+     * never count against the canaries: not every failure follows an attempt, and the throughput test judges lost attempts. */
     public ExposureRatios compareExposure(int metric, Origin origin, IntToDoubleFunction workingSeconds) {
         double workRatio = computeWorkRatio(workingSeconds);
-        return new ExposureRatios(workRatio, computeAttemptRatio(metric, origin).orElse(workRatio));
+        return new ExposureRatios(
+                workRatio,
+                Math.max(workRatio, computeAttemptRatio(metric, origin).orElse(0)));
     }
 
     /**

@@ -24,6 +24,10 @@ import java.util.stream.IntStream;
 public final class RankSample {
     private static final double MIN_EXPECTED_EVENT_COUNT = 5;
     private static final double SCORE_SCALE = 4;
+
+    /** The standard deviation of a score, which has a logistic distribution. */
+    public static final double SCORE_DEVIATION = SCORE_SCALE * Math.PI / Math.sqrt(3);
+
     private static final double[] BET_SLOPES = {1, 3, 9, 27};
 
     private final Period period;
@@ -77,11 +81,11 @@ public final class RankSample {
         return (int) streamArm(canary).count();
     }
 
-    /** Returns the p-value for a candidate that is worse than {@code ratio} ({@code sign} 1), or better (-1). */
-    public double computePValue(double ratio, int sign, RandomGenerator random) {
-        return draw.computeUpperTail(Arrays.stream(computeRanks(ratio, random))
+    /** Returns the logit of each row's rank, for a test that the candidate is worse than {@code ratio} ({@code sign} 1), or better (-1). */
+    public int[] computeScores(double ratio, int sign, RandomGenerator random) {
+        return Arrays.stream(computeRanks(ratio, random))
                 .mapToInt(rank -> sign * (int) Math.round(SCORE_SCALE * Math.log((0.5 + rank) / (0.5 - rank))))
-                .toArray());
+                .toArray();
     }
 
     /** Returns the log payoffs of bets that the candidate is worse than {@code ratio} ({@code sign} 1), or better (-1). */
@@ -138,7 +142,7 @@ public final class RankSample {
 
     /** Returns the midrank of each member, from -1/2 (best) to 1/2, after canceling {@code ratio}. Other rows get 0. */
     private double[] computeRanks(double ratio, RandomGenerator random) {
-        double[] scores = computeScores(ratio, random);
+        double[] scores = computeChanges(ratio, random);
         // The score of no change is ranked too, so that a lone cohort has a rank.
         double[] sorted = DoubleStream.concat(
                         DoubleStream.of(0), Arrays.stream(memberRows).mapToDouble(row -> scores[row]))
@@ -153,7 +157,7 @@ public final class RankSample {
         return ranks;
     }
 
-    private double[] computeScores(double ratio, RandomGenerator random) {
+    private double[] computeChanges(double ratio, RandomGenerator random) {
         Layout layout = period.getLayout();
         double[] adjusted = numerators.clone();
         double[] siteNumerators = new double[layout.getSiteCount()];
@@ -183,16 +187,6 @@ public final class RankSample {
     }
 
     private static int countBelow(double[] sorted, double value) {
-        int low = 0;
-        int high = sorted.length;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (sorted[middle] < value) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        return SortedArrays.countLeading(sorted.length, index -> sorted[index] < value);
     }
 }

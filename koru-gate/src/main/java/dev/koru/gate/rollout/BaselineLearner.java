@@ -10,6 +10,7 @@ import java.util.Set;
 /** Adds the old model's counts during a rollout to the baselines, so that a fleet without history acquires some. */
 final class BaselineLearner {
     private static final String KEY = "baselines";
+    private static final int SUFFICIENT_DAY_COUNT = 2;
     private static final long FIRST_INTERVAL_MILLIS = 15_000;
     private static final long MAX_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
 
@@ -17,6 +18,7 @@ final class BaselineLearner {
     private final double[] observedCounts;
     private final double[] expectedCounts;
     private Origin origin;
+    private boolean discounted;
     private long intervalMillis = FIRST_INTERVAL_MILLIS;
 
     BaselineLearner(RolloutContext context) {
@@ -52,6 +54,7 @@ final class BaselineLearner {
             // At 100%, only suspected cohorts run the old model, and they are no sample of the fleet.
             if (!context.stage.getSchedule().isLast()
                     && baselines.reconcileHistory(metric, observedCounts[metric], expectedCounts[metric])) {
+                discounted = true;
                 observedCounts[metric] = 0;
                 expectedCounts[metric] = 0;
             }
@@ -61,10 +64,12 @@ final class BaselineLearner {
         intervalMillis = Math.min(MAX_INTERVAL_MILLIS, intervalMillis * 3 / 2);
     }
 
-    /** Refits the baselines and stores them, so that a restart loses only what was learned since. */
+    /** Refits the baselines and stores them for a restart, unless the plan's history would do as well. */
     void saveBaselines() {
         refitBaselines();
-        context.records.writeRecord(KEY, context.baselines.saveTotals());
+        if (context.layout.getPlan().getHistoryDayCount() < SUFFICIENT_DAY_COUNT || discounted) {
+            context.records.writeRecord(KEY, context.baselines.saveTotals());
+        }
     }
 
     void restore(Set<String> changedKeys) {

@@ -1,10 +1,11 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.design.Tolerances;
-import dev.koru.gate.experiment.Observations;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
 import java.util.List;
@@ -41,13 +42,13 @@ final class CohortTest {
     /** In a wide stage, the canaries of earlier stages are tested until their tests have this age. */
     private static final long MAX_WIDE_STAGE_AGE_MILLIS = 3_600_000;
 
-    private static final double OTHER_METRIC_FACTOR = 1.7;
+    private static final double OTHER_METRIC_FACTOR = 2;
 
     /** Above this many expected events per hour, the threshold grows in proportion, so that a short shock cannot reach it. */
     private static final double NOMINAL_HOURLY_COUNT = 8;
 
-    private static final double SATURATED_RATIO = 40;
     private static final double CONTROL_MARGIN = 1.3;
+    private static final int MAX_NEIGHBOR_COUNT = 16;
     private static final int MAX_TESTED_CONTROL_COUNT = 3000;
     private static final double MIN_AFFECTED_SHARE = 0.65;
     private static final int SUFFICIENT_AFFECTED_COUNT = 10;
@@ -61,7 +62,16 @@ final class CohortTest {
     private static final double WARNING_STRENGTH = 4;
 
     /** Cumulative counts of a cohort on its model, and of its site on other models. */
-    private record Totals(double seconds, long eventCount, double controlSeconds, long controlEventCount) {}
+    private record Totals(Counts own, Counts controls) {}
+
+    private record Counts(double seconds, long eventCount, long rawCount) {
+        Counts addCounts(Counts other, int sign) {
+            return new Counts(
+                    seconds + sign * other.seconds,
+                    eventCount + sign * other.eventCount,
+                    rawCount + sign * other.rawCount);
+        }
+    }
 
     record Warning(int cohort, int metric, double progress) {}
 
@@ -91,7 +101,7 @@ final class CohortTest {
     }
 
     /** The events since some totals, and the number that the site's controls predict, in all and per hour. */
-    private record Comparison(double observedCount, double expectedCount, double hourlyExpectedCount) {}
+    private record Comparison(double observedCount, double expectedCount, double hourlyExpectedCount, long rawCount) {}
 
     private final RolloutContext context;
     private final Layout layout;
@@ -245,7 +255,9 @@ final class CohortTest {
                 + THRESHOLD_GROWTH
                         * Math.log(Math.max(
                                 1, (double) (context.getTimeMillis() - state.startMillis) / NOMINAL_AGE_MILLIS));
-        return Math.min(computeCountScore(state) / state.thresholdFactor, computeAffectedScore(state))
+        return Math.min(
+                        computeCountScore(state) / state.thresholdFactor,
+                        computeAffectedScore(state) - SCORE_PER_AFFECTED_ROBOT * (state.thresholdFactor - 1))
                 / Math.max(ageFactor, CONTROL_MARGIN * worstControlScores[state.metric]);
     }
 
@@ -253,7 +265,7 @@ final class CohortTest {
     private double computeCountScore(State state) {
         Comparison run = compareWithSite(state, state.runTotals);
         // When events never pause, the debounce passes only one per robot, so a sudden rise on every robot weighs more.
-        boolean saturated = run.observedCount() > SATURATED_RATIO * run.expectedCount()
+        boolean saturated = (double) run.rawCount() >= BurstWeights.INTENSE_RAW_COUNT * run.observedCount()
                 && run.observedCount()
                         >= Math.max(
                                 MIN_AFFECTED_COUNT,
@@ -280,16 +292,21 @@ final class CohortTest {
         int cohort = state.cohort;
         int metric = state.metric;
         Totals totals = readTotals(cohort, metric, state.canary);
-        double seconds = totals.seconds() - start.seconds();
-        double controlSeconds = totals.controlSeconds() - start.controlSeconds();
-        if (controlSeconds <= Math.max(0, seconds / 4)) {
-            return new Comparison(0, 0, 0);
+        Counts own = totals.own().addCounts(start.own(), -1);
+        Counts controls = totals.controls().addCounts(start.controls(), -1);
+        double seconds = own.seconds();
+        double controlSeconds = controls.seconds();
+        // Controls whose events never pause have few counted ones, and would look quiet.
+        boolean controlsFlooded = controls.rawCount() > BurstWeights.INTENSE_RAW_COUNT * (controls.eventCount() + 1)
+                && 2 * (double) controls.rawCount() * seconds > (double) own.rawCount() * controlSeconds;
+        if (controlSeconds <= Math.max(0, seconds / 4) || controlsFlooded) {
+            return new Comparison(0, 0, 0, 0);
         }
         double controlRate = streamNeighbors(cohort)
                         .mapToDouble(other -> context.offsets.getRate(metric, other) * layout.getRobotCount(other))
                         .sum()
                 / streamNeighbors(cohort).map(layout::getRobotCount).sum();
-        double controlCount = (double) Math.max(0, totals.controlEventCount() - start.controlEventCount());
+        double controlCount = (double) Math.max(0, controls.eventCount());
         double siteLevel = Math.max(
                 computeRecentSiteLevel(cohort, metric),
                 (controlCount - Math.sqrt(controlCount)) / (controlRate * controlSeconds));
@@ -298,22 +315,23 @@ final class CohortTest {
                 * siteLevel
                 * Tolerances.getToleratedRatio(layout.getMetric(metric));
         return new Comparison(
-                (double) (totals.eventCount() - start.eventCount()),
+                (double) own.eventCount(),
                 rate * seconds,
-                3600 * rate * context.observations.getUsualWorkingCount(cohort));
+                3600 * rate * context.observations.getUsualWorkingCount(cohort),
+                own.rawCount());
     }
 
     private int countAffectedRobots(State state) {
-        return context.observations
-                .getCohort(state.cohort)
-                .countAffectedRobots(layout.getMetric(state.metric).getId());
+        return context.observations.getCohort(state.cohort).countAffectedRobots(layout.getMetricId(state.metric));
     }
 
     private double computeOwnLevel(int cohort, int metric) {
         double count = sumRecentEvents(IntStream.of(cohort), metric);
         double expectedCount =
                 sumRecentExpectedEvents(IntStream.of(cohort), metric) * computeRecentSiteLevel(cohort, metric);
-        return Math.max(1, (count - 2 * Math.sqrt(count)) / Math.max(expectedCount, 0.1));
+        // Without history, a cohort's rate can be twice what its site and classes suggest.
+        double uncertainty = 1 + 10 / (10 + context.baselines.getEventCount(metric, cohort));
+        return Math.max(uncertainty, (count - 2 * Math.sqrt(count)) / Math.max(expectedCount, 0.1));
     }
 
     private double computeRecentSiteLevel(int cohort, int metric) {
@@ -325,7 +343,7 @@ final class CohortTest {
         return cohorts.mapToDouble(cohort -> context.observations
                         .getCohort(cohort)
                         .getRecentTotals()
-                        .getEventCount(layout.getMetric(metric).getId()))
+                        .getEventCount(layout.getMetricId(metric)))
                 .sum();
     }
 
@@ -339,33 +357,29 @@ final class CohortTest {
     }
 
     private IntStream streamNeighbors(int cohort) {
-        return Arrays.stream(layout.getMembers(layout.getSite(cohort))).filter(other -> other != cohort);
+        int[] site = layout.getMembers(layout.getSite(cohort));
+        int first = Math.max(
+                site[0], Math.min(cohort - MAX_NEIGHBOR_COUNT / 2, site[site.length - 1] - MAX_NEIGHBOR_COUNT));
+        return IntStream.rangeClosed(first, Math.min(site[site.length - 1], first + MAX_NEIGHBOR_COUNT))
+                .filter(other -> other != cohort);
     }
 
     private Totals readTotals(int cohort, int metric, boolean canary) {
-        int metricId = layout.getMetric(metric).getId();
-        Observations observations = context.observations;
-        double controlSeconds = 0;
-        long controlCount = 0;
-        for (int other : layout.getMembers(layout.getSite(cohort))) {
-            if (other != cohort) {
-                controlSeconds += observations.getCohort(other).getWorkingSeconds()
-                        - observations.getCandidate(other).getWorkingSeconds();
-                controlCount += observations.getCohort(other).getEventCount(metricId)
-                        - observations.getCandidate(other).getEventCount(metricId);
-            }
-        }
-        if (!canary) {
-            return new Totals(
-                    observations.getCohort(cohort).getWorkingSeconds(),
-                    observations.getCohort(cohort).getEventCount(metricId),
-                    controlSeconds,
-                    controlCount);
-        }
-        return new Totals(
-                observations.getCandidate(cohort).getWorkingSeconds(),
-                observations.getCandidate(cohort).getEventCount(metricId),
-                controlSeconds,
-                controlCount);
+        Counts controls = streamNeighbors(cohort)
+                .mapToObj(other -> readCounts(other, metric, false))
+                .reduce(new Counts(0, 0, 0), (sum, counts) -> sum.addCounts(counts, 1));
+        return new Totals(readCounts(cohort, metric, canary), controls);
+    }
+
+    private Counts readCounts(int cohort, int metric, boolean candidate) {
+        int metricId = layout.getMetricId(metric);
+        ModelCounts model = context.observations.getCandidate(cohort);
+        Counts candidateCounts =
+                new Counts(model.getWorkingSeconds(), model.getEventCount(metricId), model.getRawCount(metricId));
+        CohortCounts all = context.observations.getCohort(cohort);
+        return candidate
+                ? candidateCounts
+                : new Counts(all.getWorkingSeconds(), all.getEventCount(metricId), all.getRawCount(metricId))
+                        .addCounts(candidateCounts, -1);
     }
 }

@@ -3,6 +3,7 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.DenseArms;
+import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.RankSample;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +66,11 @@ final class DenseLooks {
         }
         for (int metric : context.layout.listDenseMetrics()) {
             if (experiment.getPeriod().hasCanaryBaseline(metric)) {
-                testHarm(experiment, origin, metric);
-                testLimit(experiment, origin, metric);
+                RankSample sample = new RankSample(
+                        experiment.getPeriod(), origin, metric, cohort -> !context.assignments.isExcluded(cohort));
+                RandomGenerator random = context.createLookRandom(origin.getTimeMillis() + lookCount, 0, metric);
+                testHarm(experiment, sample, metric, random);
+                testLimit(experiment, sample, metric, context.getTimeMillis() - origin.getTimeMillis(), random);
             }
         }
     }
@@ -106,24 +111,45 @@ final class DenseLooks {
                         >= FIRST_LOOK_MILLIS * Math.pow(LOOK_GROWTH, lookCount);
     }
 
-    private void testHarm(Experiment experiment, Origin origin, int metric) {
-        double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(metric));
+    private void testHarm(Experiment experiment, RankSample sample, int metric, RandomGenerator random) {
+        if (!sample.hasEnoughEvents()) {
+            return;
+        }
+        Draw draw = experiment.getPeriod().getDraw();
+        int[] scores = sample.computeScores(Tolerances.getToleratedRatio(context.layout.getMetric(metric)), 1, random);
+        int[] canaryRows =
+                IntStream.range(0, draw.getDrawnCount()).filter(draw::isCanary).toArray();
         for (int scope : context.layout.listPooledScopes()) {
-            RankSample sample = new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(scope));
-            if (sample.hasEnoughEvents()
-                    && sample.computePValue(toleratedRatio, 1, createRandom(origin, scope, metric))
-                            <= context.budget.getLookLevel(context.stage.getIndex(), scope, metric) / LOOK_COUNT) {
+            IntUnaryOperator memberScore =
+                    row -> context.layout.isMember(draw.getCohorts()[row], scope) ? scores[row] : 0;
+            int[] canaryScores = Arrays.stream(canaryRows)
+                    .map(memberScore)
+                    .filter(score -> score != 0)
+                    .toArray();
+            // Skipping a look that is far from significant saves most of the time.
+            if (Arrays.stream(canaryScores).sum() > 2 * RankSample.SCORE_DEVIATION * Math.sqrt(canaryScores.length)
+                    && draw.computeUpperTail(IntStream.range(0, scores.length)
+                                    .map(memberScore)
+                                    .toArray())
+                            <= getLevel(scope, metric)) {
                 context.alarms.raiseAlarm(Alarm.ofExperiment(Evidence.Rule.RULE_LOOK, scope, metric, experiment));
                 return;
             }
         }
     }
 
-    private void testLimit(Experiment experiment, Origin origin, int metric) {
+    private double getLevel(int scope, int metric) {
+        return context.budget.getLookLevel(context.stage.getIndex(), scope, metric) / LOOK_COUNT;
+    }
+
+    private void testLimit(
+            Experiment experiment, RankSample sample, int metric, long elapsedMillis, RandomGenerator random) {
         int fleet = context.layout.getFleetScope();
         MetricDefinition definition = context.layout.getMetric(metric);
-        RankSample sample = new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(fleet));
-        boolean timedOut = context.getTimeMillis() - origin.getTimeMillis() >= CERTIFICATION_TIMEOUT_MILLIS;
+        boolean timedOut = elapsedMillis
+                >= Math.min(
+                        CERTIFICATION_TIMEOUT_MILLIS,
+                        context.stage.getSchedule().getSoakMillis() / 2);
         if (!sample.hasEnoughEvents()) {
             if (timedOut) {
                 passedMetrics.add(metric);
@@ -136,18 +162,29 @@ final class DenseLooks {
                 .orElse(1);
         // 0 at the tolerated ratio, and 1 at the limit.
         double severity = (ratio - tolerated) / (limit - tolerated);
-        boolean certifiable = sample.countCohorts(true) >= MIN_CERTIFIED_CANARY_COUNT;
-        boolean certified = certifiable
-                ? sample.computePValue(limit, -1, createRandom(origin, fleet, metric))
-                        <= ErrorBudget.CERTIFICATION_LEVEL / LOOK_COUNT
-                : severity < 1;
-        boolean clearlyWorse = severity > 1
-                && Math.abs(ratio - tolerated)
-                                * Math.sqrt(countIndependentEvents(experiment.getPeriod(), sample, definition))
-                        >= MIN_SUSPICIOUS_DEVIATION;
-        boolean suspected = certifiable
-                ? timedOut && !certified && !passedMetrics.contains(metric) && severity > 0.5
-                : clearlyWorse && (!timedOut || !passedMetrics.contains(metric));
+        int canaryCount = sample.countCohorts(true);
+        boolean passed = passedMetrics.contains(metric);
+        boolean certifiable = canaryCount >= MIN_CERTIFIED_CANARY_COUNT;
+        boolean certified = passed
+                || (certifiable
+                        ? experiment.getPeriod().getDraw().computeUpperTail(sample.computeScores(limit, -1, random))
+                                <= ErrorBudget.CERTIFICATION_LEVEL / LOOK_COUNT
+                        : severity < 1);
+        double deviation = Math.abs(ratio - tolerated)
+                * Math.sqrt(countIndependentEvents(experiment.getPeriod(), sample, definition));
+        // With few cohorts, even the most extreme draw is too likely to prove harm.
+        boolean provable = certifiable
+                && canaryCount * Math.log1p((double) sample.countCohorts(false) / canaryCount)
+                        > -1.2 * Math.log(getLevel(fleet, metric));
+        boolean suspected = (!provable
+                        && severity > 1
+                        && deviation >= MIN_SUSPICIOUS_DEVIATION
+                        && (!passed || elapsedMillis < CERTIFICATION_TIMEOUT_MILLIS))
+                || (certifiable
+                        && timedOut
+                        && !certified
+                        && severity > 0.5
+                        && 2 * deviation >= MIN_SUSPICIOUS_DEVIATION);
         if (suspected) {
             context.alarms.raiseAlarm(new Alarm(Evidence.Rule.RULE_DETECTOR, fleet, metric, ratio, 1, experiment, ""));
         }
@@ -166,9 +203,5 @@ final class DenseLooks {
                         .filter(period.getDraw()::isCanary)
                         .mapToDouble(period::getWorkingCount)
                         .sum();
-    }
-
-    private RandomGenerator createRandom(Origin origin, int scope, int metric) {
-        return context.createLookRandom(origin.getTimeMillis() + lookCount, scope, metric);
     }
 }

@@ -1,10 +1,13 @@
 package dev.koru.gate.rollout;
 
 import dev.koru.gate.design.Layout;
+import dev.koru.gate.experiment.SortedArrays;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -19,9 +22,10 @@ final class IncidentTimeline {
     private final RolloutContext context;
     private final Layout layout;
     private final int scope;
-    private final int controlScope;
     private final int metric;
     private final long startMillis;
+    private final LongToDoubleFunction canaryExpectedSince;
+    private final LongToDoubleFunction controlExpectedSince;
 
     // The times of the counted events, newest first.
     private final long[] canaryMillis;
@@ -30,11 +34,13 @@ final class IncidentTimeline {
     IncidentTimeline(RolloutContext context, int scope, int controlScope, int metric) {
         this.context = context;
         this.scope = scope;
-        this.controlScope = controlScope;
         this.metric = metric;
         layout = context.layout;
         startMillis = Math.max(
                 context.stage.getRecord().getRolloutStartMillis(), context.eventLog.getCompleteSinceMillis(metric));
+        IntToDoubleFunction rates = cohort -> context.baselines.getRate(metric, cohort);
+        canaryExpectedSince = context.workLog.sumWeighted(layout.getMembers(scope), rates, true);
+        controlExpectedSince = context.workLog.sumWeighted(layout.getMembers(controlScope), rates, false);
         LongStream.Builder canaryTimes = LongStream.builder();
         LongStream.Builder controlTimes = LongStream.builder();
         BitSet members = new BitSet();
@@ -59,10 +65,10 @@ final class IncidentTimeline {
             // A summary covers the second before it arrives.
             long candidateMillis = Math.max(startMillis, canaryMillis[count - 1] - 1000);
             double observedCount = countSince(canaryMillis, candidateMillis);
-            double expectedCount = computeExpectedCount(scope, candidateMillis, true)
+            double expectedCount = canaryExpectedSince.applyAsDouble(candidateMillis)
                     * EvidenceBuilder.computeControlLevel(
                             countSince(controlMillis, candidateMillis),
-                            computeExpectedCount(controlScope, candidateMillis, false));
+                            controlExpectedSince.applyAsDouble(candidateMillis));
             if (Alarm.computeStrength(observedCount, expectedCount) > bestStrength) {
                 bestStrength = Alarm.computeStrength(observedCount, expectedCount);
                 onsetMillis = candidateMillis;
@@ -94,8 +100,18 @@ final class IncidentTimeline {
     }
 
     private List<Evidence.Contribution> selectWorst(IntStream scopes, int[] counts, double[] expectedCounts) {
+        IntToDoubleFunction strength = local -> Alarm.computeStrength(counts[local], expectedCounts[local]);
+        int[] elevated = scopes.filter(local -> counts[local] > expectedCounts[local] && expectedCounts[local] > 0)
+                .toArray();
+        double minStrength = Arrays.stream(elevated)
+                .mapToDouble(strength)
+                .sorted()
+                .skip(Math.max(0, elevated.length - EvidenceBuilder.MAX_WORST_COUNT))
+                .findFirst()
+                .orElse(0);
         return EvidenceBuilder.selectWorst(
-                scopes.filter(local -> Alarm.computeStrength(counts[local], expectedCounts[local]) > 0)
+                Arrays.stream(elevated)
+                        .filter(local -> strength.applyAsDouble(local) >= minStrength)
                         .mapToObj(local -> Evidence.Contribution.newBuilder()
                                 .setScope(layout.describeScope(local))
                                 .setEventCount(counts[local])
@@ -117,10 +133,10 @@ final class IncidentTimeline {
                     .setEndMillis(Math.min(toMillis, nowMillis))
                     .setCanaryEventCount(countSince(canaryMillis, fromMillis) - countSince(canaryMillis, toMillis))
                     .setControlEventCount(countSince(controlMillis, fromMillis) - countSince(controlMillis, toMillis));
-            double canaryExpected = computeExpectedCount(scope, fromMillis, true)
-                    - computeExpectedCount(scope, point.getEndMillis(), true);
-            double controlExpected = computeExpectedCount(controlScope, fromMillis, false)
-                    - computeExpectedCount(controlScope, point.getEndMillis(), false);
+            double canaryExpected = canaryExpectedSince.applyAsDouble(fromMillis)
+                    - canaryExpectedSince.applyAsDouble(point.getEndMillis());
+            double controlExpected = controlExpectedSince.applyAsDouble(fromMillis)
+                    - controlExpectedSince.applyAsDouble(point.getEndMillis());
             // Rounding in the work log leaves a little time in an arm that has no robots.
             double minExpected = 1e-4 * (canaryExpected + controlExpected);
             if (canaryExpected > minExpected) {
@@ -134,19 +150,6 @@ final class IncidentTimeline {
     }
 
     private static int countSince(long[] newestFirstMillis, long sinceMillis) {
-        int count = 0;
-        while (count < newestFirstMillis.length && newestFirstMillis[count] >= sinceMillis) {
-            count++;
-        }
-        return count;
-    }
-
-    private double computeExpectedCount(int summedScope, long sinceMillis, boolean candidate) {
-        WorkLog.Interval interval = context.workLog.getInterval(sinceMillis);
-        double count = 0;
-        for (int cohort : layout.getMembers(summedScope)) {
-            count += context.baselines.getRate(metric, cohort) * interval.getModelSeconds(cohort, candidate);
-        }
-        return count;
+        return SortedArrays.countLeading(newestFirstMillis.length, index -> newestFirstMillis[index] >= sinceMillis);
     }
 }

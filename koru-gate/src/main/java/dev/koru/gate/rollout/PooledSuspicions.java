@@ -17,10 +17,7 @@ final class PooledSuspicions {
 
     private static final long LOOKBACK_MILLIS = Duration.ofHours(6).toMillis();
 
-    /** The controls share a rise if they have this many events, and this share of the candidate's level. */
-    private static final int MIN_CONTROL_EVENT_COUNT = 20;
-
-    private static final double MIN_SHARED_LEVEL = 0.75;
+    private static final int MIN_CONTROL_EVENT_COUNT = 8;
 
     private record Deferral(Alarm suspicion, long dueMillis) {}
 
@@ -100,8 +97,10 @@ final class PooledSuspicions {
             candidateRate += rate * candidateRobotCount;
             controlRate += rate * (context.observations.getWorkingCount(cohort) - candidateRobotCount);
         }
+        // The controls must be nearer to the candidate's level than to the baseline, on a logarithmic scale.
         return run.controlCount >= MIN_CONTROL_EVENT_COUNT
-                && run.controlCount * candidateRate >= MIN_SHARED_LEVEL * run.candidateCount * controlRate;
+                && run.controlCount * candidateRate * Math.sqrt(suspicion.getRatio())
+                        >= run.candidateCount * controlRate;
     }
 
     private long computeDelayMillis(Alarm suspicion, Run run) {

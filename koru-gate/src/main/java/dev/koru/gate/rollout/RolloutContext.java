@@ -7,6 +7,7 @@ import dev.koru.gate.design.Layout;
 import dev.koru.gate.experiment.Observations;
 import dev.koru.gate.proto.GatePlan;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -73,7 +74,11 @@ final class RolloutContext {
 
     /** Returns the cohorts that a test of {@code scope} reads. Rolled-back ones stay, because a draw put them in it. */
     IntPredicate selectTested(int scope) {
-        return cohort -> layout.isMember(cohort, scope) && !assignments.isExcluded(cohort);
+        BitSet tested = new BitSet();
+        for (int cohort : layout.getMembers(scope)) {
+            tested.set(cohort, !assignments.isExcluded(cohort));
+        }
+        return tested::get;
     }
 
     /** Returns a generator for the thinning in one look. It is the same on every replica, so a failover repeats no test. */

@@ -7,10 +7,7 @@ import dev.koru.gate.proto.StageRecord;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.random.RandomGenerator;
 
 /** The evidence rows of the current stage, with the progress of its tests. */
 final class StageRows {
@@ -20,7 +17,6 @@ final class StageRows {
     private final RolloutContext context;
     private final EvidenceBuilder evidence;
     private final Experiment experiment;
-    private final Map<Integer, PeriodCounts> countsByMetric = new HashMap<>();
 
     StageRows(RolloutContext context, EvidenceBuilder evidence) {
         this.context = context;
@@ -28,11 +24,16 @@ final class StageRows {
         experiment = context.stage.getExperiment();
     }
 
-    /** Returns the rows of pooled {@code scopes}. A dense metric has one only where canaries report it. */
+    /** Returns the rows of pooled {@code scopes}. A dense metric has one only for the fleet, and only if canaries report it. */
     List<Evidence> listRows(int[] scopes, boolean detailed) {
         List<Evidence> rows = new ArrayList<>();
         for (int scope : scopes) {
-            for (int metric = 0; metric < context.layout.getMetricCount(); metric++) {
+            for (int metric = 0;
+                    metric
+                            < (scope == context.layout.getFleetScope()
+                                    ? context.layout.getMetricCount()
+                                    : context.layout.getIncidentMetricCount());
+                    metric++) {
                 Evidence.Builder row = evidence.describeTest(
                         scope, metric, experiment, detailed && scope == context.layout.getFleetScope());
                 if (!context.layout.isDense(metric) || row.hasRatio()) {
@@ -52,21 +53,27 @@ final class StageRows {
         if (origin == null || Tolerances.getHarmSign(definition) * (row.getRatio() - 1) <= 0) {
             return;
         }
-        RandomGenerator random = context.createLookRandom(origin.getTimeMillis(), scope, metric);
-        double pValue = dense
-                ? new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(scope))
-                        .computePValue(Tolerances.getToleratedRatio(definition), 1, random)
-                : countsByMetric
-                        .computeIfAbsent(
-                                metric, unused -> new PeriodCounts(context, experiment.getPeriod(), origin, metric))
-                        .createHarmSample(scope, random)
-                        .computePValue(1);
+        double logEvidence;
+        if (dense) {
+            int[] scores = new RankSample(experiment.getPeriod(), origin, metric, context.selectTested(scope))
+                    .computeScores(
+                            Tolerances.getToleratedRatio(definition),
+                            1,
+                            context.createLookRandom(origin.getTimeMillis(), scope, metric));
+            logEvidence = -Math.log(experiment.getPeriod().getDraw().computeUpperTail(scores));
+        } else if (scope == context.layout.getFleetScope() || row.getRatioLowerBound() > 1) {
+            logEvidence = -Math.log(new PeriodCounts(context, experiment.getPeriod(), origin, metric)
+                    .createHarmSample(scope, context.createLookRandom(origin.getTimeMillis(), scope, metric))
+                    .computePValue(1));
+        } else {
+            return;
+        }
         row.setHarmProgress(Math.max(
                 0,
                 Math.min(
                         1,
-                        Math.log(pValue)
-                                / Math.log(LOOK_SHARE
+                        logEvidence
+                                / -Math.log(LOOK_SHARE
                                         * context.budget.getLookLevel(context.stage.getIndex(), scope, metric)))));
     }
 

@@ -5,6 +5,9 @@ import dev.koru.gate.experiment.Observations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Samples of each cohort's cumulative working time, which thin out with age. Each replica keeps its own. */
@@ -87,6 +90,39 @@ final class WorkLog {
         }
         return new Interval(
                 startMillis, samples.get(index), index + 1 < samples.size() ? samples.get(index + 1) : null);
+    }
+
+    /**
+     * Returns a function from a past time to the sum, over {@code cohorts}, of their weights times their working time since
+     * then, on the candidate or on all other models.
+     */
+    LongToDoubleFunction sumWeighted(int[] cohorts, IntToDoubleFunction weightOfCohort, boolean candidate) {
+        double[] weights = Arrays.stream(cohorts).mapToDouble(weightOfCohort).toArray();
+        long[] times = LongStream.concat(
+                        samples.stream().mapToLong(sample -> sample.timeMillis),
+                        LongStream.of(observations.getTimeMillis()))
+                .toArray();
+        double[] sums = new double[times.length];
+        for (int point = 0; point < sums.length; point++) {
+            float[] seconds = point < samples.size() ? samples.get(point).seconds : null;
+            for (int i = 0; i < cohorts.length; i++) {
+                int index = 2 * cohorts[i];
+                double candidateSeconds = seconds == null ? readSeconds(index + 1) : seconds[index + 1];
+                sums[point] += weights[i]
+                        * (candidate
+                                ? candidateSeconds
+                                : (seconds == null ? readSeconds(index) : seconds[index]) - candidateSeconds);
+            }
+        }
+        return sinceMillis -> {
+            int point = times.length - 2;
+            while (point > 0 && times[point] > sinceMillis) {
+                point--;
+            }
+            double weight = (double) Math.max(0, sinceMillis - times[point])
+                    / (double) Math.max(1, times[point + 1] - times[point]);
+            return Math.max(0, sums[sums.length - 1] - sums[point] - weight * (sums[point + 1] - sums[point]));
+        };
     }
 
     private Sample readSample() {

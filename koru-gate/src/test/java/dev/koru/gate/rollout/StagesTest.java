@@ -67,6 +67,14 @@ class StagesTest {
     }
 
     @Test
+    void keepsAStageOfPilotSitesAtThoseSites() {
+        fleet.start(createSpec(1)
+                .addStages(0, GateSpec.Stage.newBuilder().setFraction(0.01).addPilotSiteIds(0)));
+        fleet.runUntil(() -> !fleet.listCandidateCohortIds().equals(List.of(0, 1, 2, 3, 4, 5)), Duration.ofHours(1));
+        assertThat(fleet.gate.getSaved().stageIndex()).isOne();
+    }
+
+    @Test
     void reproducesTheFirstDrawFromTheSeed() {
         IntFunction<List<Integer>> draw = seed -> new SimulatedFleet(20, 1)
                 .gate
