@@ -1,35 +1,33 @@
 package dev.koru.controller.gate;
 
+import dev.koru.api.Validation;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.HistoryRow;
 import dev.koru.api.rollout.StageSpec;
-import java.time.Duration;
-import java.util.ArrayList;
+import dev.koru.gate.proto.GateSpec;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 
 /** Conversions between the records of the API and those of the gate. */
 public final class GateConversions {
     private GateConversions() {}
 
-    /** Fills absent values from the gate's default stages: the first, an intermediate one, or the last. */
-    public static List<dev.koru.gate.plan.StageSpec> toGateStages(List<StageSpec> stages) {
-        List<dev.koru.gate.plan.StageSpec> defaultStages = dev.koru.gate.plan.StageSpec.DEFAULTS;
-        List<dev.koru.gate.plan.StageSpec> converted = new ArrayList<>();
-        for (StageSpec stage : stages) {
-            var defaults = defaultStages.get(
-                    stage.coversAllCohorts()
-                            ? defaultStages.size() - 1
-                            : Math.min(converted.size(), defaultStages.size() - 2));
-            converted.add(new dev.koru.gate.plan.StageSpec(
-                    stage.percent() / 100,
-                    stage.coversAllCohorts(),
-                    Objects.requireNonNullElse(stage.maxFleetRateRatio(), defaults.fleetLimit()),
-                    Objects.requireNonNullElse(stage.maxClassRateRatio(), defaults.classLimit()),
-                    Duration.ofSeconds(Objects.requireNonNullElse(
-                            stage.minSoakSeconds(), defaults.soak().toSeconds()))));
+    /** The gate fills in absent values. {@code siteNames} is indexed by site id, and must contain every pilot site. */
+    public static List<GateSpec.Stage> toGateStages(List<StageSpec> stages, List<String> siteNames) {
+        return stages.stream().map(stage -> toGateStage(stage, siteNames)).toList();
+    }
+
+    private static GateSpec.Stage toGateStage(StageSpec stage, List<String> siteNames) {
+        GateSpec.Stage.Builder converted =
+                GateSpec.Stage.newBuilder().setFraction(stage.percent() / 100).setHoldback(stage.holdback());
+        Optional.ofNullable(stage.minSoakSeconds()).ifPresent(seconds -> converted.setSoakMillis(seconds * 1_000));
+        Optional.ofNullable(stage.maxFleetRateRatio()).ifPresent(converted::setFleetLimit);
+        Optional.ofNullable(stage.maxClassRateRatio()).ifPresent(converted::setClassLimit);
+        for (String site : stage.pilotSites()) {
+            Validation.require(siteNames.contains(site), "pilot_sites: there is no site " + Validation.quote(site));
+            converted.addPilotSiteIds(siteNames.indexOf(site));
         }
-        return converted;
+        return converted.build();
     }
 
     public static dev.koru.gate.history.HistoryRow toGateRow(HistoryRow row, int cohortId) {

@@ -2,7 +2,6 @@ package dev.koru.controller.gate;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.rollout.RolloutSpec;
-import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Inventory;
@@ -18,10 +17,8 @@ import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.HistoryQuery;
 import dev.koru.protocol.wire.IngestRequest;
 import java.util.BitSet;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 
 /** Creates the gate's plan from a rollout's specification. */
 public final class GatePlans {
@@ -61,9 +58,11 @@ public final class GatePlans {
                 .setProbesOff(!spec.probes())
                 .setWatchMillis(spec.watchSeconds() * 1000)
                 .setSwitchLimit(spec.maxSwitches());
-        spec.stages()
-                .forEach(stage ->
-                        gateSpec.addStages(convertStage(state.getInventory().getTable(), stage)));
+        FleetTable table = state.getInventory().getTable();
+        spec.stages().forEach(stage -> Cohorts.checkSites(table, stage.pilotSites()));
+        gateSpec.addAllStages(GateConversions.toGateStages(
+                spec.stages(),
+                table.getSitesList().stream().map(FleetTable.Site::getName).toList()));
         spec.criticalEvents()
                 .forEach(event -> gateSpec.addCriticalEvents(GateSpec.CriticalEvent.newBuilder()
                         .setMetric(Metrics.getDefinition(state, event.metric()))
@@ -79,20 +78,6 @@ public final class GatePlans {
         } catch (IllegalArgumentException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()));
         }
-    }
-
-    private static GateSpec.Stage.Builder convertStage(FleetTable table, StageSpec stage) {
-        Cohorts.checkSites(table, stage.pilotSites());
-        GateSpec.Stage.Builder converted =
-                GateSpec.Stage.newBuilder().setFraction(stage.percent() / 100).setHoldback(stage.holdback());
-        Optional.ofNullable(stage.minSoakSeconds()).ifPresent(seconds -> converted.setSoakMillis(seconds * 1000));
-        Optional.ofNullable(stage.maxFleetRateRatio()).ifPresent(converted::setFleetLimit);
-        Optional.ofNullable(stage.maxClassRateRatio()).ifPresent(converted::setClassLimit);
-        IntStream.range(0, table.getSitesCount())
-                .filter(siteId ->
-                        stage.pilotSites().contains(table.getSites(siteId).getName()))
-                .forEach(converted::addPilotSiteIds);
-        return converted;
     }
 
     private static GateCohort describeCohort(Inventory inventory, int cohortId) {

@@ -17,7 +17,7 @@ public final class CohortCounts {
 
     private final int id;
     private final FleetCounts fleet;
-    private final MetricSums sums = new MetricSums();
+    private final MetricSums sums;
     private final RecentTotals recentTotals = new RecentTotals(this);
 
     /** Oldest first. */
@@ -31,6 +31,7 @@ public final class CohortCounts {
     CohortCounts(int id, FleetCounts fleet) {
         this.id = id;
         this.fleet = fleet;
+        sums = new MetricSums(fleet.sums);
     }
 
     /** Returns false until the cohort's partition has published it. All counts are 0 until then. */

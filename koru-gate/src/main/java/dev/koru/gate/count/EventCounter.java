@@ -178,6 +178,19 @@ public final class EventCounter {
         }
     }
 
+    /** Loads the state that a robot's event changes into the CPU cache. The result has no meaning. */
+    public long touchRobot(int robotId, int metricId, long modelId) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot == null) {
+            return 0;
+        }
+        ModelCounts model = robot.cohort.counts.getModel(modelId);
+        return robot.touchEvents()
+                + robot.cohort.touchFilter()
+                + model.getRawCount(metricId)
+                + model.getRobotCount(RobotGauge.WORKING);
+    }
+
     /** Captures the history cheaply. The result builds it on any thread. */
     public Supplier<FleetHistory> captureHistory() {
         Map<Integer, Supplier<List<CohortDay>>> captures = new HashMap<>();

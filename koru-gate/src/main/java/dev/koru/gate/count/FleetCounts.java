@@ -28,6 +28,7 @@ public final class FleetCounts {
     }
 
     final boolean extrapolates;
+    final SumTable sums = new SumTable();
     final ModelCounts emptyModel = new ModelCounts(this, ModelCounts.RETIRED_MODEL_ID);
     long version;
     private final Map<Integer, CohortCounts> cohorts = new TreeMap<>();

@@ -1,7 +1,6 @@
 package dev.koru.gate.count;
 
 import dev.koru.gate.proto.CountUpdate;
-import java.util.Arrays;
 
 /**
  * One cohort's numerators and denominators, over all models: completions and working seconds, values and their number, or
@@ -17,9 +16,13 @@ public final class MetricSums {
     private static final int UPDATED_MILLIS = 4;
     private static final int FIELD_COUNT = 5;
 
-    private double[] values = new double[0];
+    private final SumTable table;
+    private final int offset;
 
-    MetricSums() {}
+    MetricSums(SumTable table) {
+        this.table = table;
+        offset = table.addRow(FIELD_COUNT);
+    }
 
     public double getNumerator(int metricId) {
         return getValue(metricId, NUMERATOR);
@@ -43,10 +46,7 @@ public final class MetricSums {
     }
 
     void addSums(int metricId, double numerator, double denominator, long nowMillis) {
-        int offset = metricId * FIELD_COUNT;
-        if (offset >= values.length) {
-            values = Arrays.copyOf(values, offset + FIELD_COUNT);
-        }
+        double[] values = table.reserveColumn(metricId);
         double decay =
                 RECENT_MILLIS / (RECENT_MILLIS + Math.max(0, (double) nowMillis - values[offset + UPDATED_MILLIS]));
         values[offset + NUMERATOR] += numerator;
@@ -57,7 +57,7 @@ public final class MetricSums {
     }
 
     void writeRow(CountUpdate.Cohort.Builder row) {
-        for (int metricId = 0; metricId < values.length / FIELD_COUNT; metricId++) {
+        for (int metricId = 0; metricId < table.getMetricIdLimit(); metricId++) {
             if (getDenominator(metricId) > 0 || getNumerator(metricId) > 0) {
                 row.addSumMetricIds(metricId).addSums(getNumerator(metricId)).addSums(getDenominator(metricId));
             }
@@ -80,13 +80,12 @@ public final class MetricSums {
                     recent ? numerator - getNumerator(metricId) : 0,
                     recent ? denominator - getDenominator(metricId) : 0,
                     nowMillis);
-            values[metricId * FIELD_COUNT + NUMERATOR] = numerator;
-            values[metricId * FIELD_COUNT + DENOMINATOR] = denominator;
+            table.reserveColumn(metricId)[offset + NUMERATOR] = numerator;
+            table.reserveColumn(metricId)[offset + DENOMINATOR] = denominator;
         }
     }
 
     private double getValue(int metricId, int field) {
-        int index = metricId * FIELD_COUNT + field;
-        return index < values.length ? values[index] : 0;
+        return table.getValue(metricId, offset + field);
     }
 }

@@ -52,6 +52,10 @@ final class TrackedCohort {
         return true;
     }
 
+    int touchFilter() {
+        return recentRobotNumbers[recentRobotNumbers.length - 1] + robots.size();
+    }
+
     /** One access point serves many robots, so gaps that start together are one event. */
     boolean acceptSilence(long nowMillis) {
         if (nowMillis - lastSilenceMillis < TrackedRobot.DEBOUNCE_MILLIS) {

@@ -124,6 +124,10 @@ final class TrackedRobot {
         return startsBurst ? IncidentKind.REPEAT : IncidentKind.RECOUNT;
     }
 
+    long touchEvents() {
+        return eventMillis[eventMillis.length - 1];
+    }
+
     boolean isAffected(int metricId, long nowMillis) {
         return 2 * metricId < eventMillis.length && nowMillis - eventMillis[2 * metricId] <= RECENT_MILLIS;
     }

@@ -9,14 +9,24 @@ final class Cusum {
     static final double EVENT_SCORE = Math.log(2);
 
     private float score;
+
     private float drainRate;
     private int eventCount;
     private double updatedSeconds;
     private double startSeconds;
 
+    // The highest drain rates of the current and of the previous second.
+    private float peakDrainRate;
+    private float previousPeakDrainRate;
+
     /** Drains up to {@code nowSeconds}, and returns whether the score is 0. */
     boolean advanceTime(double nowSeconds) {
-        drainScore(drainRate * (nowSeconds - updatedSeconds));
+        double seconds = nowSeconds - updatedSeconds;
+        drainScore(drainRate * seconds + (getRecentDrainRate() - drainRate) * Math.min(1, seconds));
+        if ((long) nowSeconds != (long) updatedSeconds) {
+            previousPeakDrainRate = seconds > 2 ? drainRate : peakDrainRate;
+            peakDrainRate = drainRate;
+        }
         updatedSeconds = nowSeconds;
         return score == 0;
     }
@@ -41,6 +51,7 @@ final class Cusum {
     /** Drains at the previous rate first. Otherwise a fall in exposure would cause an alarm. */
     void setDrainRate(double newDrainRate, double nowSeconds) {
         advanceTime(nowSeconds);
+        peakDrainRate = Math.max(peakDrainRate, (float) newDrainRate);
         drainRate = (float) newDrainRate;
     }
 
@@ -50,7 +61,12 @@ final class Cusum {
 
     /** Returns the score at the last update, less a second's drain, because a summary brings a second's events at once. */
     double getScore() {
-        return score - drainRate;
+        return score - getRecentDrainRate();
+    }
+
+    /** When robots leave the candidate, their last events arrive with or after the news that they have left. */
+    private float getRecentDrainRate() {
+        return Math.max(peakDrainRate, previousPeakDrainRate);
     }
 
     /** Returns the number of events since the score was last 0. */

@@ -1,10 +1,9 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.MetricSums;
-import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.rollout.Assignments.Arm;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -14,11 +13,6 @@ import java.util.stream.IntStream;
  * scope. It is a CUSUM whose allowance and threshold follow the noise of the last hour.
  */
 final class DenseDetector {
-    private static final long INTERVAL_MILLIS = 10_000;
-
-    /** The interval while no cohort reports the metric. */
-    private static final long IDLE_INTERVAL_MILLIS = 300_000;
-
     private static final int MIN_SAMPLE_COUNT = 12;
     private static final int NOISE_SAMPLE_COUNT = 360;
 
@@ -27,6 +21,7 @@ final class DenseDetector {
 
     private static final double ALLOWANCE_DEVIATIONS = 1.5;
     private static final double THRESHOLD_DEVIATIONS = 8;
+    private static final int MIN_STEADY_SITE_COUNT = 20;
 
     private static final class State {
         int sampleCount;
@@ -35,16 +30,47 @@ final class DenseDetector {
         double noise;
 
         double score;
-        double observedSum;
-        double expectedSum;
+        final ArmSums candidate = new ArmSums();
+        final ArmSums control = new ArmSums();
+    }
+
+    /** The sums of one arm in the current interval, and in the run of intervals since the score was last 0. */
+    private static final class ArmSums {
         double intervalObserved;
         double intervalExpected;
+        double earlierObserved;
+        double earlierExpected;
         int cohortCount;
+        int siteCount;
+        int lastSite;
+
+        /** Cohorts must come in the order of their sites. */
+        void addCohort(double observed, double expected, int site) {
+            intervalObserved += observed;
+            intervalExpected += expected;
+            siteCount += cohortCount++ == 0 || site != lastSite ? 1 : 0;
+            lastSite = site;
+        }
+
+        double getRunRatio() {
+            return (earlierObserved + intervalObserved) / (earlierExpected + intervalExpected);
+        }
+
+        void startInterval(boolean runContinues) {
+            earlierObserved = runContinues ? earlierObserved + intervalObserved : 0;
+            earlierExpected = runContinues ? earlierExpected + intervalExpected : 0;
+            intervalObserved = 0;
+            intervalExpected = 0;
+            cohortCount = 0;
+            siteCount = 0;
+        }
     }
 
     private final RolloutContext context;
     private final Layout layout;
     private final int metric;
+    private final int metricId;
+    private final double priorCount;
     private final MetricDefinition definition;
     private final State[] states;
 
@@ -52,13 +78,14 @@ final class DenseDetector {
     private final double[] numerators;
     private final double[] denominators;
     private final double[] baselines;
-    private long nextIntervalMillis;
 
     DenseDetector(RolloutContext context, int metric) {
         this.context = context;
         this.metric = metric;
         layout = context.layout;
         definition = layout.getMetric(metric);
+        metricId = definition.getId();
+        priorCount = Tolerances.isShare(definition) ? 1 : 0;
         states = IntStream.range(layout.getFirstPooledScope(), layout.getScopeCount())
                 .mapToObj(scope -> new State())
                 .toArray(State[]::new);
@@ -68,79 +95,72 @@ final class DenseDetector {
         Arrays.fill(baselines, Double.NaN);
     }
 
-    void finishDueInterval() {
-        if (context.getTimeMillis() < nextIntervalMillis) {
-            return;
-        }
-        boolean expectsData = false;
-        for (int cohort = 0; cohort < numerators.length; cohort++) {
-            addCohort(cohort);
-            expectsData |= denominators[cohort] > 0
-                    || !context.observations.getCohort(cohort).isKnown();
-        }
-        for (int scope : layout.listPooledScopes()) {
-            updateScore(scope, states[scope - layout.getFirstPooledScope()]);
-        }
-        for (State state : states) {
-            state.intervalObserved = 0;
-            state.intervalExpected = 0;
-            state.cohortCount = 0;
-        }
-        nextIntervalMillis = context.getTimeMillis() + (expectsData ? INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
-    }
-
-    private void addCohort(int cohort) {
-        CohortCounts counts = context.observations.getCohort(cohort);
-        MetricSums sums = counts.getSums();
-        int metricId = definition.getId();
+    /** Adds the interval that ends now for one cohort. */
+    void addCohort(int cohort, MetricSums sums, Arm arm) {
         double observed = sums.getNumerator(metricId) - numerators[cohort];
         double expected = (sums.getDenominator(metricId) - denominators[cohort]) * baselines[cohort];
         numerators[cohort] = sums.getNumerator(metricId);
         denominators[cohort] = sums.getDenominator(metricId);
-        Assignments assignments = context.assignments;
-        boolean watched = sums.getRecentDenominator(metricId) > 0
-                && assignments.isOnCandidate(cohort)
-                && !assignments.isProbed(cohort)
-                && !assignments.isInWashout(cohort)
-                && context.observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING)
-                        >= 0.8 * counts.getRobotCount(RobotGauge.REPORTING);
+        boolean watched = arm != Arm.NONE && sums.getRecentDenominator(metricId) > 0;
         baselines[cohort] = watched
-                ? (sums.getRecentNumerator(metricId) + (Tolerances.isShare(definition) ? 1 : 0))
-                        / sums.getRecentDenominator(metricId)
+                ? (sums.getRecentNumerator(metricId) + priorCount) / sums.getRecentDenominator(metricId)
                 : Double.NaN;
         int[] scopes = layout.getScopes(cohort);
         for (int position = Layout.FIRST_POOLED_POSITION;
                 position < scopes.length && watched && expected > 0;
                 position++) {
             State state = states[scopes[position] - layout.getFirstPooledScope()];
-            state.intervalObserved += observed;
-            state.intervalExpected += expected;
-            state.cohortCount++;
+            (arm == Arm.CANDIDATE ? state.candidate : state.control)
+                    .addCohort(observed, expected, scopes[Layout.SITE_POSITION]);
+        }
+    }
+
+    void finishInterval() {
+        for (int scope : layout.listPooledScopes()) {
+            updateScore(scope, states[scope - layout.getFirstPooledScope()]);
+        }
+        for (State state : states) {
+            state.candidate.startInterval(state.score > 0);
+            state.control.startInterval(state.score > 0);
         }
     }
 
     private void updateScore(int scope, State state) {
-        if (state.cohortCount == 0) {
+        if (state.candidate.cohortCount == 0) {
             return;
         }
         int sign = Tolerances.getHarmSign(definition);
-        double worsening = sign * (state.intervalObserved / state.intervalExpected - 1);
-        double deviation = DEVIATION_FACTOR * state.noise / Math.sqrt(state.cohortCount);
+        double worsening = sign * (state.candidate.intervalObserved / state.candidate.intervalExpected - 1);
+        double deviation = DEVIATION_FACTOR * state.noise / Math.sqrt(state.candidate.cohortCount);
         double allowance =
                 Math.max(Math.abs(Tolerances.getToleratedRatio(definition) - 1), ALLOWANCE_DEVIATIONS * deviation);
         state.score = state.sampleCount < MIN_SAMPLE_COUNT ? 0 : Math.max(0, state.score + worsening - allowance);
-        state.observedSum = state.score > 0 ? state.observedSum + state.intervalObserved : 0;
-        state.expectedSum = state.score > 0 ? state.expectedSum + state.intervalExpected : 0;
         state.sampleCount = Math.min(NOISE_SAMPLE_COUNT, state.sampleCount + 1);
-        state.noise += (Math.abs(worsening) * Math.sqrt(state.cohortCount) - state.noise) / state.sampleCount;
-        // A probe of a class or of a small fleet switches most of its cohorts, so only a large change is worth one.
-        boolean cheapProbe = scope == layout.getFleetScope() && state.cohortCount >= 2 * DenseProbe.COHORT_COUNT;
-        if (state.score > THRESHOLD_DEVIATIONS * deviation
-                && (cheapProbe
-                        || sign * (state.observedSum / state.expectedSum - Tolerances.getLimitRatio(definition, true))
-                                > 0)) {
-            context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, state.observedSum / state.expectedSum, 1));
+        state.noise += (Math.abs(worsening) * Math.sqrt(state.candidate.cohortCount) - state.noise) / state.sampleCount;
+        if (state.score > THRESHOLD_DEVIATIONS * deviation && isWorthProbing(scope, state)) {
+            context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, state.candidate.getRunRatio(), 1));
             state.score = 0;
         }
+    }
+
+    private boolean isWorthProbing(int scope, State state) {
+        int sign = Tolerances.getHarmSign(definition);
+        double ratio = state.candidate.getRunRatio();
+        // A change in demand reaches the controls too.
+        if (10 * state.control.cohortCount >= state.candidate.cohortCount
+                && 2 * sign * (state.control.getRunRatio() - 1) > sign * (ratio - 1)) {
+            return false;
+        }
+        // The demand at a few sites often dips, and a probe of a class or a small fleet switches most of its cohorts.
+        if (state.candidate.siteCount < MIN_STEADY_SITE_COUNT) {
+            return isGrossChange(definition, ratio);
+        }
+        return (scope == layout.getFleetScope() && state.candidate.cohortCount >= 2 * DenseProbe.COHORT_COUNT)
+                || sign * (ratio - Tolerances.getLimitRatio(definition, true)) > 0;
+    }
+
+    /** Returns whether {@code ratio} is twice as far from 1 as the first stage's limit, on a logarithmic scale. */
+    static boolean isGrossChange(MetricDefinition metric, double ratio) {
+        return Tolerances.getHarmSign(metric) * (ratio - Math.pow(Tolerances.getLimitRatio(metric, true), 2)) > 0;
     }
 }

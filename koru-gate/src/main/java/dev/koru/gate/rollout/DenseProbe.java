@@ -39,7 +39,7 @@ final class DenseProbe extends Probe {
     private static final int MAX_PERIOD_COUNT = 12;
 
     /** With fewer cohorts, certification takes too many switches, and a lost bet on gross harm clears instead. */
-    private static final int MIN_CERTIFIED_COHORT_COUNT = 16;
+    static final int MIN_CERTIFIED_COHORT_COUNT = 16;
 
     /** Periods stay short while each gains this share of the evidence that a rollback needs. */
     private static final double MIN_PROGRESS_PER_PERIOD = 0.025;

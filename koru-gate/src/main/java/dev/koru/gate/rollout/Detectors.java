@@ -5,6 +5,7 @@ import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Raises suspicions about unprobed cohorts on the candidate, per scope and incident metric. A fast test reacts to single
- * events, and a slow one to windows. Both compare with baselines, so they can only start probes.
+ * Raises suspicions about unprobed cohorts on the candidate, per scope and incident metric. Fast tests react to single
+ * events, and {@link SlowDetectors} to windows. All compare with baselines, so they can only start probes.
  */
 final class Detectors {
     static final long WINDOW_MILLIS = 240_000;
@@ -25,11 +26,11 @@ final class Detectors {
     /** The fast test also tolerates this many times the rate of the scope's largest site, for a shock there. */
     private static final double SHOCK_EXCESS = 4;
 
-    private static final double SLOW_RATIO = 3;
-    private static final double SLOW_EVENT_SCORE = Math.log(SLOW_RATIO);
+    private static final double SHARE_THRESHOLD = 12;
+    private static final double COHORT_SHARE_THRESHOLD = 10;
 
-    /** A site or pooled scope needs five windows for a slow alarm, so that a shock passes first. */
-    private static final double MAX_WINDOW_SCORE = Cusum.THRESHOLD / 4.999;
+    /** A suspicion waits for the cohort test, which needs no probe, until its rise is this old. */
+    private static final long MAX_DEFERRAL_MILLIS = 1_200_000;
 
     private static final double MAX_IGNORED_WORKING_CHANGE = 0.15;
 
@@ -40,26 +41,26 @@ final class Detectors {
         double rate;
 
         float largestSiteRate;
-        int windowCount;
-        float windowExpectedCount;
-        float slowScore;
-        int slowWindowCount;
-        float slowObservedCount;
-        float slowExpectedCount;
 
-        void resetScores() {
-            fast.resetScore();
-            slowScore = 0;
-            slowObservedCount = 0;
-            slowExpectedCount = 0;
-        }
+        /** A cohort's share of its site's events, or a metric's share of all events at a site. */
+        final ShareCusum share = new ShareCusum();
+
+        /** The timely events of a site so far. */
+        int eventCount;
     }
 
     private final RolloutContext context;
     private final Layout layout;
     private final GrossHarmRule grossHarm;
+    private final CohortTest cohortTest;
     private final int metricCount;
     private final Detector[] detectors;
+    private final SlowDetectors slow;
+    private final ObstructionFilter obstructions;
+
+    /** They were selected for their high rates, so the gross harm rule ignores them. */
+    private final BitSet locallyProbedCohorts = new BitSet();
+
     private final Set<Integer> fastAlarms = new TreeSet<>();
     private final double[] toleratedRatios;
 
@@ -69,7 +70,8 @@ final class Detectors {
     private final double[] readCandidateSeconds;
     private final double[] windowSeconds;
 
-    Detectors(RolloutContext context, GrossHarmRule grossHarm) {
+    Detectors(RolloutContext context, GrossHarmRule grossHarm, CohortTest cohortTest) {
+        this.cohortTest = cohortTest;
         this.context = context;
         this.grossHarm = grossHarm;
         layout = context.layout;
@@ -77,6 +79,8 @@ final class Detectors {
         detectors = IntStream.range(0, layout.getScopeCount() * metricCount)
                 .mapToObj(index -> new Detector())
                 .toArray(Detector[]::new);
+        slow = new SlowDetectors(layout, context.baselines);
+        obstructions = new ObstructionFilter(context);
         toleratedRatios = layout.getSpec().getMetricsList().stream()
                 .mapToDouble(Tolerances::getToleratedRatio)
                 .toArray();
@@ -88,15 +92,18 @@ final class Detectors {
 
     /** Adds an event that occurred on the candidate, outside a washout. */
     void addEvent(int cohort, int metric, IncidentKind kind) {
-        if (kind == IncidentKind.TIMELY && context.assignments.isOnCandidate(cohort)) {
+        if (kind == IncidentKind.TIMELY && !locallyProbedCohorts.get(cohort)) {
             grossHarm.addCandidateEvent(cohort, metric);
         }
-        if (!watched[cohort]) {
+        if (!watched[cohort] || !obstructions.acceptEvent(cohort, metric, kind)) {
             return;
         }
         if (kind.isCounted()) {
             for (int scope : layout.getScopes(cohort)) {
                 addScopeEvent(scope, metric, kind == IncidentKind.TIMELY);
+            }
+            if (kind == IncidentKind.TIMELY && !layout.isAvailability(metric)) {
+                addShareEvent(cohort, metric);
             }
         } else if (kind == IncidentKind.RECOUNT && !context.offsets.isActive(cohort)) {
             addScopeEvent(cohort, metric, true);
@@ -116,10 +123,9 @@ final class Detectors {
     }
 
     void checkWorkingCount(int cohort) {
-        if (context.assignments.isOnCandidate(cohort)
-                && Math.abs(context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING)
-                                - workingCounts[cohort])
-                        > MAX_IGNORED_WORKING_CHANGE * workingCounts[cohort]) {
+        if (Math.abs(context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING)
+                        - workingCounts[cohort])
+                > MAX_IGNORED_WORKING_CHANGE * workingCounts[cohort]) {
             updateCohort(cohort);
         }
     }
@@ -189,21 +195,20 @@ final class Detectors {
             for (int metric = 0; metric < metricCount && windowSeconds[cohort] > 0; metric++) {
                 float expectedCount = (float) (getRobotRate(metric, cohort) * windowSeconds[cohort]);
                 for (int scope : layout.getScopes(cohort)) {
-                    getDetector(scope, metric).windowExpectedCount += expectedCount;
+                    slow.addExpectedEvents(scope, metric, expectedCount);
                 }
             }
             windowSeconds[cohort] = 0;
         }
-        // Cohorts come before their sites, whose windows they read.
-        for (int scope = 0; scope < layout.getScopeCount(); scope++) {
-            for (int metric = 0; metric < metricCount; metric++) {
-                finishSlowWindow(scope, metric);
-            }
-        }
+        slow.finishWindow(context.getTimeMillis(), this::raiseSuspicion);
     }
 
     /** Forgets the evidence of every scope of which {@code probedCohorts} are half or more. */
-    void resetCoveredScopes(List<Integer> probedCohorts) {
+    void onProbeStarted(int probedScope, List<Integer> probedCohorts) {
+        for (int cohort : probedCohorts) {
+            locallyProbedCohorts.set(cohort, !layout.isPooled(probedScope));
+            updateCohort(cohort);
+        }
         Map<Integer, Integer> probedCounts = new HashMap<>();
         probedCohorts.forEach(cohort ->
                 Arrays.stream(layout.getScopes(cohort)).forEach(scope -> probedCounts.merge(scope, 1, Integer::sum)));
@@ -215,7 +220,9 @@ final class Detectors {
     }
 
     void resetScores(int scope, int metric) {
-        getDetector(scope, metric).resetScores();
+        getDetector(scope, metric).fast.resetScore();
+        getDetector(scope, metric).share.resetScore();
+        slow.resetScore(scope, metric);
     }
 
     private Detector getDetector(int scope, int metric) {
@@ -228,7 +235,7 @@ final class Detectors {
 
     private void addScopeEvent(int scope, int metric, boolean timely) {
         Detector detector = getDetector(scope, metric);
-        detector.windowCount++;
+        slow.addEvent(scope, metric);
         if (timely) {
             detector.fast.addEvent(context.getTimeSeconds());
             if (detector.fast.getScore() >= Cusum.THRESHOLD) {
@@ -246,15 +253,17 @@ final class Detectors {
     private void updateRates(int cohort) {
         readWorkingTime(cohort);
         boolean onCandidate = context.assignments.isOnCandidate(cohort);
-        workingCounts[cohort] =
-                onCandidate ? context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING) : 0;
+        workingCounts[cohort] = context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING);
+        if (!context.assignments.isProbed(cohort) && onCandidate) {
+            locallyProbedCohorts.clear(cohort);
+        }
         watched[cohort] = onCandidate
                 && !context.assignments.isProbed(cohort)
                 && (workingCounts[cohort] > 0
                         || context.observations.getCohort(cohort).isKnown());
         for (int metric = 0; metric < metricCount; metric++) {
             double rate = getRobotRate(metric, cohort) * workingCounts[cohort];
-            grossHarm.setRate(cohort, metric, rate);
+            grossHarm.setRate(cohort, metric, locallyProbedCohorts.get(cohort) ? 0 : rate);
             double change = (watched[cohort] ? rate : 0) - getDetector(cohort, metric).rate;
             if (change != 0) {
                 for (int scope : layout.getScopes(cohort)) {
@@ -287,36 +296,29 @@ final class Detectors {
         }
     }
 
-    /** A CUSUM for {@link #SLOW_RATIO}. A cohort is compared with its site, so that a shock there cancels out. */
-    private void finishSlowWindow(int scope, int metric) {
-        Detector detector = getDetector(scope, metric);
-        int count = detector.windowCount;
-        float expectedCount = detector.windowExpectedCount;
-        detector.windowCount = 0;
-        detector.windowExpectedCount = 0;
-        if (count == 0 && detector.slowScore == 0) {
-            return;
+    private void addShareEvent(int cohort, int metric) {
+        int site = layout.getSite(cohort);
+        Detector siteDetector = getDetector(site, metric);
+        siteDetector.eventCount++;
+        testShare(cohort, metric, siteDetector.eventCount, getDetector(cohort, metric).rate / siteDetector.rate);
+        int totalCount = 0;
+        double totalRate = 0;
+        for (int other = 0; other < metricCount; other++) {
+            if (!layout.isAvailability(other)) {
+                totalCount += getDetector(site, other).eventCount;
+                totalRate += getDetector(site, other).rate * slow.getFleetLevel(other);
+            }
         }
-        double cost = (SLOW_RATIO - 1) * MARGIN * expectedCount;
-        double gain = Math.min(MAX_WINDOW_SCORE, count * SLOW_EVENT_SCORE - cost);
-        if (layout.isCohort(scope)) {
-            Detector site = getDetector(layout.getSite(scope), metric);
-            gain = count * SLOW_EVENT_SCORE
-                    - (site.windowCount == 0
-                            ? 0
-                            : site.windowCount * Math.log(1 + cost / (site.windowExpectedCount + 1e-9)));
-        }
-        detector.slowWindowCount = detector.slowScore > 0 ? detector.slowWindowCount + 1 : 1;
-        detector.slowScore = (float) Math.max(0, detector.slowScore + gain);
-        detector.slowObservedCount = detector.slowScore > 0 ? detector.slowObservedCount + count : 0;
-        detector.slowExpectedCount = detector.slowScore > 0 ? detector.slowExpectedCount + expectedCount : 0;
-        if (detector.slowScore >= Cusum.THRESHOLD && count > 0) {
-            raiseSuspicion(
-                    scope,
-                    metric,
-                    detector.slowObservedCount,
-                    detector.slowExpectedCount,
-                    context.getTimeMillis() - detector.slowWindowCount * WINDOW_MILLIS);
+        testShare(site, metric, totalCount, siteDetector.rate * slow.getFleetLevel(metric) / totalRate);
+    }
+
+    /** A scope that a probe has cleared evidently has rises of its own, so only the stricter tests remain. */
+    private void testShare(int scope, int metric, int referenceCount, double usualShare) {
+        ShareCusum share = getDetector(scope, metric).share;
+        if (share.addEvent(referenceCount, usualShare > 0 ? usualShare : 1, context.getTimeMillis())
+                        >= (layout.isCohort(scope) ? COHORT_SHARE_THRESHOLD : SHARE_THRESHOLD)
+                && context.offsets.getOffset(scope).getClearCount() == 0) {
+            raiseSuspicion(scope, metric, share.getEventCount(), share.getExpectedCount(), share.getStartMillis());
         }
     }
 
@@ -329,6 +331,11 @@ final class Detectors {
         }
         if (!layout.isCohort(scope)) {
             best = narrowSuspicion(best, sinceMillis);
+        }
+        if (layout.isCohort(best.scope())
+                && cohortTest.isClose(best.scope(), metric)
+                && context.getTimeMillis() - sinceMillis < MAX_DEFERRAL_MILLIS) {
+            return;
         }
         if (best.scope() != scope) {
             resetScores(scope, metric);

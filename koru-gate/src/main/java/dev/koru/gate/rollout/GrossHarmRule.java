@@ -1,6 +1,5 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
 import dev.koru.protocol.BuiltInMetrics;
@@ -21,6 +20,8 @@ final class GrossHarmRule {
     private static final int MIN_SITE_EVENT_LIMIT = 5;
     private static final int MANY_SITE_COUNT = 20;
     private static final double CLOSE_SCORE = 4;
+    private static final long PRECEDING_SECONDS = 30;
+    private static final double MAX_PRECEDING_RISE = 2;
 
     /** Controls excuse a rise if they have at least this many events, and a third of the candidate's ratio. */
     private static final int MIN_EXCUSING_EVENT_COUNT = 4;
@@ -33,6 +34,9 @@ final class GrossHarmRule {
 
         int runNumber;
         double rate;
+
+        /** The highest rate of the run. Robots that have left the candidate since were no controls. */
+        double runRate;
 
         /** The scope's observed over expected events in the last window, on all models; at least 1. */
         double level = 1;
@@ -83,7 +87,9 @@ final class GrossHarmRule {
             Detector detector = detectors[getIndex(scopes[position], metric)];
             if (detector.cusum.advanceTime(context.getTimeSeconds())) {
                 detector.runNumber++;
+                detector.runRate = 0;
             }
+            detector.runRate = Math.max(detector.runRate, detector.rate);
             int siteCount =
                     detector.siteCounts[siteIndex] == detector.runNumber ? detector.siteCounts[siteIndex + 1] : 0;
             // In a very busy fleet, five events from every site would not even cover a second's drain.
@@ -137,7 +143,7 @@ final class GrossHarmRule {
             int metric = index % metricCount;
             Detector detector = detectors[index];
             if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
-                if (!isSharedByControls(detector, scope, metric)) {
+                if (isSudden(detector, scope, metric) && !isSharedByControls(detector, scope, metric)) {
                     context.alarms.raiseAlarm(Alarm.ofRule(
                             Evidence.Rule.RULE_GROSS_HARM,
                             scope,
@@ -183,6 +189,28 @@ final class GrossHarmRule {
         return (scope - layout.getFirstPooledScope()) * metricCount + metric;
     }
 
+    /** The level lags by minutes. Meanwhile, a rise to about the null ratio would reach the threshold by chance. */
+    private boolean isSudden(Detector detector, int scope, int metric) {
+        long runStartMillis = context.getTimeMillis() - Math.round(1000 * detector.cusum.getDurationSeconds());
+        int[] count = new int[1];
+        context.eventLog.visitEvents(
+                metric,
+                runStartMillis - 1000 * PRECEDING_SECONDS,
+                (timeMillis, cohort, flags) -> count[0] +=
+                        timeMillis < runStartMillis && (flags & EventLog.COUNTED) != 0 && layout.isMember(cohort, scope)
+                                ? 1
+                                : 0);
+        return count[0] - Math.sqrt(count[0])
+                <= MAX_PRECEDING_RISE * detector.level * PRECEDING_SECONDS * sumUsualRates(scope, metric);
+    }
+
+    private double sumUsualRates(int scope, int metric) {
+        return Arrays.stream(layout.getMembers(scope))
+                .mapToDouble(cohort ->
+                        context.baselines.getRate(metric, cohort) * context.observations.getUsualWorkingCount(cohort))
+                .sum();
+    }
+
     private boolean isSharedByControls(Detector detector, int scope, int metric) {
         int[] counts = new int[2];
         context.eventLog.visitEvents(
@@ -190,14 +218,10 @@ final class GrossHarmRule {
                 context.getTimeMillis() - Math.round(1000 * detector.cusum.getDurationSeconds()),
                 (timeMillis, cohort, flags) -> counts[flags & EventLog.ON_CANDIDATE] +=
                         (flags & EventLog.COUNTED) != 0 && layout.isMember(cohort, scope) ? 1 : 0);
-        double controlRate = Arrays.stream(layout.getMembers(scope))
-                .mapToDouble(cohort -> context.baselines.getRate(metric, cohort)
-                        * (context.observations.getWorkingCount(cohort)
-                                - context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING)))
-                .sum();
+        double controlRate = sumUsualRates(scope, metric) - detector.runRate;
         // A few cohorts on the old model are no controls: at 100%, they are there because they were suspected.
-        return controlRate >= detector.rate / 10
+        return controlRate >= detector.runRate / 10
                 && counts[0] >= MIN_EXCUSING_EVENT_COUNT
-                && 3 * counts[0] * detector.rate >= counts[1] * controlRate;
+                && 3 * counts[0] * detector.runRate >= counts[1] * controlRate;
     }
 }

@@ -3,6 +3,7 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.count.MetricSums;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Observations;
 import dev.koru.gate.experiment.Origin;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 /** Checks, once, the conditions that a stage must meet to pass. */
 final class Holds {
     private static final int MAX_LISTED_COHORT_COUNT = 20;
+    private static final double MIN_HOLDING_RATIO = 6;
     private static final double MIN_CANDIDATE_SHARE = 0.8;
 
     /** The canaries must work this share of their usual time during the planned length of the stage. */
@@ -65,14 +67,11 @@ final class Holds {
                     "A partition's data is more than " + Conditions.MAX_DATA_AGE_MILLIS / 1000 + " s old",
                     IntStream.empty());
         }
-        // Among a thousand canaries some probe is always open, so only pooled ones hold a wide stage.
         addCohortHold(
                 Kind.KIND_PROBE,
                 "A probe is testing whether the candidate caused a change",
                 probes.getProbes().stream()
-                        .filter(probe -> stage.getSchedule().isNarrow()
-                                || layout.isPooled(probe.state.getScope())
-                                || 2 * probe.state.getCohortsCount() > layout.getCohortCount())
+                        .filter(this::holdsStage)
                         .flatMapToInt(Probe::streamCohorts)
                         .toArray());
         addCohortHold(
@@ -100,6 +99,25 @@ final class Holds {
                         * sumCanaries(cohort ->
                                 context.observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING))
                 < sumCanaries(cohort -> context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING));
+    }
+
+    /**
+     * Among hundreds of canaries some local probe is always open. It holds only a narrow stage, for a large rise that
+     * began within twice the stage's planned length.
+     */
+    private boolean holdsStage(Probe probe) {
+        StageSchedule schedule = stage.getSchedule();
+        if (layout.isPooled(probe.state.getScope())
+                || 2 * probe.state.getCohortsCount()
+                        > (schedule.isNarrow() ? schedule.getCanaryCount() : layout.getCohortCount())) {
+            return true;
+        }
+        return schedule.isNarrow()
+                && probe instanceof IncidentProbe incidentProbe
+                && incidentProbe.estimateRatio() >= MIN_HOLDING_RATIO
+                && probe.state.getStartMillis()
+                        <= stage.getRecord().getStartMillis()
+                                + 2 * stage.getRecord().getPeriodMillis();
     }
 
     private void checkMetricsArrive() {

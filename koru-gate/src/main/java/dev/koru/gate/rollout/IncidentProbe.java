@@ -24,8 +24,16 @@ final class IncidentProbe extends Probe {
     private static final double[] LOCAL_BETS = {9, 3};
     private static final double[] POOLED_BETS = {9, 3, Math.sqrt(3)};
     private static final double LOG_CLEAR_LEVEL = Math.log(0.05);
+
+    // Above either of these, an undecided probe points to the candidate.
+    private static final double UNDECIDED_LOG_RATIO = 1;
+    private static final double UNDECIDED_PROGRESS = 0.2;
+
     private static final double SWITCHED_SHARE = 0.9;
-    private static final double PERIOD_EVENT_COUNT = 6;
+    private static final double PERIOD_EVENT_COUNT = 4.5;
+
+    /** The first period is not scored, so it only has to let the robots switch. */
+    private static final long FIRST_PERIOD_MILLIS = 30_000;
 
     /** Each final clear of a scope multiplies its periods and the lifetime of its offset by this. */
     private static final double BACKOFF = 3;
@@ -55,8 +63,7 @@ final class IncidentProbe extends Probe {
             state.setLongWashoutMillis(Math.max(gapMillis, MIN_LONG_WASHOUT_MILLIS));
         }
         streamCohorts().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
-        state.setNextDrawMillis(
-                context.getTimeMillis() + context.assignments.getProbeWashoutMillis() + computePeriodMillis());
+        state.setNextDrawMillis(context.getTimeMillis() + FIRST_PERIOD_MILLIS);
         saveState();
     }
 
@@ -119,7 +126,7 @@ final class IncidentProbe extends Probe {
         double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(metric));
         sample.cancelRatio(toleratedRatio, random);
         sample.equalizeWork(period.compareExposure(metric, origin, origin::getWorkingSeconds), random);
-        double[] bets = context.layout.isPooled(state.getScope()) ? POOLED_BETS : LOCAL_BETS;
+        double[] bets = getBets();
         double observedCount = state.getObservedCounts(metric);
         double expectedCount = state.getExpectedCounts(metric) + 1e-9;
         state.setHarmTests(
@@ -127,12 +134,28 @@ final class IncidentProbe extends Probe {
                 Wealth.addPayoffs(
                         state.getHarmTests(0),
                         sample.computeProbePayoffs((observedCount + 2) / (expectedCount + 1), bets)));
-        // Clearing needs no exact test. It compares the candidate arm with the old arm, and with the baseline.
-        double bet = bets[bets.length - 1] * toleratedRatio;
-        double baselineCost =
-                (bet - 1) * state.getCandidateExpectedCount() * context.offsets.getFactor(state.getScope(), metric);
-        double armCost = observedCount * Math.log1p((bet - 1) * state.getCandidateExpectedCount() / expectedCount);
-        return state.getCandidateObservedCount() * Math.log(bet) - Math.max(baselineCost, armCost) <= LOG_CLEAR_LEVEL;
+        return computeLogLikelihoodRatio() <= LOG_CLEAR_LEVEL;
+    }
+
+    /** Returns whether the probe, if it ends undecided, leaves its cohorts on the old model. */
+    boolean pointsToCandidate() {
+        return computeLogLikelihoodRatio() > UNDECIDED_LOG_RATIO || getHarmProgress() > UNDECIDED_PROGRESS;
+    }
+
+    /** Weighs the smallest bet against no harm. This is no exact test: it uses both the old arm and the baseline. */
+    private double computeLogLikelihoodRatio() {
+        int metric = state.getMetric();
+        double[] bets = getBets();
+        double bet = bets[bets.length - 1] * Tolerances.getToleratedRatio(context.layout.getMetric(metric));
+        double excessCount = (bet - 1) * state.getCandidateExpectedCount();
+        double baselineCost = excessCount * context.offsets.getFactor(state.getScope(), metric);
+        double armCost =
+                state.getObservedCounts(metric) * Math.log1p(excessCount / (state.getExpectedCounts(metric) + 1e-9));
+        return state.getCandidateObservedCount() * Math.log(bet) - Math.max(baselineCost, armCost);
+    }
+
+    private double[] getBets() {
+        return context.layout.isPooled(state.getScope()) ? POOLED_BETS : LOCAL_BETS;
     }
 
     /** Makes the detectors accept the level that the probe saw, unless this is the scope's first, provisional clear. */
@@ -168,7 +191,7 @@ final class IncidentProbe extends Probe {
     }
 
     /** Returns the candidate arm's rate ratio so far, shrunk toward that of the alarm; at least 2. */
-    private double estimateRatio() {
+    double estimateRatio() {
         double expectedCount =
                 state.getCandidateExpectedCount() * context.offsets.getFactor(state.getScope(), state.getMetric());
         return Math.max(
@@ -207,9 +230,9 @@ final class IncidentProbe extends Probe {
                 Math.min((double) StageSchedule.MAX_PERIOD_MILLIS, 1000 * eventCount / computeSuspectedRate()));
     }
 
-    /** Recounts count only in a probe of their own cohort, and in its metric. */
+    /** Recounts count only in a probe of their own cohort or site, and in its metric. */
     private double countRecounts(Origin origin, int metric, int row) {
-        return context.layout.isCohort(state.getScope()) && metric == state.getMetric()
+        return !context.layout.isPooled(state.getScope()) && metric == state.getMetric()
                 ? origin.getIncrease(Field.RECOUNTED, metric, row)
                 : 0;
     }

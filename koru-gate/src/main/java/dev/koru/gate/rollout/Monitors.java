@@ -2,7 +2,6 @@ package dev.koru.gate.rollout;
 
 import dev.koru.gate.count.CountListener;
 import dev.koru.gate.count.IncidentKind;
-import java.util.Arrays;
 import java.util.List;
 
 /** Feeds the counts to every rule that raises alarms. They change no durable state, so they run on every replica. */
@@ -19,15 +18,15 @@ final class Monitors implements CountListener {
     private final RolloutContext context;
     private final long candidateModelId;
     private final GrossHarmRule grossHarm;
-    private final List<DenseDetector> denseDetectors;
+    private final DenseDetectors denseDetectors;
     private long windowNumber;
 
     Monitors(RolloutContext context) {
         this.context = context;
         candidateModelId = context.layout.getSpec().getCandidateModelId();
         grossHarm = new GrossHarmRule(context);
-        detectors = new Detectors(context, grossHarm);
         cohortTest = new CohortTest(context);
+        detectors = new Detectors(context, grossHarm, cohortTest);
         availability = new AvailabilityRules(context);
         denseLooks = new DenseLooks(context);
         looks = new Looks(context);
@@ -35,13 +34,12 @@ final class Monitors implements CountListener {
         criticalEvents = context.layout.getSpec().getCriticalEventsList().stream()
                 .map(spec -> new CriticalEvents(context, spec))
                 .toList();
-        denseDetectors = Arrays.stream(context.layout.listDenseMetrics())
-                .mapToObj(metric -> new DenseDetector(context, metric))
-                .toList();
+        denseDetectors = new DenseDetectors(context);
         windowNumber = context.getTimeMillis() / Detectors.WINDOW_MILLIS;
         context.assignments.setListener(cohort -> {
             detectors.updateCohort(cohort);
             availability.markChanged(cohort);
+            denseDetectors.markChanged(cohort);
         });
     }
 
@@ -59,7 +57,8 @@ final class Monitors implements CountListener {
             grossHarm.addLevelEvent(cohort, metric);
             cohortTest.addEvent(cohort, metric);
         }
-        if (onCandidate && !inWashout) {
+        // Robots that are about to leave the candidate are in no warm-up.
+        if (onCandidate && (!inWashout || !context.assignments.isOnCandidate(cohort))) {
             detectors.addEvent(cohort, metric, kind);
         }
     }
@@ -76,6 +75,7 @@ final class Monitors implements CountListener {
         context.assignments.extendWashout(cohort);
         detectors.checkWorkingCount(cohort);
         availability.markChanged(cohort);
+        denseDetectors.markChanged(cohort);
         markCriticalEvents(cohort);
     }
 
@@ -88,7 +88,7 @@ final class Monitors implements CountListener {
         cohortTest.runTests();
         availability.runChecks();
         detectors.confirmFastAlarms();
-        denseDetectors.forEach(DenseDetector::finishDueInterval);
+        denseDetectors.finishDueInterval();
         boolean windowEnded = context.getTimeMillis() / Detectors.WINDOW_MILLIS > windowNumber;
         if (windowEnded) {
             windowNumber = context.getTimeMillis() / Detectors.WINDOW_MILLIS;

@@ -19,7 +19,7 @@ final class PooledSuspicions {
 
     private static final int MIN_CONTROL_EVENT_COUNT = 8;
 
-    private record Deferral(Alarm suspicion, long dueMillis) {}
+    private record Deferral(Alarm suspicion, long startMillis, long dueMillis) {}
 
     /** The latest events of a scope, back to the first of those on the candidate that raised the suspicion. */
     private static final class Run {
@@ -50,27 +50,32 @@ final class PooledSuspicions {
             } else if (deferrals.stream()
                     .noneMatch(deferral -> deferral.suspicion().scope() == suspicion.scope()
                             && deferral.suspicion().metric() == suspicion.metric())) {
-                Run run = readRun(suspicion);
+                Run run = readRun(suspicion, context.getTimeMillis());
                 if (!isSharedByControls(suspicion, run)) {
-                    deferrals.add(
-                            new Deferral(suspicion, context.getTimeMillis() + computeDelayMillis(suspicion, run)));
+                    deferrals.add(new Deferral(
+                            suspicion, run.startMillis, context.getTimeMillis() + computeDelayMillis(suspicion, run)));
                 }
             }
         }
         // They are released together, so that the strongest of overlapping ones is probed.
         if (deferrals.stream().anyMatch(deferral -> deferral.dueMillis() <= context.getTimeMillis())) {
-            deferrals.forEach(deferral -> due.add(deferral.suspicion()));
+            // The events that raised a suspicion overstate the candidate's rate. Those of the wait do not.
+            deferrals.stream()
+                    .filter(deferral -> !isSharedByControls(
+                            deferral.suspicion(), readRun(deferral.suspicion(), deferral.startMillis())))
+                    .forEach(deferral -> due.add(deferral.suspicion()));
             deferrals.clear();
         }
         return due;
     }
 
-    private Run readRun(Alarm suspicion) {
+    private Run readRun(Alarm suspicion, long latestStartMillis) {
         Run run = new Run();
         run.startMillis = context.getTimeMillis();
         context.eventLog.visitEvents(
                 suspicion.metric(), run.startMillis - LOOKBACK_MILLIS, (timeMillis, cohort, flags) -> {
-                    if ((run.candidateCount < suspicion.observedCount() || timeMillis == run.startMillis)
+                    if ((run.candidateCount < suspicion.observedCount()
+                                    || timeMillis >= Math.min(run.startMillis, latestStartMillis))
                             && (flags & EventLog.COUNTED) != 0
                             && isCompared(cohort, suspicion)) {
                         boolean onCandidate = (flags & EventLog.ON_CANDIDATE) != 0;

@@ -2,7 +2,6 @@ package dev.koru.gate.rollout;
 
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
-import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.ProbeBudgetRecord;
@@ -25,8 +24,10 @@ final class Probes {
     private static final String BUDGET_KEY = "probe-budget";
     private static final long SCHEDULED_INTERVAL_MILLIS = Duration.ofHours(20).toMillis();
 
-    /** Each dense probe that clears postpones the next one for a small change by this much more. */
-    private static final long DENSE_BACKOFF_MILLIS = Duration.ofMinutes(20).toMillis();
+    /** Each dense probe that clears postpones the next one by this much more, if it switches the whole fleet. */
+    private static final long DENSE_BACKOFF_MILLIS = Duration.ofHours(24).toMillis();
+
+    private static final double URGENCY_FACTOR = 8;
 
     /** A suspicion of this ratio takes the candidate off a frozen site, although it cannot return until the freeze ends. */
     private static final double FREEZE_OVERRIDING_RATIO = 8;
@@ -181,7 +182,7 @@ final class Probes {
                     probes.put(number, probe);
                     if (!known && probe instanceof IncidentProbe) {
                         detectors.resetScores(record.getScope(), record.getMetric());
-                        detectors.resetCoveredScopes(record.getCohortsList());
+                        detectors.onProbeStarted(record.getScope(), record.getCohortsList());
                     }
                 });
     }
@@ -206,22 +207,31 @@ final class Probes {
             return true;
         }
         MetricDefinition metric = layout.getMetric(suspicion.metric());
-        boolean large =
-                Tolerances.getHarmSign(metric) * (suspicion.getRatio() - Tolerances.getLimitRatio(metric, true)) > 0;
+        int memberCount = layout.getMembers(suspicion.scope()).length;
+        // A gross change in most of the fleet is rare, so it needs no long backoff.
+        boolean urgent = DenseDetector.isGrossChange(metric, suspicion.getRatio())
+                && memberCount >= Math.min(DenseProbe.COHORT_COUNT, layout.getCohortCount());
+        double backoffMillis = (double) DENSE_BACKOFF_MILLIS * budget.getDenseClearCount() * getDenseProbeShare();
         // A stage's own looks repeat the suspicion that a probe has just cleared.
         return suspicion.experiment() == null
                 && context.getTimeMillis() - budget.getLastDenseProbeMillis()
-                        >= DENSE_BACKOFF_MILLIS
-                                * (large ? Math.min(1, budget.getDenseClearCount()) : budget.getDenseClearCount());
+                        >= Math.round(urgent ? backoffMillis * getDenseProbeShare() / URGENCY_FACTOR : backoffMillis);
     }
 
-    /** The dense detector misses harm that grows slowly, so a large fleet is also probed daily. */
+    /** Returns the share of the fleet that a dense probe switches at most. */
+    private double getDenseProbeShare() {
+        return Math.min(1, (double) DenseProbe.COHORT_COUNT / layout.getCohortCount());
+    }
+
+    /** The dense detector misses harm that grows slowly, so probes also run after a day, and daily in a large fleet. */
     private void startScheduledProbe(Decision decision) {
         long lastMillis = Math.max(
                 budget.getLastScheduledProbeMillis(), context.stage.getRecord().getStartMillis());
+        double intervalFactor = budget.getLastScheduledProbeMillis() == 0 ? 1 : Math.max(1, 10 * getDenseProbeShare());
         if (!context.canSwitchBack()
                 || !context.stage.getSchedule().isLast()
-                || context.getTimeMillis() - lastMillis < SCHEDULED_INTERVAL_MILLIS
+                || context.getTimeMillis() - lastMillis
+                        < Math.round((double) SCHEDULED_INTERVAL_MILLIS * intervalFactor)
                 || probes.values().stream().anyMatch(probe -> layout.isPooled(probe.state.getScope()))) {
             return;
         }
@@ -235,7 +245,7 @@ final class Probes {
                                 && !decision.isFrozen(cohort)
                                 && context.observations.getWorkingCount(cohort) > 0)
                         .toArray();
-                if (cohorts.length >= DenseProbe.COHORT_COUNT) {
+                if (cohorts.length >= DenseProbe.MIN_CERTIFIED_COHORT_COUNT) {
                     startProbe(
                             Alarm.ofSuspicion(layout.getFleetScope(), metric, 1, 1),
                             DenseProbe.selectCohorts(layout, cohorts, decision.getRandom()),
@@ -282,7 +292,7 @@ final class Probes {
         probes.put(number, probe);
         probe.startFirstPeriod(decision);
         if (probe instanceof IncidentProbe) {
-            detectors.resetCoveredScopes(state.getCohortsList());
+            detectors.onProbeStarted(state.getScope(), state.getCohortsList());
         }
         return probe;
     }
@@ -303,8 +313,8 @@ final class Probes {
         if (outcome == Probe.Outcome.HARM) {
             decision.rollBack(probe.state.getScope(), probeEvidence);
         } else if (outcome == Probe.Outcome.UNDECIDED
-                && probe instanceof IncidentProbe
-                && probe.getHarmProgress() > 0
+                && probe instanceof IncidentProbe undecided
+                && undecided.pointsToCandidate()
                 && cohorts.length > 0) {
             decision.addNotice(
                     GateStep.Notice.Kind.KIND_PROBE_UNDECIDED,

@@ -3,13 +3,24 @@ package dev.koru.simulator.evaluation;
 import dev.koru.gate.count.EventCounter;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.simulator.fleet.HealthSink;
+import dev.koru.simulator.fleet.ReportFeed;
 import dev.koru.simulator.scenario.MetricTable;
 import java.util.stream.IntStream;
 
-/** Feeds the gate's event-driven entry point. */
+/** Feeds the gate's event-driven entry point. A large fleet's counters exceed a core's cache, so the timely incidents of a second are added in one batch, whose cache misses overlap. */
 final class CounterSink implements HealthSink {
+    private static final int BATCH_SIZE = 128;
+
     private final EventCounter counter;
     private final int[] metricIds;
+    private final int[] batchRobots = new int[BATCH_SIZE];
+    private final int[] batchMetricIds = new int[BATCH_SIZE];
+    private final long[] batchModelIds = new long[BATCH_SIZE];
+    private int batchCount;
+
+    /** Keeps the compiler from removing the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long touchedSum;
 
     CounterSink(EventCounter counter, MetricTable metrics) {
         this.counter = counter;
@@ -43,7 +54,31 @@ final class CounterSink implements HealthSink {
 
     @Override
     public void addIncident(int robotIndex, int metric, boolean onCandidate, int ageSeconds) {
-        counter.addIncident(robotIndex, metricIds[metric], getModelId(onCandidate), ageSeconds * 1_000L);
+        if (ageSeconds > 0) {
+            counter.addIncident(robotIndex, metricIds[metric], getModelId(onCandidate), ageSeconds * 1_000L);
+            return;
+        }
+        batchRobots[batchCount] = robotIndex;
+        batchMetricIds[batchCount] = metricIds[metric];
+        batchModelIds[batchCount] = getModelId(onCandidate);
+        if (++batchCount == BATCH_SIZE) {
+            addBatch();
+        }
+    }
+
+    @Override
+    public void finishSecond(ReportFeed feed) {
+        addBatch();
+    }
+
+    private void addBatch() {
+        for (int index = 0; index < batchCount; index++) {
+            touchedSum += counter.touchRobot(batchRobots[index], batchMetricIds[index], batchModelIds[index]);
+        }
+        for (int index = 0; index < batchCount; index++) {
+            counter.addIncident(batchRobots[index], batchMetricIds[index], batchModelIds[index], 0);
+        }
+        batchCount = 0;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.koru.simulator.evaluation;
 
-import dev.koru.api.rollout.StageSpec;
-import dev.koru.controller.gate.StageConversions;
+import dev.koru.controller.gate.GateConversions;
 import dev.koru.gate.count.CountedCohort;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.offline.OfflineGate;
@@ -68,8 +67,9 @@ public final class GateInputs {
         Scenario.Rollout rollout = model.getScenario().rollout();
         return GateSpec.newBuilder()
                 .setCandidateModelId(CANDIDATE_MODEL_ID)
-                .addAllStages(StageConversions.toGateStages(
-                        rollout.stages().equals(StageSpec.DEFAULT_STAGES) ? List.of() : rollout.stages()))
+                .addAllStages(GateConversions.toGateStages(
+                        rollout.stages(),
+                        model.getLayout().getSites().stream().map(Site::name).toList()))
                 .addAllMetrics(BuiltInMetrics.ALL)
                 .addAllMetrics(defineCustomMetrics(model.getMetrics()))
                 .setWarmUpMillis(rollout.warmUpSeconds() * 1_000L)

@@ -13,7 +13,9 @@ import dev.koru.simulator.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -35,11 +37,13 @@ public final class GateTrial {
     private final int warmUpSeconds;
     private final BitSet canaryCohorts = new BitSet();
     private final BitSet assignedCohorts = new BitSet();
-    /** The cohorts that were rolled back, or left on the old model by an undecided probe. */
+    /** The cohorts that were rolled back, excluded, or left on the old model by an undecided probe. */
     private final BitSet revertedCohorts = new BitSet();
     /** The cohorts that are assigned the candidate, or would be without a probe. */
     private final BitSet candidateCohorts = new BitSet();
 
+    private final BitSet excludedCohorts = new BitSet();
+    private final NavigableMap<Long, BitSet> exclusionsBySecond = new TreeMap<>();
     private final List<TrialResult.Rollback> rollbacks = new ArrayList<>();
     private final StringBuilder decisionLog = new StringBuilder();
     private boolean promoted;
@@ -133,6 +137,9 @@ public final class GateTrial {
     }
 
     private void runSecond() {
+        if (!exclusionsBySecond.isEmpty() && exclusionsBySecond.firstKey() <= getNowSeconds()) {
+            excludeCohorts(exclusionsBySecond.pollFirstEntry().getValue());
+        }
         feed.advanceOneSecond();
         harm.observeExposure();
         if (stages.isInWatch()) {
@@ -189,10 +196,7 @@ public final class GateTrial {
             members.set(0, cohorts.size());
         }
         boolean harmed = harm.recordRollback(members, rollback.getUndecided());
-        members.andNot(revertedCohorts);
-        revertedCohorts.or(members);
-        int robotCount =
-                members.stream().map(index -> cohorts.get(index).robotCount()).sum();
+        int robotCount = revertCohorts(members);
         if (rollback.getUndecided()) {
             costs.recordLeftRobots(harmed ? 0 : robotCount);
             return;
@@ -211,12 +215,35 @@ public final class GateTrial {
         }
     }
 
+    private void excludeCohorts(BitSet members) {
+        logDecision("another rollout takes " + members.cardinality() + " cohorts");
+        excludedCohorts.or(members);
+        gate.setExcludedCohorts(excludedCohorts);
+        costs.recordRolledBackRobots(revertCohorts(members));
+        assignModels();
+    }
+
+    /** Returns the number of robots that had not yet lost the candidate for good. */
+    private int revertCohorts(BitSet members) {
+        int robotCount = members.stream()
+                .filter(index -> !revertedCohorts.get(index))
+                .map(index -> cohorts.get(index).robotCount())
+                .sum();
+        revertedCohorts.or(members);
+        return robotCount;
+    }
+
     private void startStage(GateStep.Advance advance) {
         stages.startStage(getNowSeconds());
         gate.setAdvanceAllowed(!stages.isStageHeld());
         advance.getAddedCohortIdsList().forEach(canaryCohorts::set);
         StageScript script = model.createStageScript(stages.getStageNumber(), canaryCohorts);
         script.describeHarm(model.getLayout()).forEach(this::logDecision);
+        script.forEachExclusion(
+                (onset, robots) -> robots.stream()
+                        .map(model.getLayout()::getCohortIndex)
+                        .forEach(exclusionsBySecond.computeIfAbsent(
+                                getNowSeconds() + onset.toSeconds(), second -> new BitSet())::set));
         harm.addScript(script);
         feed.startStage(script);
     }

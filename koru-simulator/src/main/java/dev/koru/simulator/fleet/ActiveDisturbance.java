@@ -147,8 +147,8 @@ final class ActiveDisturbance {
                     robots.setFrozen(robot, false);
                 }
             }
-            case LOAD_FAILURE, LINK_CUT, HALT -> {
-                // The site queries these when a robot switches or has an incident.
+            case LOAD_FAILURE, LINK_CUT, HALT, EXCLUSION -> {
+                // The site queries these when a robot switches or has an incident. A trial applies exclusions.
             }
         }
     }

@@ -55,8 +55,10 @@ public final class Exposure {
     }
 
     void setReachable(int robot, boolean reachable) {
-        unreachableRobots.set(robot, !reachable);
-        version += runningRobots.get(robot) && !assignedRobots.get(robot) ? 1 : 0;
+        // A robot that missed its revert counts as unreachable until it has made up for it.
+        boolean owesRevert = runningRobots.get(robot) && !assignedRobots.get(robot);
+        unreachableRobots.set(robot, !reachable || owesRevert);
+        version += owesRevert ? 1 : 0;
     }
 
     void recordHarm(int cohort, double timeSeconds) {

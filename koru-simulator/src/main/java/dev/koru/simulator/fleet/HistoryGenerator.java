@@ -25,8 +25,7 @@ public final class HistoryGenerator {
                 .mapToObj(index -> {
                     int day = index / groups.size();
                     List<Site> sites = groups.get(index % groups.size());
-                    IncidentCounter counter = new IncidentCounter(
-                            model.getLayout(), model.getScenario().rates().picksPerHour());
+                    IncidentCounter counter = new IncidentCounter(model.getLayout());
                     replayDay(model, sites, day, counter);
                     return counter.createRows(sites, startTime.plus(Duration.ofDays(day)), getDaySeconds(model, day));
                 })

@@ -21,15 +21,15 @@ final class IncidentCounter implements HealthSink {
     private static final long NOT_WORKING = -1;
 
     private final FleetLayout layout;
-    private final double picksPerHour;
+    private final long[] pickAttemptCounts;
     private final long[] workingSinceMillis;
     private final long[] workingMillis;
     private final long[][] incidentCounts;
     private final long[][] repeatDeadlines;
     private long nowMillis;
 
-    IncidentCounter(FleetLayout layout, double picksPerHour) {
-        this.picksPerHour = picksPerHour;
+    IncidentCounter(FleetLayout layout) {
+        pickAttemptCounts = new long[layout.getCohorts().size()];
         this.layout = layout;
         workingSinceMillis = new long[layout.getRobotCount()];
         Arrays.fill(workingSinceMillis, NOT_WORKING);
@@ -68,6 +68,13 @@ final class IncidentCounter implements HealthSink {
         repeatDeadlines[metric][robotIndex] = nowMillis + REPEAT_WINDOW_MILLIS;
     }
 
+    @Override
+    public void addSums(int cohortIndex, int metric, double numerator, double denominator) {
+        if (metric == MetricTable.PICK_FAILURE) {
+            pickAttemptCounts[cohortIndex] += Math.round(denominator);
+        }
+    }
+
     List<HistoryRow> createRows(List<FleetLayout.Site> sites, Instant startTime, long durationSeconds) {
         sites.forEach(site -> IntStream.range(site.firstRobot(), site.firstRobot() + site.robotCount())
                 .forEach(robot -> markSilent(robot, true)));
@@ -92,7 +99,7 @@ final class IncidentCounter implements HealthSink {
                 sumCohort(incidentCounts[MetricTable.STUCK], cohort),
                 sumCohort(incidentCounts[MetricTable.SAFETY_STOP], cohort),
                 pickFailures,
-                pickFailures + Math.round(picksPerHour * sumCohort(workingMillis, cohort) / 3_600_000));
+                Math.max(pickFailures, pickAttemptCounts[cohort.index()]));
     }
 
     private static long sumCohort(long[] valuesByRobot, Cohort cohort) {

@@ -170,12 +170,18 @@ final class NuisanceProcesses {
 
     private void blockAisle(Cohort cohort, double durationSeconds) {
         Nuisance.BlockedAisles aisles = nuisance.blockedAisles();
+        boolean picks = state.model().getBaselines().getLevel(cohort.index(), MetricTable.PICK_FAILURE) > 0;
         BitSet blockedRobots = new BitSet();
         Arrays.stream(Sampling.drawPermutation(random, cohort.robotCount()))
                 .limit(random.nextInt(aisles.minRobots(), aisles.maxRobots() + 1))
                 .forEach(offset -> blockedRobots.set(cohort.firstRobot() - site.firstRobot() + offset));
         state.applyModifier(
-                new Modifier(blockedRobots, metrics.toMask(aisles.metrics()), 1, aisles.eventsPerMinute() / 60, false),
+                new Modifier(
+                        blockedRobots,
+                        metrics.toMask(aisles.metrics()) & ~(picks ? 0 : 1L << MetricTable.PICK_FAILURE),
+                        1,
+                        aisles.eventsPerMinute() / 60,
+                        false),
                 durationSeconds);
     }
 

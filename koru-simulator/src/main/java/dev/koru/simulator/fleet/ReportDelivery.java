@@ -30,8 +30,8 @@ final class ReportDelivery {
 
     private static final class Gap {
         final List<Runnable> signals = new ArrayList<>();
-        /** Until then, the sink assumes that the robot keeps its last state. */
-        boolean silenceReported;
+        /** While this is false, the sink assumes that the robot keeps working. */
+        boolean defersWork;
 
         int updateSeconds;
         int oldModelWorkingSeconds;
@@ -75,7 +75,7 @@ final class ReportDelivery {
                 endGap(robot, gap);
             }
         } else if (gap == null) {
-            startGap(robot, flag == SHUT_DOWN);
+            startGap(robot, flag);
         }
     }
 
@@ -118,14 +118,25 @@ final class ReportDelivery {
         return hasAnyFlag(robot, IN_GAP) ? gaps[robot] : null;
     }
 
-    private void startGap(int robot, boolean orderly) {
+    private void startGap(int robot, int cause) {
         Gap gap = new Gap();
         gaps[robot] = gap;
-        scheduler.scheduleAction(orderly ? 1 : SILENCE_TIMEOUT_SECONDS, () -> {
+        gap.updateSeconds = scheduler.getNowSeconds();
+        boolean working = hasAnyFlag(robot, WORKING);
+        boolean onCandidate = hasAnyFlag(robot, ON_CANDIDATE);
+        if (cause == STALLED) {
+            // A stall releases the events of many robots at once, so all of their working time must come with them.
+            sink.setRobotState(robot, false, onCandidate);
+            gap.defersWork = true;
+        }
+        scheduler.scheduleAction(cause == SHUT_DOWN ? 1 : SILENCE_TIMEOUT_SECONDS, () -> {
             if (gap.equals(gaps[robot])) {
                 accumulateLateWork(robot, gap);
-                gap.silenceReported = true;
-                sink.markSilent(robot, orderly);
+                gap.defersWork = true;
+                if (cause == STALLED) {
+                    sink.setRobotState(robot, working, onCandidate);
+                }
+                sink.markSilent(robot, cause == SHUT_DOWN);
             }
         });
     }
@@ -142,7 +153,7 @@ final class ReportDelivery {
     }
 
     private void accumulateLateWork(int robot, Gap gap) {
-        if (gap.silenceReported && hasAnyFlag(robot, WORKING) && !hasAnyFlag(robot, FROZEN)) {
+        if (gap.defersWork && hasAnyFlag(robot, WORKING) && !hasAnyFlag(robot, FROZEN)) {
             int seconds = scheduler.getNowSeconds() - gap.updateSeconds;
             if (hasAnyFlag(robot, ON_CANDIDATE)) {
                 gap.candidateWorkingSeconds += seconds;

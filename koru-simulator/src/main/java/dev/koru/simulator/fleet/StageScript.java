@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** The disturbances that start in one stage, with their robots selected. Immutable, and shared by all sites. */
@@ -99,6 +100,13 @@ public final class StageScript {
         return robots;
     }
 
+    /** Passes the onset and the robots of each exclusion to {@code action}. */
+    public void forEachExclusion(BiConsumer<Duration, BitSet> action) {
+        entries.stream()
+                .filter(entry -> entry.disturbance().kind() == Disturbance.Kind.EXCLUSION)
+                .forEach(entry -> action.accept(entry.disturbance().onset(), entry.robots()));
+    }
+
     /** Describes each harmful effect in one line. */
     public List<String> describeHarm(FleetLayout layout) {
         return entries.stream()
@@ -159,6 +167,9 @@ public final class StageScript {
             BitSet robots = new BitSet();
             model.getLayout().listScope(disturbance.scope(), member).stream()
                     .filter(cohort -> sites.get(cohort.siteIndex()) && canOccur(disturbance, cohort))
+                    .filter(cohort -> disturbance.scope() != Disturbance.Scope.FLEET
+                            || disturbance.drawnFrom() == Disturbance.Population.CANARIES
+                            || !canaryCohorts.get(cohort.index()))
                     .flatMapToInt(cohort -> IntStream.range(cohort.firstRobot(), cohort.getEndRobot()))
                     .filter(robot -> random.nextDouble() < disturbance.robotFraction())
                     .limit(Optional.ofNullable(disturbance.maxRobots()).orElse(Integer.MAX_VALUE))

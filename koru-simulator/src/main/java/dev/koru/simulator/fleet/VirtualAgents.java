@@ -50,6 +50,7 @@ final class VirtualAgents implements SiteListener {
 
     void assignModel(int robot, boolean candidate) {
         exposure.setAssigned(robot, candidate);
+        exposure.setReachable(robot, isReachable(robot));
         startSwitch(robot);
     }
 
@@ -169,6 +170,7 @@ final class VirtualAgents implements SiteListener {
     private void runModel(int robot, boolean candidate) {
         SiteSimulation site = synchronizeSite(robot);
         exposure.setRunning(robot, candidate);
+        exposure.setReachable(robot, isReachable(robot));
         delivery.setFlag(robot, ON_CANDIDATE, candidate);
         site.setCandidateRunning(robot, candidate);
     }

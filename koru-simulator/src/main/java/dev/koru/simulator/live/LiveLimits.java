@@ -11,8 +11,11 @@ import java.util.stream.Stream;
 
 /** Refuses the parts of a scenario that only virtual-time trials simulate. */
 final class LiveLimits {
-    private static final Set<Disturbance.Kind> VIRTUAL_KINDS =
-            Set.of(Disturbance.Kind.RESTART, Disturbance.Kind.SHUTDOWN, Disturbance.Kind.LOAD_FAILURE);
+    private static final Set<Disturbance.Kind> VIRTUAL_KINDS = Set.of(
+            Disturbance.Kind.RESTART,
+            Disturbance.Kind.SHUTDOWN,
+            Disturbance.Kind.LOAD_FAILURE,
+            Disturbance.Kind.EXCLUSION);
 
     private LiveLimits() {}
 

@@ -5,7 +5,7 @@ import dev.koru.api.fleet.Selector;
 import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.api.MetricService;
-import dev.koru.controller.gate.StageConversions;
+import dev.koru.controller.gate.GateConversions;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.MetricDefinition;
@@ -70,7 +70,8 @@ public record ReplayPlan(
                 StageSpec.of(100, false, null));
         return GateSpec.newBuilder()
                 .setCandidateModelId(getModelId())
-                .addAllStages(StageConversions.toGateStages(canaryFraction < 1 ? stages : stages.subList(0, 1)))
+                .addAllStages(
+                        GateConversions.toGateStages(canaryFraction < 1 ? stages : stages.subList(0, 1), List.of()))
                 .addAllMetrics(BuiltInMetrics.ALL)
                 .addAllMetrics(defineCustomMetrics())
                 .setProbesOff(true)

@@ -59,9 +59,7 @@ public record Disturbance(
         Checks.requireRange("stage", stage, 1, 100);
         Checks.require(maxRobots == null || maxRobots > 0, "max_robots must be positive");
         Checks.require(name == null || scope != Scope.FLEET, "name requires a scope other than fleet");
-        Checks.require(
-                drawnFrom == Population.CANARIES || (name == null && scope != Scope.FLEET),
-                "drawn_from requires a scope other than fleet, and no name");
+        Checks.require(drawnFrom == Population.CANARIES || name == null, "drawn_from has no effect with a name");
         if (duration != null) {
             Checks.requirePositive("duration", duration);
         }
@@ -118,7 +116,9 @@ public record Disturbance(
         /** The robot does not work for {@code timeFraction} of the time. */
         IDLE("time_fraction"),
         /** The robot is switched off in an orderly way. */
-        SHUTDOWN;
+        SHUTDOWN,
+        /** Another rollout takes the robot's cohort, so the gate can no longer use it. */
+        EXCLUSION;
 
         @SuppressWarnings("ImmutableEnumChecker")
         private final Set<String> keys;
@@ -146,6 +146,7 @@ public record Disturbance(
     /** The cohorts, at the start of the stage, of which one determines an unnamed scope. */
     public enum Population {
         CANARIES,
+        /** With the scope fleet, all controls are affected and no canaries. */
         CONTROLS
     }
 }

@@ -111,6 +111,13 @@ final class ScenarioValidator {
             Checks.require(
                     kind != Kind.LOAD_FAILURE || listKey.equals("effects"),
                     path + ": kind load_failure is valid only in effects");
+            if (kind == Kind.EXCLUSION) {
+                Checks.require(
+                        listKey.equals("scripted_nuisance"),
+                        path + ": kind exclusion is valid only in scripted_nuisance");
+                Stream.of("duration", "min_model_age", "max_model_age", "old_model_only")
+                        .forEach(key -> requireDefault(path + "." + key, "with kind exclusion"));
+            }
             Stream.of(unusedKeys).forEach(key -> requireDefault(path + "." + key, "in " + listKey));
             Stream.of(Kind.values())
                     .flatMap(other -> other.getKeys().stream().sorted())

@@ -12,6 +12,7 @@ import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.HistoryRow;
 import dev.koru.api.report.StoredReport;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.simulator.replay.ReplayResult.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -163,6 +164,39 @@ class GateReplayTest {
 
         assertThat(result.rollbackMetric()).isEqualTo("collision");
         assertThat(result.undefinedMetrics()).containsExactly("door_cycles");
+    }
+
+    @Test
+    void keepsAGoodCandidateThat20000RobotsStartTogether() {
+        int robotCount = 40_000;
+        ReplayInventory inventory = new ReplayInventory(IntStream.range(0, robotCount)
+                .mapToObj(index -> new InventoryRow(
+                        "robot-" + (100_000 + index), "site-" + index / 160, "rev-a", "task-" + index % 8))
+                .toList());
+        SplittableRandom random = new SplittableRandom(1);
+        List<Recording.Report> reports = new ArrayList<>();
+        for (int second = 0; second < 10; second++) {
+            for (int robot = 0; robot < robotCount; robot++) {
+                long modelId = Long.parseUnsignedLong((robot + robot / 160) % 2 == 0 ? CANDIDATE : OLD_MODEL, 16);
+                HealthReport health = new HealthReport(1_000, true, 0, 0, random.nextInt(600) == 0 ? 1 : 0, 0, 0);
+                reports.add(new Recording.Report(
+                        robot,
+                        1,
+                        second,
+                        START.plusSeconds(second).toEpochMilli(),
+                        20,
+                        modelId,
+                        false,
+                        health,
+                        List.of()));
+            }
+        }
+        ReplayPlan plan = new ReplayPlan(CANDIDATE, null, null, List.of(), false, null, null, null, List.of());
+
+        ReplayResult result = new GateReplay(plan, inventory, new Recording(reports, 0)).runReplay(List.of());
+
+        assertThat(result.canaryCohortCount()).isEqualTo(1_000);
+        assertThat(result.outcome()).isEqualTo(Outcome.HELD);
     }
 
     @Test

@@ -1,0 +1,76 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.count.MetricSums;
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.rollout.Assignments.Arm;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Feeds the {@link DenseDetector} of each dense metric, in one pass over the cohorts per interval. */
+final class DenseDetectors {
+    private static final long INTERVAL_MILLIS = 10_000;
+    private static final double MIN_SWITCHED_SHARE = 0.8;
+
+    private final RolloutContext context;
+    private final DenseDetector[] detectors;
+    private final MetricSums[] sums;
+    /** The model that each cohort has settled on; {@link Arm#NONE} during a probe, a switch or a washout. */
+    private final Arm[] arms;
+
+    private final BitSet changedCohorts = new BitSet();
+    private long nextIntervalMillis;
+
+    DenseDetectors(RolloutContext context) {
+        this.context = context;
+        detectors = Arrays.stream(context.layout.listDenseMetrics())
+                .mapToObj(metric -> new DenseDetector(context, metric))
+                .toArray(DenseDetector[]::new);
+        sums = context.layout
+                .streamCohorts()
+                .mapToObj(cohort -> context.observations.getCohort(cohort).getSums())
+                .toArray(MetricSums[]::new);
+        arms = new Arm[sums.length];
+        Arrays.fill(arms, Arm.NONE);
+        changedCohorts.set(0, sums.length);
+    }
+
+    /** Must be called when a cohort's assignment or its reporting robots change. */
+    void markChanged(int cohort) {
+        changedCohorts.set(cohort);
+    }
+
+    void finishDueInterval() {
+        if (context.getTimeMillis() < nextIntervalMillis) {
+            return;
+        }
+        nextIntervalMillis = (context.getTimeMillis() / INTERVAL_MILLIS + 1) * INTERVAL_MILLIS;
+        for (int cohort = changedCohorts.nextSetBit(0); cohort >= 0; cohort = changedCohorts.nextSetBit(cohort + 1)) {
+            arms[cohort] = findSettledArm(cohort);
+            changedCohorts.set(cohort, context.assignments.isInWashout(cohort));
+        }
+        for (int cohort = 0; cohort < sums.length; cohort++) {
+            for (DenseDetector detector : detectors) {
+                detector.addCohort(cohort, sums[cohort], arms[cohort]);
+            }
+        }
+        for (DenseDetector detector : detectors) {
+            detector.finishInterval();
+        }
+    }
+
+    private Arm findSettledArm(int cohort) {
+        Assignments assignments = context.assignments;
+        if (assignments.isProbed(cohort) || assignments.isInWashout(cohort)) {
+            return Arm.NONE;
+        }
+        if (!assignments.isOnCandidate(cohort)) {
+            return Arm.OLD;
+        }
+        CohortCounts counts = context.observations.getCohort(cohort);
+        return context.observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING)
+                        >= MIN_SWITCHED_SHARE * counts.getRobotCount(RobotGauge.REPORTING)
+                ? Arm.CANDIDATE
+                : Arm.NONE;
+    }
+}

@@ -1,0 +1,46 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.IncidentKind;
+
+/**
+ * Limits what one blocked aisle adds to the detectors. In a quiet cohort it would outweigh a day's events, and start a
+ * probe that takes a day to clear. While only a few robots are affected, a cohort's events need a token from a bucket.
+ */
+final class ObstructionFilter {
+    private static final int MAX_OBSTRUCTED_ROBOT_COUNT = 4;
+    private static final int BUCKET_SIZE = 4;
+    private static final long TOKEN_INTERVAL_MILLIS = 240_000;
+
+    private final RolloutContext context;
+
+    /** By metric and cohort, the time at which the bucket is full again. */
+    private final long[][] refillMillis;
+
+    ObstructionFilter(RolloutContext context) {
+        this.context = context;
+        refillMillis = new long[context.layout.getIncidentMetricCount()][context.layout.getCohortCount()];
+    }
+
+    boolean acceptEvent(int cohort, int metric, IncidentKind kind) {
+        // The continuing bursts of a few robots are faulty hardware.
+        if (kind == IncidentKind.REPEAT
+                || (kind == IncidentKind.RECOUNT
+                        && 3 * countAffectedRobots(cohort, metric)
+                                < 2 * context.observations.getWorkingCount(cohort))) {
+            return false;
+        }
+        long nowMillis = context.getTimeMillis();
+        long nextRefillMillis = Math.max(nowMillis, refillMillis[metric][cohort]) + TOKEN_INTERVAL_MILLIS;
+        if (nextRefillMillis - nowMillis <= BUCKET_SIZE * TOKEN_INTERVAL_MILLIS) {
+            refillMillis[metric][cohort] = nextRefillMillis;
+            return true;
+        }
+        return countAffectedRobots(cohort, metric) > MAX_OBSTRUCTED_ROBOT_COUNT;
+    }
+
+    private int countAffectedRobots(int cohort, int metric) {
+        return context.observations
+                .getCohort(cohort)
+                .countAffectedRobots(context.layout.getMetric(metric).getId());
+    }
+}

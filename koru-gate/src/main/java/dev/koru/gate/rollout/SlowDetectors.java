@@ -1,0 +1,219 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.Baselines;
+import dev.koru.gate.design.Layout;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * A CUSUM on windows of minutes for each scope and incident metric. Each scales its baseline by the level of what
+ * surrounds it, so that a shift change or a rise in a wider scope raises no local alarms.
+ */
+final class SlowDetectors {
+    private static final double RATIO = 3;
+    private static final double EVENT_SCORE = Math.log(RATIO);
+
+    /** A site or pooled scope needs five windows for an alarm, so that a shock passes first. */
+    private static final double MAX_WINDOW_SCORE = Cusum.THRESHOLD / 4.999;
+
+    /** Above this, the level of a scope's other metrics excuses no more, because a candidate can harm all of them. */
+    private static final double MAX_ACTIVITY = 1.3;
+
+    private static final double MARGIN = 1.1;
+    private static final double COHORT_MARGIN = 1.05;
+
+    /** A cohort's margin grows by this many standard errors of its baseline. */
+    private static final double BASELINE_DEVIATIONS = 1.5;
+
+    /** The mean events per window that obstructions may add to any cohort, however quiet its history was. */
+    private static final double OBSTRUCTION_COUNT = 0.01;
+
+    private static final double MIN_ACTIVITY = 0.5;
+    private static final double PRIOR_EVENT_COUNT = 8;
+    private static final float RECENT_DECAY = 0.875f;
+    private static final double MIN_CLASS_OVER_COHORT = 15;
+
+    /** Receives the events of the run that raised an alarm. */
+    interface AlarmHandler {
+        void handleAlarm(int scope, int metric, double observedCount, double expectedCount, long sinceMillis);
+    }
+
+    private final Layout layout;
+    private final Baselines baselines;
+    private final int metricCount;
+
+    // By scope * metric count + metric. A run is the windows since the score was last 0.
+    private final int[] windowCounts;
+    private final float[] windowExpectedCounts;
+    private final float[] scores;
+    private final int[] runLengths;
+    private final float[] runCounts;
+    private final float[] runExpectedCounts;
+
+    // The same for pooled scopes, over about the last half hour.
+    private final float[] recentCounts;
+    private final float[] recentExpectedCounts;
+
+    /** By metric, the fleet's observed over expected events in the last window; at least 1. */
+    private final double[] fleetLevels;
+
+    SlowDetectors(Layout layout, Baselines baselines) {
+        this.baselines = baselines;
+        this.layout = layout;
+        metricCount = layout.getIncidentMetricCount();
+        windowCounts = new int[layout.getScopeCount() * metricCount];
+        windowExpectedCounts = new float[windowCounts.length];
+        scores = new float[windowCounts.length];
+        runLengths = new int[windowCounts.length];
+        runCounts = new float[windowCounts.length];
+        runExpectedCounts = new float[windowCounts.length];
+        recentCounts = new float[windowCounts.length];
+        recentExpectedCounts = new float[windowCounts.length];
+        fleetLevels = new double[metricCount];
+        Arrays.fill(fleetLevels, 1);
+    }
+
+    void addEvent(int scope, int metric) {
+        windowCounts[getIndex(scope, metric)]++;
+    }
+
+    void addExpectedEvents(int scope, int metric, double count) {
+        windowExpectedCounts[getIndex(scope, metric)] += (float) count;
+    }
+
+    /** Returns the events of the run and of the open window. */
+    double getObservedCount(int scope, int metric) {
+        return runCounts[getIndex(scope, metric)] + windowCounts[getIndex(scope, metric)];
+    }
+
+    double getRunExpectedCount(int scope, int metric) {
+        return runExpectedCounts[getIndex(scope, metric)];
+    }
+
+    double getFleetLevel(int metric) {
+        return fleetLevels[metric];
+    }
+
+    void resetScore(int scope, int metric) {
+        scores[getIndex(scope, metric)] = 0;
+        runLengths[getIndex(scope, metric)] = 0;
+        runCounts[getIndex(scope, metric)] = 0;
+        runExpectedCounts[getIndex(scope, metric)] = 0;
+    }
+
+    /** The window's expected events must have been added. */
+    void finishWindow(long nowMillis, AlarmHandler handler) {
+        IntStream.Builder alarms = IntStream.builder();
+        for (int scope = 0; scope < layout.getScopeCount(); scope++) {
+            for (int metric = 0; metric < metricCount; metric++) {
+                if (updateScore(scope, metric)) {
+                    alarms.add(getIndex(scope, metric));
+                }
+            }
+        }
+        int fleetIndex = getIndex(layout.getFleetScope(), 0);
+        Arrays.setAll(
+                fleetLevels,
+                metric -> Math.max(
+                        1, shrinkLevel(windowCounts[fleetIndex + metric], windowExpectedCounts[fleetIndex + metric])));
+        for (int index = getIndex(layout.getFirstPooledScope(), 0); index < windowCounts.length; index++) {
+            recentCounts[index] = RECENT_DECAY * recentCounts[index] + windowCounts[index];
+            recentExpectedCounts[index] = RECENT_DECAY * recentExpectedCounts[index] + windowExpectedCounts[index];
+        }
+        Arrays.fill(windowCounts, 0);
+        Arrays.fill(windowExpectedCounts, 0);
+        alarms.build()
+                .forEach(index -> handler.handleAlarm(
+                        index / metricCount,
+                        index % metricCount,
+                        runCounts[index],
+                        runExpectedCounts[index],
+                        nowMillis - runLengths[index] * Detectors.WINDOW_MILLIS));
+    }
+
+    /** Returns whether the window raises an alarm. */
+    private boolean updateScore(int scope, int metric) {
+        int index = getIndex(scope, metric);
+        int count = windowCounts[index];
+        if (count == 0 && scores[index] == 0) {
+            return false;
+        }
+        scores[index] +=
+                (float) (layout.isCohort(scope) ? computeCohortGain(scope, metric) : computeGain(scope, metric));
+        runLengths[index]++;
+        runCounts[index] += count;
+        runExpectedCounts[index] += windowExpectedCounts[index];
+        if (scores[index] <= 0) {
+            resetScore(scope, metric);
+        }
+        return scores[index] >= Cusum.THRESHOLD && count > 0;
+    }
+
+    /** A cohort is compared with its site, so that a shock there cancels out. */
+    private double computeCohortGain(int cohort, int metric) {
+        int index = getIndex(cohort, metric);
+        int siteIndex = getIndex(layout.getSite(cohort), metric);
+        double margin = COHORT_MARGIN
+                + BASELINE_DEVIATIONS
+                        / Math.sqrt(baselines.getEventCount(metric, cohort) + Baselines.PRIOR_EVENT_COUNT);
+        double cost = (RATIO - 1)
+                * (margin * computeClassFactor(cohort, metric) * windowExpectedCounts[index]
+                        + (windowExpectedCounts[index] > 0 ? OBSTRUCTION_COUNT : 0));
+        return windowCounts[index] * EVENT_SCORE
+                - windowCounts[siteIndex] * Math.log(1 + cost / (windowExpectedCounts[siteIndex] + 1e-9));
+    }
+
+    /** Returns how much more the cohort's classes have risen than the fleet. Their own detectors judge that. */
+    private double computeClassFactor(int cohort, int metric) {
+        double factor = 1;
+        int[] scopes = layout.getScopes(cohort);
+        double cohortExpectedCount = windowExpectedCounts[getIndex(cohort, metric)];
+        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+            if (windowExpectedCounts[getIndex(scopes[position], metric)]
+                    >= MIN_CLASS_OVER_COHORT * cohortExpectedCount) {
+                factor = Math.max(
+                        factor,
+                        computeRecentLevel(scopes[position], metric)
+                                / computeRecentLevel(layout.getFleetScope(), metric));
+            }
+        }
+        return factor;
+    }
+
+    private double computeRecentLevel(int scope, int metric) {
+        return shrinkLevel(recentCounts[getIndex(scope, metric)], recentExpectedCounts[getIndex(scope, metric)]);
+    }
+
+    private double computeGain(int scope, int metric) {
+        double otherCount = 0;
+        double otherExpectedCount = 0;
+        for (int other = 0; other < metricCount; other++) {
+            if (other != metric && !layout.isAvailability(other) && !layout.isAvailability(metric)) {
+                otherCount += windowCounts[getIndex(scope, other)];
+                otherExpectedCount += computeExpectedCount(scope, other);
+            }
+        }
+        double activity = Math.max(MIN_ACTIVITY, Math.min(MAX_ACTIVITY, shrinkLevel(otherCount, otherExpectedCount)));
+        double cost = (RATIO - 1) * MARGIN * activity * computeExpectedCount(scope, metric);
+        return Math.min(MAX_WINDOW_SCORE, windowCounts[getIndex(scope, metric)] * EVENT_SCORE - cost);
+    }
+
+    /** Includes a rise in the rest of the fleet if that is the larger part. The fleet's own detectors judge it. */
+    private double computeExpectedCount(int scope, int metric) {
+        int index = getIndex(scope, metric);
+        int fleetIndex = getIndex(layout.getFleetScope(), metric);
+        double restExpectedCount = windowExpectedCounts[fleetIndex] - windowExpectedCounts[index];
+        return windowExpectedCounts[index]
+                * (restExpectedCount < windowExpectedCounts[index]
+                        ? 1
+                        : Math.max(1, shrinkLevel(windowCounts[fleetIndex] - windowCounts[index], restExpectedCount)));
+    }
+
+    private static double shrinkLevel(double observedCount, double expectedCount) {
+        return (observedCount + PRIOR_EVENT_COUNT) / (expectedCount + PRIOR_EVENT_COUNT);
+    }
+
+    private int getIndex(int scope, int metric) {
+        return scope * metricCount + metric;
+    }
+}
