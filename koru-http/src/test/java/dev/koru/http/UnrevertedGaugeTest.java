@@ -63,6 +63,8 @@ class UnrevertedGaugeTest {
                                 "rolled_back",
                                 "rolled_back_cohort_count",
                                 1,
+                                "revision",
+                                1,
                                 "started_at",
                                 Instant.EPOCH,
                                 "stage_started_at",
