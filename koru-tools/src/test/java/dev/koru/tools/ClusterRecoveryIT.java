@@ -196,8 +196,11 @@ class ClusterRecoveryIT {
 
     /** Checks that nothing is assigned, and that the other nodes rejoin well enough to continue without the first. */
     private void checkNewGeneration() throws Exception {
+        // A node that still has the order of the lost rollback returns it, which adds a cohort rollback.
         assertThat(runCommand("rollout", "history", "release").parseJson().findValuesAsText("kind"))
-                .containsExactly("start", "rollback");
+                .startsWith("start", "rollback")
+                .containsOnlyOnce("start")
+                .isSubsetOf("start", "rollback", "cohort_rollback");
         assertThat(runCommand("fleet", "cohorts").parseJson().findValuesAsText("desired_model"))
                 .containsExactly("null", "null");
         runCommand("model", "baseline", "v1");
