@@ -151,6 +151,21 @@ class MetricCommandsIT {
     }
 
     @Test
+    void splitLosesAndRepeatsNoReportOfASite() throws Exception {
+        cluster.runCommand("cluster split --partitions 5", ExitCodes.INVALID_INPUT);
+        cluster.runCommand("cluster split --partitions 6", 0);
+        Instant splitTime = Instant.now();
+
+        assertThat(queryJson("cluster status").get("partitions")).hasSize(6);
+        for (int index = 0; index < 4; index++) {
+            String query = "report query --limit 10000 --site hub-%1$d --robot sorter-%1$d".formatted(index);
+            waitUntil(query + " --from " + splitTime.plusSeconds(2), reports -> !reports.get("items").isEmpty());
+            List<Integer> sequences = queryJson(query).findValues("sequence").stream().map(JsonNode::asInt).sorted().toList();
+            assertThat(sequences).isEqualTo(IntStream.rangeClosed(1, sequences.size()).boxed().toList());
+        }
+    }
+
+    @Test
     void invalidDefinitionsAreRefusedWithTheirCause() {
         assertThat(cluster.runCommand("metric define Cycle-Time --kind values", ExitCodes.INVALID_INPUT)
                         .errors())

@@ -44,6 +44,11 @@ final class TestPartition implements SegmentSink {
         configure(1, "pick");
     }
 
+    /** Creates the child of a split, which has no state yet. */
+    TestPartition(long clockMillis) {
+        this.clockMillis = clockMillis;
+    }
+
     void configure(long generation, String task) {
         FleetTable fleet = TestFleet.createFleet();
         PartitionConfiguration.Builder configuration = PartitionConfiguration.newBuilder()

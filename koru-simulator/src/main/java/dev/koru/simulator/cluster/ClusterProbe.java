@@ -1,5 +1,8 @@
 package dev.koru.simulator.cluster;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.koru.api.ApiException;
@@ -34,7 +37,8 @@ public final class ClusterProbe {
     private final KoruClient client;
     private final EventLoop eventLoop;
     private final RunClock clock;
-    private final List<PartitionClient> partitionClients;
+    private final NodeContext context;
+private final Map<Integer, PartitionClient> partitionClients = new ConcurrentHashMap<>();
     private volatile String leaderName = "";
     private volatile List<PartitionStatus> partitions = List.of();
     private volatile String lastProblem = "";
@@ -44,23 +48,16 @@ public final class ClusterProbe {
     public ClusterProbe(KoruClient client, NodeContext context, RunClock clock) {
         this.client = client.withRetryTimeout(QUERY_TIMEOUT);
         this.clock = clock;
-        EventLoop probeLoop = context.environment().createEventLoop("probe");
-        eventLoop = probeLoop;
-        partitionClients = CompletableFuture.supplyAsync(
-                        () -> IntStream.range(
-                                        0, context.directory().getTopology().getPartitionsCount())
-                                .mapToObj(partitionId -> new PartitionClient(context, probeLoop, partitionId))
-                                .toList(),
-                        probeLoop)
-                .join();
-    }
+        this.context = context;
+eventLoop = context.environment().createEventLoop("probe");
+}
 
     public void pollCluster() {
         long startMillis = clock.getMillis();
         try {
             ClusterStatus status = client.cluster().getClusterStatus();
             leaderName = requireNonNullElse(status.leader(), leaderName);
-            partitions = partitionClients.stream().map(this::queryPartition).toList().stream()
+            partitions = listPartitionClients().stream().map(this::queryPartition).toList().stream()
                     .map(CompletableFuture::join)
                     .toList();
             if (!status.majorityAvailable() || !status.nodes().stream().allMatch(ClusterProbe::isHealthy)) {
@@ -88,7 +85,7 @@ public final class ClusterProbe {
     /** Seals the open segments, and returns the segment bytes per report and replica, or null if there is no report. */
     public @Nullable Double measureStoredBytesPerReport() {
         List<ReplicaStatus> replicas = new ArrayList<>();
-        for (PartitionClient partition : partitionClients) {
+        for (PartitionClient partition : listPartitionClients()) {
             // A report query seals the segment. If it times out, the figure covers the earlier segments only.
             sendQuery(
                             partition,
@@ -140,4 +137,8 @@ public final class ClusterProbe {
         return Boolean.TRUE.equals(node.reachable())
                 && (voting || !node.node().roles().contains(NodeRole.CONTROLLER));
     }
+
+private List<PartitionClient> listPartitionClients() {
+return IntStream.range(0, context.directory().getTopology().getPartitionsCount()).mapToObj(partitionId -> partitionClients.computeIfAbsent(partitionId, id -> new PartitionClient(context, eventLoop, id))).toList();
+}
 }

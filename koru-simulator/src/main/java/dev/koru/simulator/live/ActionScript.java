@@ -118,7 +118,8 @@ final class ActionScript {
             case ADVANCE -> callOperator("advance", context.operator()::advanceRollout);
             case ROLLBACK -> callOperator("rollback", context.operator()::rollBack);
             case API_LOAD -> new ApiLoad(context, rollout).startLoad();
-            case WAIT -> Undo.NOTHING;
+            case SPLIT -> callOperator("split", name -> context.operator().splitPartitions());
+case WAIT -> Undo.NOTHING;
             case SUSPEND -> suspendRollout();
             case RANDOM_FAULTS -> runRandomFaults(action, random);
             default ->

@@ -1,5 +1,8 @@
 package dev.koru.simulator.live;
 
+import dev.koru.api.report.SplitRequest;
+import dev.koru.api.endpoint.ReportEndpoints;
+
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
@@ -106,6 +109,13 @@ final class Operator {
                 DecisionKind.ROLLBACK,
                 rollout,
                 keyed -> keyed.rollouts().rollBack(rollout, new RollbackRequest(List.of(), REASON)));
+    }
+
+    void splitPartitions() {
+        int partitionCount = 2 * client.cluster().getClusterStatus().partitions().size();
+        clock.printProgress("Action: split into " + partitionCount + " partitions");
+        client.call(ReportEndpoints.SPLIT_PARTITIONS, new SplitRequest(partitionCount));
+        clock.printProgress("The cluster has " + partitionCount + " partitions");
     }
 
     /** Reads the log, and prints the new decisions. */

@@ -56,7 +56,7 @@ public record Action(
         OLD_DISK,
         CORRUPT_DISK,
         ROLLING_RESTART,
-        REPLACE_NODE,
+        REPLACE_NODE, SPLIT,
         RANDOM_FAULTS,
         STORM,
         OUTAGE,
