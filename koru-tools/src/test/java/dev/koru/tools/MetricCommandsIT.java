@@ -159,9 +159,16 @@ class MetricCommandsIT {
         assertThat(queryJson("cluster status").get("partitions")).hasSize(6);
         for (int index = 0; index < 4; index++) {
             String query = "report query --limit 10000 --site hub-%1$d --robot sorter-%1$d".formatted(index);
-            waitUntil(query + " --from " + splitTime.plusSeconds(2), reports -> !reports.get("items").isEmpty());
-            List<Integer> sequences = queryJson(query).findValues("sequence").stream().map(JsonNode::asInt).sorted().toList();
-            assertThat(sequences).isEqualTo(IntStream.rangeClosed(1, sequences.size()).boxed().toList());
+            waitUntil(
+                    query + " --from " + splitTime.plusSeconds(2),
+                    reports -> !reports.get("items").isEmpty());
+            List<Integer> sequences = queryJson(query).findValues("sequence").stream()
+                    .map(JsonNode::asInt)
+                    .sorted()
+                    .toList();
+            assertThat(sequences)
+                    .isEqualTo(
+                            IntStream.rangeClosed(1, sequences.size()).boxed().toList());
         }
     }
 

@@ -139,6 +139,11 @@ public final class CohortCounts {
         announceIncident(metricId, modelId, kind);
     }
 
+    void addStaleEvents(int metricId, long modelId, long count, long occurredMillis) {
+        reserveModel(modelId).addStaleEvents(metricId, count);
+        addIncident(metricId, modelId, IncidentKind.DROPPED, 0, occurredMillis);
+    }
+
     void changeRobotCount(long modelId, RobotGauge gauge, int change) {
         if (reserveModel(modelId).changeRobotCount(gauge, change)) {
             announceRobotChange();

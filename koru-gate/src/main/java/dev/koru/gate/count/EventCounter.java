@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * robot ran. A call for one robot takes constant time and ignores an unknown robot. Not thread-safe.
  */
 public final class EventCounter {
-    /** An event that is older on arrival is {@link IncidentKind#UNTIMED}. */
+    /** Data that is older on arrival is stale, or else {@link IncidentKind#UNTIMED}. */
     static final long MAX_TIMELY_AGE_MILLIS = 60_000;
+
+    /** An incident that cuts its robot's link occurs at most this long before the reports time out. */
+    private static final long LINK_CUT_WINDOW_MILLIS = PartitionCounter.SILENCE_TIMEOUT_MILLIS + 5000;
 
     private final FleetCounts counts;
     private final Map<Integer, TrackedCohort> cohorts = new TreeMap<>();
@@ -100,6 +103,7 @@ public final class EventCounter {
         TrackedRobot robot = findRobot(robotId);
         if (robot != null && robot.getActivity() == TrackedRobot.Activity.WORKING) {
             robot.setState(TrackedRobot.Activity.SILENT, robot.getModelId());
+            robot.timeoutMillis = counts.getTimeMillis();
             if (robot.cohort.acceptSilence(counts.getTimeMillis())) {
                 countEvents(robot, BuiltInMetrics.SILENCE, robot.getModelId(), counts.getTimeMillis(), 1, false);
             }
@@ -120,13 +124,7 @@ public final class EventCounter {
     public void addIncident(int robotId, int metricId, long modelId, long ageMillis) {
         TrackedRobot robot = findRobot(robotId);
         if (robot != null) {
-            countEvents(
-                    robot,
-                    metricId,
-                    modelId,
-                    counts.getTimeMillis() - ageMillis,
-                    1,
-                    ageMillis <= MAX_TIMELY_AGE_MILLIS);
+            countReportedEvents(robot, metricId, modelId, counts.getTimeMillis() - ageMillis, 1);
         }
     }
 
@@ -135,6 +133,10 @@ public final class EventCounter {
         TrackedRobot robot = findRobot(robotId);
         if (robot != null && count > 0) {
             long pastMillis = Math.min(occurredMillis, counts.getTimeMillis());
+            if (counts.getTimeMillis() - pastMillis > PostedIncidentQueue.MAX_DELAY_MILLIS) {
+                robot.cohort.counts.addStaleEvents(metricId, modelId, count, pastMillis);
+                return;
+            }
             robot.cohort.counts.addIncident(metricId, modelId, IncidentKind.DROPPED, count, pastMillis);
             postedIncidents.addIncident(
                     CounterSnapshot.PostedIncident.newBuilder()
@@ -162,11 +164,11 @@ public final class EventCounter {
         addIncident(robotId, BuiltInMetrics.SILENCE, modelId, 0);
     }
 
-    /** Adds working time that arrives after a gap. Call it after adding the events of that time. */
+    /** Adds the working time of a gap that has just ended, except the stale part. Call it after adding the events of that time. */
     public void addLateWork(int robotId, long modelId, double workingSeconds) {
         TrackedRobot robot = findRobot(robotId);
         if (robot != null) {
-            robot.cohort.counts.addBacklog(modelId, workingSeconds);
+            robot.cohort.counts.addBacklog(modelId, Math.min(workingSeconds, MAX_TIMELY_AGE_MILLIS / 1000.0));
         }
     }
 
@@ -218,8 +220,33 @@ public final class EventCounter {
         return cohorts.values();
     }
 
+    /**
+     * Returns true for data that the tests must not see. They date everything by its arrival, so hours of replayed reports
+     * would outweigh the present. The seconds that led to a recent silence still count, or such incidents would be hidden.
+     */
+    boolean isStale(TrackedRobot robot, long occurredMillis) {
+        long ageMillis = counts.getTimeMillis() - occurredMillis;
+        boolean ledToSilence =
+                occurredMillis <= robot.timeoutMillis && occurredMillis >= robot.timeoutMillis - LINK_CUT_WINDOW_MILLIS;
+        return ageMillis > (ledToSilence ? TrackedRobot.RECENT_MILLIS : MAX_TIMELY_AGE_MILLIS);
+    }
+
+    void countReportedEvents(TrackedRobot robot, int metricId, long modelId, long occurredMillis, long rawCount) {
+        if (isStale(robot, occurredMillis)) {
+            robot.cohort.counts.addStaleEvents(metricId, modelId, rawCount, occurredMillis);
+        } else {
+            countEvents(
+                    robot,
+                    metricId,
+                    modelId,
+                    occurredMillis,
+                    rawCount,
+                    counts.getTimeMillis() - occurredMillis <= MAX_TIMELY_AGE_MILLIS);
+        }
+    }
+
     /** Counts {@code rawCount} simultaneous events as one incident. */
-    void countEvents(
+    private void countEvents(
             TrackedRobot robot, int metricId, long modelId, long occurredMillis, long rawCount, boolean timely) {
         IncidentKind kind = robot.debounceEvent(metricId, occurredMillis);
         if (kind == IncidentKind.REPEAT && robot.cohort.acceptDistinctEvent(robot, metricId)) {

@@ -14,7 +14,8 @@ public final class ModelCounts {
     private static final int LAST_EVENT_MILLIS = 5;
     private static final int AFFECTED_ROBOT_COUNT = 6;
     private static final int VERSION = 7;
-    private static final int FIELD_COUNT = 8;
+    private static final int STALE_COUNT = 8;
+    private static final int FIELD_COUNT = 9;
 
     private static final double MAX_UNANNOUNCED_CHANGE = 0.15;
 
@@ -58,6 +59,11 @@ public final class ModelCounts {
         return getValue(metricId, RAW_COUNT);
     }
 
+    /** Returns the number of raw events that arrived too late for the statistical tests. No other count has them. */
+    public long getStaleCount(int metricId) {
+        return getValue(metricId, STALE_COUNT);
+    }
+
     /** Returns when the most recently added event occurred; 0 if there is none. */
     public long getLastEventMillis(int metricId) {
         return getValue(metricId, LAST_EVENT_MILLIS);
@@ -80,6 +86,11 @@ public final class ModelCounts {
         values[offset + LAST_EVENT_MILLIS] = occurredMillis;
         markChanged();
         values[offset + VERSION] = version;
+    }
+
+    void addStaleEvents(int metricId, long count) {
+        int offset = reserveMetric(metricId);
+        values[offset + STALE_COUNT] += count;
     }
 
     void addWorkingSeconds(double seconds) {
@@ -144,6 +155,7 @@ public final class ModelCounts {
                 CountUpdate.Incidents.Builder incidents = CountUpdate.Incidents.newBuilder()
                         .setMetricId(metricId)
                         .setRawCount(getRawCount(metricId))
+                        .setStaleCount(getStaleCount(metricId))
                         .setLastEventMillis(getLastEventMillis(metricId))
                         .setAffectedRobotCount(affectedRobotCounter.applyAsInt(metricId));
                 for (IncidentKind kind : IncidentKind.STORED) {
@@ -173,6 +185,7 @@ public final class ModelCounts {
             values[offset + kind.ordinal()] = row.getKindCounts(kind.ordinal());
         }
         values[offset + RAW_COUNT] = row.getRawCount();
+        values[offset + STALE_COUNT] = row.getStaleCount();
         values[offset + LAST_EVENT_MILLIS] = row.getLastEventMillis() + clockOffsetMillis;
         values[offset + AFFECTED_ROBOT_COUNT] = row.getAffectedRobotCount();
         values[offset + VERSION] = version;

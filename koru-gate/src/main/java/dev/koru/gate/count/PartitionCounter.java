@@ -274,7 +274,7 @@ public final class PartitionCounter {
 
     private void addEvents(TrackedRobot robot, int metricId, long count) {
         if (count > 0) {
-            events.countEvents(robot, metricId, summaryModelId, summaryEndMillis, count, isSummaryTimely());
+            events.countReportedEvents(robot, metricId, summaryModelId, summaryEndMillis, count);
         }
     }
 
@@ -307,7 +307,7 @@ public final class PartitionCounter {
                 BuiltInMetrics.WORKING_SHARE,
                 workingMillis * 0.001,
                 Math.max(intervalMillis, workingMillis) * 0.001);
-        if (workingMillis <= 0) {
+        if (workingMillis <= 0 || events.isStale(robot, summaryEndMillis)) {
             return;
         }
         CohortCounts cohort = robot.cohort.counts;

@@ -10,7 +10,8 @@ import java.util.function.Consumer;
  * delay is the largest age seen lately, so a batch looks like neither a burst nor a pause.
  */
 final class PostedIncidentQueue {
-    private static final long MAX_DELAY_MILLIS = 1_800_000;
+    /** An older incident is stale, and must not be added. */
+    static final long MAX_DELAY_MILLIS = 1_800_000;
 
     /** Beyond this size, the oldest incidents are released early. */
     private static final int MAX_SIZE = 100_000;
@@ -27,7 +28,7 @@ final class PostedIncidentQueue {
 
     void addIncident(CounterSnapshot.PostedIncident incident, long nowMillis) {
         long ageMillis = nowMillis - incident.getOccurredMillis();
-        if (ageMillis <= MAX_DELAY_MILLIS && (ageMillis >= delayMillis || nowMillis > delayExpiryMillis)) {
+        if (ageMillis >= delayMillis || nowMillis > delayExpiryMillis) {
             delayMillis = ageMillis;
             delayExpiryMillis = nowMillis + 2 * ageMillis;
         }

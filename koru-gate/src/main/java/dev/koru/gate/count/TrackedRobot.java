@@ -28,6 +28,10 @@ final class TrackedRobot {
     TrackedCohort cohort;
     long lastSummaryMillis = NEVER;
     long lastArrivalMillis = NEVER;
+
+    /** When the robot's reports last timed out. */
+    long timeoutMillis = NEVER;
+
     private Activity activity = Activity.OFFLINE;
     private long modelId;
     private long crashedModelId;
@@ -139,6 +143,7 @@ final class TrackedRobot {
                 .setModelId(modelId)
                 .setLastSummaryMillis(lastSummaryMillis)
                 .setLastArrivalMillis(lastArrivalMillis)
+                .setTimeoutMillis(timeoutMillis)
                 .setCrashedModelId(crashedModelId)
                 .setCrashCount(crashCount)
                 .setLastCrashMillis(lastCrashMillis);
@@ -158,6 +163,7 @@ final class TrackedRobot {
         modelId = state.getModelId();
         lastSummaryMillis = state.getLastSummaryMillis();
         lastArrivalMillis = state.getLastArrivalMillis();
+        timeoutMillis = state.getTimeoutMillis();
         crashedModelId = state.getCrashedModelId();
         crashCount = state.getCrashCount();
         lastCrashMillis = state.getLastCrashMillis();

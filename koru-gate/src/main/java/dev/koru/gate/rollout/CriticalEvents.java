@@ -75,7 +75,8 @@ final class CriticalEvents {
 
     private void readCohort(int cohort) {
         ModelCounts candidate = context.observations.getCandidate(cohort);
-        long rawCount = candidate.getRawCount(spec.getMetric().getId());
+        long rawCount = candidate.getRawCount(spec.getMetric().getId())
+                + candidate.getStaleCount(spec.getMetric().getId());
         long increase = rawCount - record.getReadCountsOrDefault(cohort, 0);
         if (increase <= 0) {
             return;

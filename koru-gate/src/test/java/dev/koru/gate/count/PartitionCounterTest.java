@@ -67,13 +67,17 @@ class PartitionCounterTest {
     }
 
     @Test
-    void countsAnOldSummaryUnderItsModelWithoutEndingASilence() {
-        for (int second = 0; second < 12; second++) {
+    void countsOfAnOutageOnlyTheSecondsThatLedToIt() {
+        long cutMillis = nowMillis + 1000;
+        for (int second = 0; second < 300; second++) {
             nowMillis += 1000;
             counter.advanceWatermark(nowMillis);
         }
-        counter.addSummary(0, NEW_MODEL_ID, nowMillis - 3_600_000, 1000, 1000, 1, 0, 0, 0, 0, 0);
+        for (long endMillis : new long[] {cutMillis + 100_000, cutMillis, cutMillis - 3_600_000}) {
+            counter.addSummary(0, NEW_MODEL_ID, endMillis, 1000, 1000, 1, 0, 0, 0, 0, 0);
+        }
         CohortCounts cohort = publishCounts();
+        assertThat(cohort.getModel(NEW_MODEL_ID).getStaleCount(TAKEOVER)).isEqualTo(2);
         assertThat(cohort.getModel(NEW_MODEL_ID).getCount(TAKEOVER, IncidentKind.UNTIMED))
                 .isOne();
         assertThat(cohort.getModel(NEW_MODEL_ID).getWorkingSeconds()).isOne();

@@ -101,6 +101,39 @@ class CountingTest {
     }
 
     @Test
+    void findsHarmWhileRobotsReplayHoursOfReports() {
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.5));
+        fleet.runFor(Duration.ofSeconds(90));
+        for (int robotId = 0; robotId < 360; robotId++) {
+            long modelId = fleet.gate.isOnCandidate(robotId / SimulatedFleet.ROBOTS_PER_COHORT)
+                    ? SimulatedFleet.CANDIDATE_MODEL_ID
+                    : SimulatedFleet.OLD_MODEL_ID;
+            for (int ageSeconds = 1; ageSeconds <= 3 * 3600; ageSeconds++) {
+                int takeoverCount = (ageSeconds + 7 * robotId) % 900 == 0 ? 1 : 0;
+                fleet.gate
+                        .getSummaries()
+                        .addSummary(
+                                robotId,
+                                modelId,
+                                fleet.nowMillis - 1000L * ageSeconds,
+                                1000,
+                                1000,
+                                takeoverCount,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0);
+            }
+        }
+        fleet.setBehavior(multiplyTakeovers(10));
+
+        assertThat(fleet.awaitRollback(Duration.ofSeconds(10)).getCohortIdsList())
+                .isEmpty();
+    }
+
+    @Test
     void rollsBackGrossHarmWhileTheControlsIdle() {
         fleet.start(createSpec(0.2, 0.5));
         fleet.setBehavior(multiplyTakeovers(167).andThen(robot -> robot.working &= robot.onCandidate));

@@ -8,6 +8,9 @@ import dev.koru.protocol.report.ReportCursor;
 
 /** Summarizes raw reports whose own summaries never arrived, so that an outage hides neither events nor working time. */
 final class BacklogScorer {
+    /** The counter judges the age of a whole summary by its end. */
+    private static final int MAX_INTERVAL_MILLIS = 5000;
+
     private final EvidenceRecorder recorder;
     private int intervalMillis;
     private int workingMillis;
@@ -32,7 +35,7 @@ final class BacklogScorer {
             workingMillis += report.working() ? report.intervalMillis() : 0;
             pickAttemptCount += report.pickAttemptCount();
             boolean summarized = scoreNamedEvents(cursor, report, endMillis);
-            if (!summarized && (hasEvents(report) || !cursor.hasRemaining())) {
+            if (!summarized && (hasEvents(report) || intervalMillis >= MAX_INTERVAL_MILLIS || !cursor.hasRemaining())) {
                 addSummary(report, endMillis);
             }
         }

@@ -1,24 +1,26 @@
 package dev.koru.ingest.state;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.koru.ingest.TestFleet;
-import dev.koru.protocol.wire.StoredReport;
-import dev.koru.protocol.wire.RobotStatus;
-import dev.koru.protocol.wire.PartitionSplit;
-import org.junit.jupiter.api.Test;
-import dev.koru.ingest.proto.PartitionEntry;
-import dev.koru.protocol.wire.ObservedModels;
-import java.io.IOException;
-import dev.koru.ingest.SummaryRow;
-import com.google.protobuf.ByteString;
-import dev.koru.protocol.wire.HandoffChunk;
-import dev.koru.ingest.ReportRow;
-import dev.koru.ingest.encoding.Compression;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.koru.ingest.ReportRow;
+import dev.koru.ingest.SummaryRow;
+import dev.koru.ingest.TestFleet;
+import dev.koru.ingest.encoding.Compression;
+import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.wire.HandoffChunk;
+import dev.koru.protocol.wire.ObservedModels;
+import dev.koru.protocol.wire.PartitionSplit;
+import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.StoredReport;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Robot 0 is at site 0 and stays with the parent. Robot 10 is at site 1 and moves. */
 class SplitStateTest {
-    private static final PartitionSplit SPLIT = PartitionSplit.newBuilder().setChildId(1).build();
+    private static final PartitionSplit SPLIT =
+            PartitionSplit.newBuilder().setChildId(1).build();
 
     private final TestPartition parent = new TestPartition();
     private final TestPartition child = new TestPartition(0);
@@ -26,12 +28,19 @@ class SplitStateTest {
 
     @BeforeEach
     void splitParent() throws IOException {
-        parent.applyEntry(PartitionEntry.newBuilder().setHistoryImport(Compression.compress(ByteString.copyFrom(TestFleet.HISTORY.toBytes()))));
+        parent.applyEntry(PartitionEntry.newBuilder()
+                .setHistoryImport(Compression.compress(ByteString.copyFrom(TestFleet.HISTORY.toBytes()))));
         parent.applyReports(TestFleet.createReportFrame(0, 1, 5), TestFleet.createReportFrame(10, 1, 5));
         parent.applySummaries(1, createSummary(0, 1), createSummary(10, 1));
         parent.applyEntry(PartitionEntry.newBuilder().setSplit(SPLIT));
         parent.restartFromSnapshot();
-        handoff = parent.stateMachine.getQueries().getSplits().findHandoff().orElseThrow().content().call();
+        handoff = parent.stateMachine
+                .getQueries()
+                .getSplits()
+                .findHandoff()
+                .orElseThrow()
+                .content()
+                .call();
     }
 
     @Test
@@ -43,7 +52,8 @@ class SplitStateTest {
         assertThat(child.applyReports(resent).refusedRobotIds()).containsExactly(0);
         sendChunk(2, 0, handoff.size());
 
-        assertThat(parent.readReports()).hasSize(12).hasSize((int) parent.getCounts().getReportCount());
+        assertThat(parent.readReports()).hasSize(12).hasSize((int)
+                parent.getCounts().getReportCount());
         assertThat(child.readReports()).extracting(StoredReport::getSequence).containsExactly(6L, 7L, 8L);
         assertThat(child.getCounts().getReportCount()).isEqualTo(3);
     }
@@ -52,13 +62,17 @@ class SplitStateTest {
     void childContinuesCountsHistoryAndStatuses() {
         sendChunk(1, 0, handoff.size());
 
-        assertThat(child.getRobots().countObservedModels().getCountsList()).extracting(ObservedModels.Count::getCohortId).containsExactly(2);
-        assertThat(parent.applySummaries(1, createSummary(10, 2)).refusedRobotIds()).containsExactly(10);
+        assertThat(child.getRobots().countObservedModels().getCountsList())
+                .extracting(ObservedModels.Count::getCohortId)
+                .containsExactly(2);
+        assertThat(parent.applySummaries(1, createSummary(10, 2)).refusedRobotIds())
+                .containsExactly(10);
         child.applySummaries(1, createSummary(10, 1), createSummary(10, 2));
 
         assertThat(parent.countScoredEvents()).isEqualTo(1);
         assertThat(child.countScoredEvents()).isEqualTo(2);
-        assertThat(child.stateMachine.getQueries().captureHistory().get().getCohortCount()).isEqualTo(TestFleet.COHORT_COUNT / 2);
+        assertThat(child.stateMachine.getQueries().captureHistory().get().getCohortCount())
+                .isEqualTo(TestFleet.COHORT_COUNT / 2);
     }
 
     @Test
@@ -73,11 +87,17 @@ class SplitStateTest {
     }
 
     private ApplyResult sendChunk(long term, int offset, int endOffset) {
-        return child.applyEntry(PartitionEntry.newBuilder().setHandoffChunk(
-                HandoffChunk.newBuilder().setSplit(SPLIT).setTerm(term).setOffset(offset).setContent(handoff.substring(offset, endOffset)).setLast(endOffset == handoff.size())));
+        return child.applyEntry(PartitionEntry.newBuilder()
+                .setHandoffChunk(HandoffChunk.newBuilder()
+                        .setSplit(SPLIT)
+                        .setTerm(term)
+                        .setOffset(offset)
+                        .setContent(handoff.substring(offset, endOffset))
+                        .setLast(endOffset == handoff.size())));
     }
 
     private static SummaryRow.Builder createSummary(int robotId, long sequence) {
-        return TestFleet.createSummaryFrame(robotId, sequence, 1).setStatus(RobotStatus.newBuilder().setRunningModelId(TestFleet.KNOWN_GOOD_ID));
+        return TestFleet.createSummaryFrame(robotId, sequence, 1)
+                .setStatus(RobotStatus.newBuilder().setRunningModelId(TestFleet.KNOWN_GOOD_ID));
     }
 }

@@ -112,12 +112,12 @@ class SummaryApplierTest {
     }
 
     @Test
-    void scoresAndFlagsReplayedSummary() {
+    void doesNotScoreReplayedSummary() {
         SummaryRow.Builder frame = createSummaryFrame(CANARY, sequence + 1, 1);
         frame.getSummariesBuilder(0).setAgeMillis(200_000);
 
         assertThat(partition.applySummaries(CANARY_GATEWAY, frame).lateCount()).isEqualTo(1);
-        assertThat(partition.countScoredEvents()).isEqualTo(1);
+        assertThat(partition.countScoredEvents()).isZero();
     }
 
     @Test
@@ -209,7 +209,7 @@ class SummaryApplierTest {
                         .readGateCounts()
                         .getCohort(TestFleet.CANARY_COHORT_ID)
                         .getModel(TestFleet.CANDIDATE_ID)
-                        .getRawCount(TestFleet.COLLISION.getId()))
+                        .getStaleCount(TestFleet.COLLISION.getId()))
                 .isEqualTo(1);
     }
 

@@ -1,8 +1,5 @@
 package dev.koru.simulator.cluster;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-
 import static java.util.Objects.requireNonNullElse;
 
 import dev.koru.api.ApiException;
@@ -21,8 +18,10 @@ import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,7 @@ public final class ClusterProbe {
     private final EventLoop eventLoop;
     private final RunClock clock;
     private final NodeContext context;
-private final Map<Integer, PartitionClient> partitionClients = new ConcurrentHashMap<>();
+    private final Map<Integer, PartitionClient> partitionClients = new ConcurrentHashMap<>();
     private volatile String leaderName = "";
     private volatile List<PartitionStatus> partitions = List.of();
     private volatile String lastProblem = "";
@@ -49,8 +48,8 @@ private final Map<Integer, PartitionClient> partitionClients = new ConcurrentHas
         this.client = client.withRetryTimeout(QUERY_TIMEOUT);
         this.clock = clock;
         this.context = context;
-eventLoop = context.environment().createEventLoop("probe");
-}
+        eventLoop = context.environment().createEventLoop("probe");
+    }
 
     public void pollCluster() {
         long startMillis = clock.getMillis();
@@ -138,7 +137,10 @@ eventLoop = context.environment().createEventLoop("probe");
                 && (voting || !node.node().roles().contains(NodeRole.CONTROLLER));
     }
 
-private List<PartitionClient> listPartitionClients() {
-return IntStream.range(0, context.directory().getTopology().getPartitionsCount()).mapToObj(partitionId -> partitionClients.computeIfAbsent(partitionId, id -> new PartitionClient(context, eventLoop, id))).toList();
-}
+    private List<PartitionClient> listPartitionClients() {
+        return IntStream.range(0, context.directory().getTopology().getPartitionsCount())
+                .mapToObj(partitionId -> partitionClients.computeIfAbsent(
+                        partitionId, id -> new PartitionClient(context, eventLoop, id)))
+                .toList();
+    }
 }

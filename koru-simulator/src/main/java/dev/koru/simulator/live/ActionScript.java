@@ -119,7 +119,7 @@ final class ActionScript {
             case ROLLBACK -> callOperator("rollback", context.operator()::rollBack);
             case API_LOAD -> new ApiLoad(context, rollout).startLoad();
             case SPLIT -> callOperator("split", name -> context.operator().splitPartitions());
-case WAIT -> Undo.NOTHING;
+            case WAIT -> Undo.NOTHING;
             case SUSPEND -> suspendRollout();
             case RANDOM_FAULTS -> runRandomFaults(action, random);
             default ->

@@ -1,16 +1,15 @@
 package dev.koru.simulator.live;
 
-import dev.koru.api.report.SplitRequest;
-import dev.koru.api.endpoint.ReportEndpoints;
-
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.MetricEndpoints;
+import dev.koru.api.endpoint.ReportEndpoints;
 import dev.koru.api.json.Json;
 import dev.koru.api.metric.MetricKind;
 import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.model.ModelRegistration;
+import dev.koru.api.report.SplitRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
@@ -112,7 +111,8 @@ final class Operator {
     }
 
     void splitPartitions() {
-        int partitionCount = 2 * client.cluster().getClusterStatus().partitions().size();
+        int partitionCount =
+                2 * client.cluster().getClusterStatus().partitions().size();
         clock.printProgress("Action: split into " + partitionCount + " partitions");
         client.call(ReportEndpoints.SPLIT_PARTITIONS, new SplitRequest(partitionCount));
         clock.printProgress("The cluster has " + partitionCount + " partitions");
