@@ -27,7 +27,8 @@ public final class Draw {
     /** Up to this many cohorts per canary, blocks are pairs within a site. */
     private static final double MAX_PAIRED_BLOCK_SIZE = 2.3;
 
-    private static final double MAX_LOG_LIKELIHOOD = 99;
+    private static final int MIN_SAMPLED_BLOCK_SIZE = 4;
+private static final double MAX_LOG_LIKELIHOOD = 99;
 
     private final int[] cohorts;
 
@@ -124,6 +125,30 @@ public final class Draw {
                 toArray(record.getBlockSizesList()),
                 toArray(record.getDrawnSlotsList()),
                 record.getInverted());
+    }
+
+    /**
+     * Returns a random part of this draw with about {@code maxRowCount} rows, which bounds the cost of its tests. Large
+     * blocks lose undrawn slots first, then whole blocks are left out. The drawn slot is still uniform in what remains.
+     */
+    public Draw sampleRows(int maxRowCount, RandomGenerator random) {
+        if (getDrawnCount() <= maxRowCount) {
+            return this;
+        }
+        int maxBlockSize = Math.max(MIN_SAMPLED_BLOCK_SIZE, maxRowCount / getBlockCount());
+        double blockShare = (double) maxRowCount / IntStream.range(0, getBlockCount()).map(block -> Math.min(maxBlockSize, getBlockSize(block))).sum();
+        int[] blocks = IntStream.range(0, getBlockCount()).filter(block -> random.nextDouble() < blockShare).toArray();
+        IntStream.Builder rows = IntStream.builder();
+        int[] sampledSlots = new int[blocks.length];
+        int[] sampledSizes = Arrays.stream(blocks).map(block -> Math.min(maxBlockSize, getBlockSize(block))).toArray();
+        for (int i = 0; i < blocks.length; i++) {
+            // A cyclic run of slots, in which the drawn one has a uniform position.
+            sampledSlots[i] = random.nextInt(sampledSizes[i]);
+            for (int slot = 0; slot < sampledSizes[i]; slot++) {
+                rows.add(cohorts[blockStarts[blocks[i]] + Math.floorMod(drawnSlots[blocks[i]] - sampledSlots[i] + slot, getBlockSize(blocks[i]))]);
+            }
+        }
+        return new Draw(rows.build().toArray(), sampledSizes, sampledSlots, inverted);
     }
 
     /** Returns this draw with further rows, which are in no block and only serve for comparison. */

@@ -34,10 +34,10 @@ final class BaselineLearner {
 
     void refitBaselines() {
         Baselines baselines = context.baselines;
-        for (int metric = 0; metric < observedCounts.length; metric++) {
-            for (int cohort = 0; cohort < context.layout.getCohortCount(); cohort++) {
-                double seconds = origin.getWorkingSeconds(cohort) - origin.getCandidateSeconds(cohort);
-                if (seconds >= 1 && !context.assignments.isExcluded(cohort)) {
+        for (int cohort = 0; cohort < context.layout.getCohortCount(); cohort++) {
+            double seconds = origin.getWorkingSeconds(cohort) - origin.getCandidateSeconds(cohort);
+            if (seconds >= 1 && !context.assignments.isExcluded(cohort)) {
+                for (int metric = 0; metric < observedCounts.length; metric++) {
                     double count = origin.getIncrease(Field.COUNTED, metric, cohort)
                             - origin.getIncrease(Field.CANDIDATE_COUNTED, metric, cohort);
                     baselines.addTotals(
@@ -51,7 +51,9 @@ final class BaselineLearner {
                     expectedCounts[metric] += baselines.getRate(metric, cohort) * seconds;
                 }
             }
-            // At 100%, only suspected cohorts run the old model, and they are no sample of the fleet.
+            }
+for (int metric = 0; metric < observedCounts.length; metric++) {
+// At 100%, only suspected cohorts run the old model, and they are no sample of the fleet.
             if (!context.stage.getSchedule().isLast()
                     && baselines.reconcileHistory(metric, observedCounts[metric], expectedCounts[metric])) {
                 discounted = true;
@@ -61,13 +63,13 @@ final class BaselineLearner {
         }
         baselines.fitRates();
         origin = readOrigin(context);
-        intervalMillis = Math.min(MAX_INTERVAL_MILLIS, intervalMillis * 3 / 2);
+        intervalMillis = Math.min(MAX_INTERVAL_MILLIS, 2 * intervalMillis);
     }
 
     /** Refits the baselines and stores them for a restart, unless the plan's history would do as well. */
     void saveBaselines() {
-        refitBaselines();
         if (context.layout.getPlan().getHistoryDayCount() < SUFFICIENT_DAY_COUNT || discounted) {
+refitBaselines();
             context.records.writeRecord(KEY, context.baselines.saveTotals());
         }
     }

@@ -70,15 +70,12 @@ final class EvidenceBuilder {
      * @param detailed whether to add the onset, the worst scopes and the series
      */
     Evidence.Builder describeTest(int scope, int metric, @Nullable Experiment experiment, boolean detailed) {
-        Evidence.Builder evidence = Evidence.newBuilder()
-                .setScope(layout.describeScope(scope))
-                .setMetricId(layout.getMetric(metric).getId())
-                .setMetricName(layout.getMetric(metric).getName());
+        Evidence.Builder evidence = createRow(scope, metric);
         if (!layout.isDense(metric)) {
             // A cohort's controls are at its site.
             int controlScope = layout.isCohort(scope) ? layout.getSite(scope) : scope;
-            addRatio(evidence.setCanary(describeArm(scope, metric, true))
-                    .setControl(describeArm(controlScope, metric, false)));
+            StageTotals totals = new StageTotals(context, new int[] {controlScope, scope}, metric, metric + 1);
+            describeIncidents(evidence, totals.getArm(scope, metric, true), totals.getArm(controlScope, metric, false));
             if (detailed) {
                 new IncidentTimeline(context, scope, controlScope, metric).addDetails(evidence);
             }
@@ -98,6 +95,10 @@ final class EvidenceBuilder {
         return evidence;
     }
 
+    Evidence.Builder createRow(int scope, int metric) {
+        return Evidence.newBuilder().setScope(layout.describeScope(scope)).setMetricId(layout.getMetricId(metric)).setMetricName(layout.getMetric(metric).getName());
+    }
+
     static List<Evidence.Contribution> selectWorst(
             List<Evidence.Contribution> contributions, ToDoubleFunction<Evidence.Contribution> harm) {
         return contributions.stream()
@@ -106,43 +107,8 @@ final class EvidenceBuilder {
                 .toList();
     }
 
-    private Evidence.Arm describeArm(int scope, int metric, boolean candidate) {
-        Origin origin = context.stage.getOrigin();
-        double eventCount = 0;
-        double rawCount = 0;
-        double workingSeconds = 0;
-        double expectedCount = 0;
-        for (int cohort : layout.getMembers(scope)) {
-            if (candidate || !context.assignments.isExcluded(cohort)) {
-                double seconds =
-                        selectPart(origin.getWorkingSeconds(cohort), origin.getCandidateSeconds(cohort), candidate);
-                eventCount += selectPart(
-                        origin.getIncrease(Field.COUNTED, metric, cohort),
-                        origin.getIncrease(Field.CANDIDATE_COUNTED, metric, cohort),
-                        candidate);
-                rawCount += selectPart(
-                        origin.getIncrease(Field.RAW, metric, cohort),
-                        origin.getIncrease(Field.CANDIDATE_RAW, metric, cohort),
-                        candidate);
-                workingSeconds += seconds;
-                expectedCount += context.baselines.getRate(metric, cohort) * seconds;
-            }
-        }
-        return Evidence.Arm.newBuilder()
-                .setEventCount(Math.round(eventCount))
-                .setRawEventCount(Math.round(rawCount))
-                .setWorkingSeconds(workingSeconds)
-                .setExpectedCount(expectedCount)
-                .build();
-    }
-
-    private static double selectPart(double total, double candidatePart, boolean candidate) {
-        return candidate ? candidatePart : Math.max(0, total - candidatePart);
-    }
-
-    private static void addRatio(Evidence.Builder evidence) {
-        Evidence.Arm canary = evidence.getCanary();
-        Evidence.Arm control = evidence.getControl();
+    static void describeIncidents(Evidence.Builder evidence, Evidence.Arm canary, Evidence.Arm control) {
+        evidence.setCanary(canary).setControl(control);
         if (canary.getExpectedCount() > 0) {
             double count = (double) canary.getEventCount();
             double expectedCount = canary.getExpectedCount()

@@ -19,12 +19,14 @@ final class Monitors implements CountListener {
     private final long candidateModelId;
     private final GrossHarmRule grossHarm;
     private final DenseDetectors denseDetectors;
+private final BurstWeights burstWeights;
     private long windowNumber;
 
     Monitors(RolloutContext context) {
         this.context = context;
         candidateModelId = context.layout.getSpec().getCandidateModelId();
         grossHarm = new GrossHarmRule(context);
+        burstWeights = new BurstWeights(context);
         cohortTest = new CohortTest(context);
         detectors = new Detectors(context, grossHarm, cohortTest);
         availability = new AvailabilityRules(context);
@@ -47,11 +49,17 @@ final class Monitors implements CountListener {
     public void onIncident(int cohort, int metricId, long modelId, IncidentKind kind) {
         markCriticalEvents(cohort);
         int metric = context.layout.findMetric(metricId);
-        if (kind == IncidentKind.DROPPED || metric < 0) {
+        if (metric < 0 || context.layout.isDense(metric)) {
             return;
         }
         boolean onCandidate = modelId == candidateModelId;
         boolean inWashout = context.assignments.isInWashout(cohort) && !context.layout.isAvailability(metric);
+        if (onCandidate && burstWeights.addEvent(cohort, metric, kind) && !inWashout && context.assignments.isOnCandidate(cohort)) {
+            grossHarm.addCandidateEvent(cohort, metric);
+        }
+        if (kind == IncidentKind.DROPPED) {
+            return;
+        }
         looks.addEvent(cohort, metric, kind, onCandidate, inWashout);
         if (kind.isCounted()) {
             grossHarm.addLevelEvent(cohort, metric);

@@ -27,15 +27,15 @@ final class StageRows {
     /** Returns the rows of pooled {@code scopes}. A dense metric has one only for the fleet, and only if canaries report it. */
     List<Evidence> listRows(int[] scopes, boolean detailed) {
         List<Evidence> rows = new ArrayList<>();
-        for (int scope : scopes) {
+        StageTotals totals = new StageTotals(context, scopes, 0, context.layout.getIncidentMetricCount());
+for (int scope : scopes) {
             for (int metric = 0;
                     metric
                             < (scope == context.layout.getFleetScope()
                                     ? context.layout.getMetricCount()
                                     : context.layout.getIncidentMetricCount());
                     metric++) {
-                Evidence.Builder row = evidence.describeTest(
-                        scope, metric, experiment, detailed && scope == context.layout.getFleetScope());
+                Evidence.Builder row = context.layout.isDense(metric) ? evidence.describeTest(scope, metric, experiment, detailed) : describeIncidents(totals, scope, metric, detailed);
                 if (!context.layout.isDense(metric) || row.hasRatio()) {
                     addHarmProgress(row, scope, metric);
                     addCertificationProgress(row, scope, metric);
@@ -44,6 +44,15 @@ final class StageRows {
             }
         }
         return rows;
+    }
+
+    private Evidence.Builder describeIncidents(StageTotals totals, int scope, int metric, boolean detailed) {
+        Evidence.Builder row = evidence.createRow(scope, metric);
+        EvidenceBuilder.describeIncidents(row, totals.getArm(scope, metric, true), totals.getArm(scope, metric, false));
+        if (detailed && scope == context.layout.getFleetScope() && row.getCanary().getEventCount() + row.getControl().getEventCount() > 0) {
+            new IncidentTimeline(context, scope, scope, metric).addDetails(row);
+        }
+        return row;
     }
 
     private void addHarmProgress(Evidence.Builder row, int scope, int metric) {

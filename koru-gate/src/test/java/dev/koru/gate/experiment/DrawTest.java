@@ -1,5 +1,7 @@
 package dev.koru.gate.experiment;
 
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -58,6 +60,15 @@ class DrawTest {
                 .average()
                 .orElseThrow();
         assertThat(meanPayoff).isCloseTo(1, within(0.04));
+    }
+
+    @Test
+    void staysExactOnASampleOfItsRows() {
+        int[] scores = IntStream.range(0, cohorts.length).map(cohort -> 7 * cohort + random.nextInt(20)).toArray();
+        List<Draw> samples = Stream.generate(() -> Draw.drawShare(layout, cohorts, 0.1, random).sampleRows(20, random)).limit(DRAW_COUNT).toList();
+        assertThat(samples).allMatch(draw -> draw.getDrawnCount() == 20);
+        long significantCount = samples.stream().filter(draw -> draw.computeUpperTail(Arrays.stream(draw.getCohorts()).map(cohort -> scores[cohort]).toArray()) <= 0.1).count();
+        assertThat((double) significantCount / DRAW_COUNT).isCloseTo(0.1, within(0.015));
     }
 
     @Test
