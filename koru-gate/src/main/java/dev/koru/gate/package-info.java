@@ -1,2 +1,2 @@
-/** Sequential tests and canary selection. */
+/** The health gate. It has no I/O, and takes time and randomness as inputs. See docs/gate.md. */
 package dev.koru.gate;

@@ -28,7 +28,7 @@ public final class Draw {
     private static final double MAX_PAIRED_BLOCK_SIZE = 2.3;
 
     private static final int MIN_SAMPLED_BLOCK_SIZE = 4;
-private static final double MAX_LOG_LIKELIHOOD = 99;
+    private static final double MAX_LOG_LIKELIHOOD = 99;
 
     private final int[] cohorts;
 
@@ -136,16 +136,26 @@ private static final double MAX_LOG_LIKELIHOOD = 99;
             return this;
         }
         int maxBlockSize = Math.max(MIN_SAMPLED_BLOCK_SIZE, maxRowCount / getBlockCount());
-        double blockShare = (double) maxRowCount / IntStream.range(0, getBlockCount()).map(block -> Math.min(maxBlockSize, getBlockSize(block))).sum();
-        int[] blocks = IntStream.range(0, getBlockCount()).filter(block -> random.nextDouble() < blockShare).toArray();
+        double blockShare = (double) maxRowCount
+                / IntStream.range(0, getBlockCount())
+                        .map(block -> Math.min(maxBlockSize, getBlockSize(block)))
+                        .sum();
+        int[] blocks = IntStream.range(0, getBlockCount())
+                .filter(block -> random.nextDouble() < blockShare)
+                .toArray();
         IntStream.Builder rows = IntStream.builder();
         int[] sampledSlots = new int[blocks.length];
-        int[] sampledSizes = Arrays.stream(blocks).map(block -> Math.min(maxBlockSize, getBlockSize(block))).toArray();
+        int[] sampledSizes = Arrays.stream(blocks)
+                .map(block -> Math.min(maxBlockSize, getBlockSize(block)))
+                .toArray();
         for (int i = 0; i < blocks.length; i++) {
             // A cyclic run of slots, in which the drawn one has a uniform position.
             sampledSlots[i] = random.nextInt(sampledSizes[i]);
             for (int slot = 0; slot < sampledSizes[i]; slot++) {
-                rows.add(cohorts[blockStarts[blocks[i]] + Math.floorMod(drawnSlots[blocks[i]] - sampledSlots[i] + slot, getBlockSize(blocks[i]))]);
+                rows.add(cohorts[
+                        blockStarts[blocks[i]]
+                                + Math.floorMod(
+                                        drawnSlots[blocks[i]] - sampledSlots[i] + slot, getBlockSize(blocks[i]))]);
             }
         }
         return new Draw(rows.build().toArray(), sampledSizes, sampledSlots, inverted);

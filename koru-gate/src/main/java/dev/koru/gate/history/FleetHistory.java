@@ -1,5 +1,6 @@
 package dev.koru.gate.history;
 
+import com.google.protobuf.ByteString;
 import dev.koru.gate.StoredFormat;
 import dev.koru.gate.proto.CohortDay;
 import dev.koru.gate.proto.CohortHistory;
@@ -17,6 +18,8 @@ public final class FleetHistory {
     public static final long DAY_MILLIS = 86_400_000;
     /** The age of the oldest day that is kept. The newest day, which may be incomplete, has age 0. */
     public static final int MAX_AGE_DAYS = 7;
+
+    static final int FORMAT_VERSION = 2;
 
     private final SortedMap<Integer, List<CohortDay>> daysByCohort = new TreeMap<>();
 
@@ -64,7 +67,8 @@ public final class FleetHistory {
      * @throws IllegalArgumentException if {@code bytes} are malformed
      */
     public static FleetHistory fromBytes(byte[] bytes) {
-        History message = StoredFormat.parseMessage("history", History.parser(), History::getFormatVersion, bytes);
+        History message = StoredFormat.parseMessage("history", History.parser(), ByteString.copyFrom(bytes));
+        StoredFormat.checkVersion("history", message.getFormatVersion(), FORMAT_VERSION);
         Map<Integer, List<CohortDay>> daysByCohort = new TreeMap<>();
         for (CohortHistory cohort : message.getCohortsList()) {
             int previousAge = -1;
@@ -81,7 +85,7 @@ public final class FleetHistory {
     }
 
     public byte[] toBytes() {
-        History.Builder message = History.newBuilder().setFormatVersion(StoredFormat.VERSION);
+        History.Builder message = History.newBuilder().setFormatVersion(FORMAT_VERSION);
         daysByCohort.forEach((cohortId, days) -> message.addCohorts(
                 CohortHistory.newBuilder().setCohortId(cohortId).addAllDays(days)));
         return message.build().toByteArray();
@@ -122,10 +126,6 @@ public final class FleetHistory {
                 && day.getExposureSecondsCount() == day.getEventCountsCount()
                 && day.getDistinctCountsList().stream().allMatch(count -> count >= 0)
                 && day.getPickAttemptCount() >= 0
-                && day.getExcessPairCountsCount() == (day.getTested() ? day.getEventCountsCount() : 0)
-                && day.getExcessPairCountsList().stream().allMatch(Float::isFinite)
-                && day.getExcursionsList().stream()
-                        .allMatch(excursion -> isFiniteAndNonnegative(excursion.getLogRatio()))
                 && isFiniteAndNonnegative(day.getWorkingSeconds())
                 && day.getEventCountsList().stream().allMatch(count -> count >= 0)
                 && day.getExposureSecondsList().stream().allMatch(FleetHistory::isFiniteAndNonnegative);

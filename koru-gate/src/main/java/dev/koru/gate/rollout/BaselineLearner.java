@@ -51,9 +51,9 @@ final class BaselineLearner {
                     expectedCounts[metric] += baselines.getRate(metric, cohort) * seconds;
                 }
             }
-            }
-for (int metric = 0; metric < observedCounts.length; metric++) {
-// At 100%, only suspected cohorts run the old model, and they are no sample of the fleet.
+        }
+        for (int metric = 0; metric < observedCounts.length; metric++) {
+            // At 100%, only suspected cohorts run the old model, and they are no sample of the fleet.
             if (!context.stage.getSchedule().isLast()
                     && baselines.reconcileHistory(metric, observedCounts[metric], expectedCounts[metric])) {
                 discounted = true;
@@ -69,7 +69,7 @@ for (int metric = 0; metric < observedCounts.length; metric++) {
     /** Refits the baselines and stores them for a restart, unless the plan's history would do as well. */
     void saveBaselines() {
         if (context.layout.getPlan().getHistoryDayCount() < SUFFICIENT_DAY_COUNT || discounted) {
-refitBaselines();
+            refitBaselines();
             context.records.writeRecord(KEY, context.baselines.saveTotals());
         }
     }

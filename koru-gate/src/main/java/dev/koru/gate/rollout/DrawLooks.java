@@ -34,6 +34,9 @@ final class DrawLooks {
     /** After its stage, a draw tolerates this ratio, because a restart may help the controls that are now switching. */
     private static final double EARLIER_DRAW_RATIO = 1.5;
 
+    /** A follower learns of an origin after the leader. Within this time, it still makes the first looks. */
+    private static final long MAX_CATCH_UP_MILLIS = 10_000;
+
     private static final class ScopeTest {
         final int scope;
         final int metric;
@@ -83,11 +86,21 @@ final class DrawLooks {
                 .mapToLong(seconds -> 1000 * Math.round(seconds))
                 .distinct()
                 .toArray();
-        windowEndMillis =
-                Arrays.stream(windowMillis).map(this::computeNextEndMillis).toArray();
+        boolean catchesUp = context.getTimeMillis() - origin.getTimeMillis() < MAX_CATCH_UP_MILLIS;
+        windowEndMillis = Arrays.stream(windowMillis)
+                .map(millis -> catchesUp ? origin.getTimeMillis() + millis : computeNextEndMillis(millis))
+                .toArray();
         testsByScopeAndMetric = new ScopeTest[getTestIndex(layout.getScopeCount(), 0)];
         for (int scope : layout.listPooledScopes()) {
             IntStream.range(0, layout.getIncidentMetricCount()).forEach(metric -> planTest(scope, metric));
+        }
+        if (catchesUp) {
+            IntStream.range(0, layout.getIncidentMetricCount())
+                    .forEach(metric -> context.eventLog.visitEvents(
+                            metric,
+                            origin.getTimeMillis(),
+                            (timeMillis, cohort, flags) ->
+                                    addEvent(cohort, metric, (flags & EventLog.IN_WASHOUT) != 0)));
         }
     }
 

@@ -4,7 +4,6 @@ import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.DenseArms;
-import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.RankSample;
 import dev.koru.protocol.wire.Evidence;
@@ -96,7 +95,10 @@ final class EvidenceBuilder {
     }
 
     Evidence.Builder createRow(int scope, int metric) {
-        return Evidence.newBuilder().setScope(layout.describeScope(scope)).setMetricId(layout.getMetricId(metric)).setMetricName(layout.getMetric(metric).getName());
+        return Evidence.newBuilder()
+                .setScope(layout.describeScope(scope))
+                .setMetricId(layout.getMetricId(metric))
+                .setMetricName(layout.getMetric(metric).getName());
     }
 
     static List<Evidence.Contribution> selectWorst(

@@ -19,7 +19,7 @@ final class Monitors implements CountListener {
     private final long candidateModelId;
     private final GrossHarmRule grossHarm;
     private final DenseDetectors denseDetectors;
-private final BurstWeights burstWeights;
+    private final BurstWeights burstWeights;
     private long windowNumber;
 
     Monitors(RolloutContext context) {
@@ -54,7 +54,10 @@ private final BurstWeights burstWeights;
         }
         boolean onCandidate = modelId == candidateModelId;
         boolean inWashout = context.assignments.isInWashout(cohort) && !context.layout.isAvailability(metric);
-        if (onCandidate && burstWeights.addEvent(cohort, metric, kind) && !inWashout && context.assignments.isOnCandidate(cohort)) {
+        if (onCandidate
+                && burstWeights.addEvent(cohort, metric, kind)
+                && !inWashout
+                && context.assignments.isOnCandidate(cohort)) {
             grossHarm.addCandidateEvent(cohort, metric);
         }
         if (kind == IncidentKind.DROPPED) {

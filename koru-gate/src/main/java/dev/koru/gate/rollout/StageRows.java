@@ -28,14 +28,16 @@ final class StageRows {
     List<Evidence> listRows(int[] scopes, boolean detailed) {
         List<Evidence> rows = new ArrayList<>();
         StageTotals totals = new StageTotals(context, scopes, 0, context.layout.getIncidentMetricCount());
-for (int scope : scopes) {
+        for (int scope : scopes) {
             for (int metric = 0;
                     metric
                             < (scope == context.layout.getFleetScope()
                                     ? context.layout.getMetricCount()
                                     : context.layout.getIncidentMetricCount());
                     metric++) {
-                Evidence.Builder row = context.layout.isDense(metric) ? evidence.describeTest(scope, metric, experiment, detailed) : describeIncidents(totals, scope, metric, detailed);
+                Evidence.Builder row = context.layout.isDense(metric)
+                        ? evidence.describeTest(scope, metric, experiment, detailed)
+                        : describeIncidents(totals, scope, metric, detailed);
                 if (!context.layout.isDense(metric) || row.hasRatio()) {
                     addHarmProgress(row, scope, metric);
                     addCertificationProgress(row, scope, metric);
@@ -49,7 +51,9 @@ for (int scope : scopes) {
     private Evidence.Builder describeIncidents(StageTotals totals, int scope, int metric, boolean detailed) {
         Evidence.Builder row = evidence.createRow(scope, metric);
         EvidenceBuilder.describeIncidents(row, totals.getArm(scope, metric, true), totals.getArm(scope, metric, false));
-        if (detailed && scope == context.layout.getFleetScope() && row.getCanary().getEventCount() + row.getControl().getEventCount() > 0) {
+        if (detailed
+                && scope == context.layout.getFleetScope()
+                && row.getCanary().getEventCount() + row.getControl().getEventCount() > 0) {
             new IncidentTimeline(context, scope, scope, metric).addDetails(row);
         }
         return row;

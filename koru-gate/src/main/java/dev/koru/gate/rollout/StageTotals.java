@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.protocol.wire.Evidence;
 import java.util.ArrayList;
@@ -9,8 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-
-import dev.koru.gate.experiment.Observations.Field;
 
 /** The incidents and working time of some scopes since the stage began, by model. It reads each cohort once. */
 final class StageTotals {
@@ -63,6 +62,11 @@ final class StageTotals {
 
     Evidence.Arm getArm(int scope, int metric, boolean candidate) {
         Sums arm = Objects.requireNonNull(sums.get(scope))[2 * metric + (candidate ? 1 : 0)];
-        return Evidence.Arm.newBuilder().setEventCount(Math.round(arm.eventCount)).setRawEventCount(Math.round(arm.rawCount)).setWorkingSeconds(arm.workingSeconds).setExpectedCount(arm.expectedCount).build();
+        return Evidence.Arm.newBuilder()
+                .setEventCount(Math.round(arm.eventCount))
+                .setRawEventCount(Math.round(arm.rawCount))
+                .setWorkingSeconds(arm.workingSeconds)
+                .setExpectedCount(arm.expectedCount)
+                .build();
     }
 }

@@ -1,7 +1,5 @@
 package dev.koru.gate.experiment;
 
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -11,6 +9,7 @@ import dev.koru.gate.design.Planner;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.GateSpec;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -64,10 +63,20 @@ class DrawTest {
 
     @Test
     void staysExactOnASampleOfItsRows() {
-        int[] scores = IntStream.range(0, cohorts.length).map(cohort -> 7 * cohort + random.nextInt(20)).toArray();
-        List<Draw> samples = Stream.generate(() -> Draw.drawShare(layout, cohorts, 0.1, random).sampleRows(20, random)).limit(DRAW_COUNT).toList();
+        int[] scores = IntStream.range(0, cohorts.length)
+                .map(cohort -> 7 * cohort + random.nextInt(20))
+                .toArray();
+        List<Draw> samples = Stream.generate(
+                        () -> Draw.drawShare(layout, cohorts, 0.1, random).sampleRows(20, random))
+                .limit(DRAW_COUNT)
+                .toList();
         assertThat(samples).allMatch(draw -> draw.getDrawnCount() == 20);
-        long significantCount = samples.stream().filter(draw -> draw.computeUpperTail(Arrays.stream(draw.getCohorts()).map(cohort -> scores[cohort]).toArray()) <= 0.1).count();
+        long significantCount = samples.stream()
+                .filter(draw -> draw.computeUpperTail(Arrays.stream(draw.getCohorts())
+                                .map(cohort -> scores[cohort])
+                                .toArray())
+                        <= 0.1)
+                .count();
         assertThat((double) significantCount / DRAW_COUNT).isCloseTo(0.1, within(0.015));
     }
 

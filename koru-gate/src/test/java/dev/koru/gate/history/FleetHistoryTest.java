@@ -3,11 +3,10 @@ package dev.koru.gate.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.koru.gate.Metric;
-import dev.koru.gate.StoredFormat;
 import dev.koru.gate.proto.CohortDay;
 import dev.koru.gate.proto.CohortHistory;
 import dev.koru.gate.proto.History;
+import dev.koru.protocol.BuiltInMetrics;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,7 +21,7 @@ class FleetHistoryTest {
                 .toList());
 
         assertThat(history.getDays(3)).hasSize(8).allSatisfy(day -> {
-            assertThat(day.getEventCounts(Metric.TAKEOVER.ordinal())).isEqualTo(48);
+            assertThat(day.getEventCounts(BuiltInMetrics.TAKEOVER)).isEqualTo(48);
             assertThat(day.getWorkingSeconds()).isEqualTo(2400);
         });
         assertThat(FleetHistory.fromBytes(history.toBytes()).getDays(3)).isEqualTo(history.getDays(3));
@@ -34,16 +33,16 @@ class FleetHistoryTest {
                 FleetHistory.fromRows(List.of(createRow(1, 0, 5), createRow(2, 0, 5))),
                 FleetHistory.fromRows(List.of(createRow(2, 0, 7)))));
 
-        assertThat(HistoryTotals.sumDays(merged.getDays(1), Metric.TAKEOVER).eventCount())
+        assertThat(merged.getDays(1).get(0).getEventCounts(BuiltInMetrics.TAKEOVER))
                 .isEqualTo(5);
-        assertThat(HistoryTotals.sumDays(merged.getDays(2), Metric.TAKEOVER).eventCount())
+        assertThat(merged.getDays(2).get(0).getEventCounts(BuiltInMetrics.TAKEOVER))
                 .isEqualTo(7);
     }
 
     @Test
     void invalidInputIsRefused() {
         byte[] dayWithoutCounts = History.newBuilder()
-                .setFormatVersion(StoredFormat.VERSION)
+                .setFormatVersion(FleetHistory.FORMAT_VERSION)
                 .addCohorts(CohortHistory.newBuilder().setCohortId(4).addDays(CohortDay.getDefaultInstance()))
                 .build()
                 .toByteArray();

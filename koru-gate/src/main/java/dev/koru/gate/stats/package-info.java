@@ -1,2 +1,0 @@
-/** Sequential tests and confidence sequences. */
-package dev.koru.gate.stats;
