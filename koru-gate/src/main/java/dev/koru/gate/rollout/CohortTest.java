@@ -1,11 +1,7 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.ModelCounts;
-import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
-import dev.koru.gate.design.Tolerances;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +44,7 @@ final class CohortTest {
     private static final double NOMINAL_HOURLY_COUNT = 8;
 
     private static final double CONTROL_MARGIN = 1.3;
-    private static final int MAX_NEIGHBOR_COUNT = 16;
+
     private static final int MAX_TESTED_CONTROL_COUNT = 3000;
     private static final double MIN_AFFECTED_SHARE = 0.65;
     private static final int SUFFICIENT_AFFECTED_COUNT = 10;
@@ -61,18 +57,6 @@ final class CohortTest {
     private static final double WARNING_RATIO = 3;
     private static final double WARNING_STRENGTH = 4;
 
-    /** Cumulative counts of a cohort on its model, and of its site on other models. */
-    private record Totals(Counts own, Counts controls) {}
-
-    private record Counts(double seconds, long eventCount, long rawCount) {
-        Counts addCounts(Counts other, int sign) {
-            return new Counts(
-                    seconds + sign * other.seconds,
-                    eventCount + sign * other.eventCount,
-                    rawCount + sign * other.rawCount);
-        }
-    }
-
     record Warning(int cohort, int metric, double progress) {}
 
     /** The test of one cohort and metric. */
@@ -81,27 +65,23 @@ final class CohortTest {
         final int metric;
         final boolean canary;
 
-        /** How much worse than its site the cohort already was before the test began; at least 1. */
-        final double ownLevel;
+        final SiteComparison site;
 
         final double thresholdFactor;
         final long startMillis = context.getTimeMillis();
-        Totals firstTotals;
-        Totals runTotals;
+        SiteComparison.Totals firstTotals;
+        SiteComparison.Totals runTotals;
 
         State(int cohort, int metric, double thresholdFactor) {
             this.cohort = cohort;
             this.metric = metric;
             this.thresholdFactor = thresholdFactor;
             canary = context.assignments.isCanary(cohort);
-            ownLevel = computeOwnLevel(cohort, metric);
-            firstTotals = readTotals(cohort, metric, canary);
+            site = new SiteComparison(context, cohort, metric, canary);
+            firstTotals = site.readTotals();
             runTotals = firstTotals;
         }
     }
-
-    /** The events since some totals, and the number that the site's controls predict, in all and per hour. */
-    private record Comparison(double observedCount, double expectedCount, double hourlyExpectedCount, long rawCount) {}
 
     private final RolloutContext context;
     private final Layout layout;
@@ -162,7 +142,7 @@ final class CohortTest {
         if (!state.canary || !isTestable(state) || computeAffectedScore(state) <= 0) {
             return false;
         }
-        Comparison comparison = compareWithSite(state, state.firstTotals);
+        SiteComparison.Result comparison = state.site.compareSince(state.firstTotals);
         return comparison.observedCount() >= WARNING_RATIO * comparison.expectedCount()
                 && Alarm.computeStrength(comparison.observedCount(), comparison.expectedCount()) >= minStrength;
     }
@@ -215,13 +195,13 @@ final class CohortTest {
 
     private void runTest(State state) {
         if (!isTestable(state)) {
-            state.firstTotals = readTotals(state.cohort, state.metric, state.canary);
+            state.firstTotals = state.site.readTotals();
             state.runTotals = state.firstTotals;
             return;
         }
         double countScore = computeCountScore(state);
         if (countScore <= 0) {
-            state.runTotals = readTotals(state.cohort, state.metric, state.canary);
+            state.runTotals = state.site.readTotals();
         } else if (!state.canary) {
             double score = Math.min(countScore, computeAffectedScore(state));
             worstControlScores[state.metric] = Math.max(worstControlScores[state.metric], score);
@@ -263,7 +243,7 @@ final class CohortTest {
 
     /** Returns the excess events of the current run over those that an alarm needs at least. */
     private double computeCountScore(State state) {
-        Comparison run = compareWithSite(state, state.runTotals);
+        SiteComparison.Result run = state.site.compareSince(state.runTotals);
         // When events never pause, the debounce passes only one per robot, so a sudden rise on every robot weighs more.
         boolean saturated = (double) run.rawCount() >= BurstWeights.INTENSE_RAW_COUNT * run.observedCount()
                 && run.observedCount()
@@ -287,99 +267,7 @@ final class CohortTest {
                 : 1 + SCORE_PER_AFFECTED_ROBOT * surplusCount;
     }
 
-    /** Returns no events if the site has too few controls. */
-    private Comparison compareWithSite(State state, Totals start) {
-        int cohort = state.cohort;
-        int metric = state.metric;
-        Totals totals = readTotals(cohort, metric, state.canary);
-        Counts own = totals.own().addCounts(start.own(), -1);
-        Counts controls = totals.controls().addCounts(start.controls(), -1);
-        double seconds = own.seconds();
-        double controlSeconds = controls.seconds();
-        // Controls whose events never pause have few counted ones, and would look quiet.
-        boolean controlsFlooded = controls.rawCount() > BurstWeights.INTENSE_RAW_COUNT * (controls.eventCount() + 1)
-                && 2 * (double) controls.rawCount() * seconds > (double) own.rawCount() * controlSeconds;
-        if (controlSeconds <= Math.max(0, seconds / 4) || controlsFlooded) {
-            return new Comparison(0, 0, 0, 0);
-        }
-        double controlRate = streamNeighbors(cohort)
-                        .mapToDouble(other -> context.offsets.getRate(metric, other) * layout.getRobotCount(other))
-                        .sum()
-                / streamNeighbors(cohort).map(layout::getRobotCount).sum();
-        double controlCount = (double) Math.max(0, controls.eventCount());
-        double siteLevel = Math.max(
-                computeRecentSiteLevel(cohort, metric),
-                (controlCount - Math.sqrt(controlCount)) / (controlRate * controlSeconds));
-        double rate = context.offsets.getRate(metric, cohort)
-                * state.ownLevel
-                * siteLevel
-                * Tolerances.getToleratedRatio(layout.getMetric(metric));
-        return new Comparison(
-                (double) own.eventCount(),
-                rate * seconds,
-                3600 * rate * context.observations.getUsualWorkingCount(cohort),
-                own.rawCount());
-    }
-
     private int countAffectedRobots(State state) {
         return context.observations.getCohort(state.cohort).countAffectedRobots(layout.getMetricId(state.metric));
-    }
-
-    private double computeOwnLevel(int cohort, int metric) {
-        double count = sumRecentEvents(IntStream.of(cohort), metric);
-        double expectedCount =
-                sumRecentExpectedEvents(IntStream.of(cohort), metric) * computeRecentSiteLevel(cohort, metric);
-        // Without history, a cohort's rate can be twice what its site and classes suggest.
-        double uncertainty = 1 + 10 / (10 + context.baselines.getEventCount(metric, cohort));
-        return Math.max(uncertainty, (count - 2 * Math.sqrt(count)) / Math.max(expectedCount, 0.1));
-    }
-
-    private double computeRecentSiteLevel(int cohort, int metric) {
-        return (sumRecentEvents(streamNeighbors(cohort), metric) + Baselines.PRIOR_EVENT_COUNT)
-                / (sumRecentExpectedEvents(streamNeighbors(cohort), metric) + Baselines.PRIOR_EVENT_COUNT);
-    }
-
-    private double sumRecentEvents(IntStream cohorts, int metric) {
-        return cohorts.mapToDouble(cohort -> context.observations
-                        .getCohort(cohort)
-                        .getRecentTotals()
-                        .getEventCount(layout.getMetricId(metric)))
-                .sum();
-    }
-
-    private double sumRecentExpectedEvents(IntStream cohorts, int metric) {
-        return cohorts.mapToDouble(cohort -> context.offsets.getRate(metric, cohort)
-                        * context.observations
-                                .getCohort(cohort)
-                                .getRecentTotals()
-                                .getWorkingSeconds())
-                .sum();
-    }
-
-    private IntStream streamNeighbors(int cohort) {
-        int[] site = layout.getMembers(layout.getSite(cohort));
-        int first = Math.max(
-                site[0], Math.min(cohort - MAX_NEIGHBOR_COUNT / 2, site[site.length - 1] - MAX_NEIGHBOR_COUNT));
-        return IntStream.rangeClosed(first, Math.min(site[site.length - 1], first + MAX_NEIGHBOR_COUNT))
-                .filter(other -> other != cohort);
-    }
-
-    private Totals readTotals(int cohort, int metric, boolean canary) {
-        Counts controls = streamNeighbors(cohort)
-                .mapToObj(other -> readCounts(other, metric, false))
-                .reduce(new Counts(0, 0, 0), (sum, counts) -> sum.addCounts(counts, 1));
-        return new Totals(readCounts(cohort, metric, canary), controls);
-    }
-
-    private Counts readCounts(int cohort, int metric, boolean candidate) {
-        int metricId = layout.getMetricId(metric);
-        ModelCounts model = context.observations.getCandidate(cohort);
-        Counts candidateCounts =
-                new Counts(model.getWorkingSeconds(), model.getEventCount(metricId), model.getRawCount(metricId));
-        CohortCounts all = context.observations.getCohort(cohort);
-        return candidate
-                ? candidateCounts
-                : new Counts(all.getWorkingSeconds(), all.getEventCount(metricId), all.getRawCount(metricId))
-                        .addCounts(candidateCounts, -1);
     }
 }
