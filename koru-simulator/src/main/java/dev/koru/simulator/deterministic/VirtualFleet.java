@@ -1,5 +1,7 @@
 package dev.koru.simulator.deterministic;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.report.EventCounts;
@@ -22,7 +24,9 @@ final class VirtualFleet {
     private final List<InventoryRow> inventory = new ArrayList<>();
     private final List<HistoryRow> history = new ArrayList<>();
     private final List<VirtualRobot> robots = new ArrayList<>();
-    private final Set<Long> badModelIds = new HashSet<>();
+    
+/** The mean number of seconds between two takeovers of a robot, by the id of a bad model. */
+private final Map<Long, Integer> takeoverIntervals = new HashMap<>();
 
     VirtualFleet(Simulation simulation) {
         this.simulation = simulation;
@@ -35,7 +39,7 @@ final class VirtualFleet {
     }
 
     void startRobots(List<NodeAddress> gateways) {
-        inventory.forEach(row -> robots.add(new VirtualRobot(simulation, row.robotId(), gateways, badModelIds)));
+        inventory.forEach(row -> robots.add(new VirtualRobot(simulation, row.robotId(), gateways, takeoverIntervals)));
     }
 
     List<VirtualRobot> listRobots() {
@@ -60,12 +64,10 @@ final class VirtualFleet {
                 true);
     }
 
-    void markBad(VirtualModel model) {
-        badModelIds.add(ModelDigests.toModelId(model.getDigest()));
-    }
+    void markBad(VirtualModel model, int takeoverIntervalSeconds) { takeoverIntervals.put(ModelDigests.toModelId(model.getDigest()), takeoverIntervalSeconds); }
 
     boolean isBad(String digest) {
-        return badModelIds.contains(ModelDigests.toModelId(digest));
+        return takeoverIntervals.containsKey(ModelDigests.toModelId(digest));
     }
 
     private void addCohort(String site, String task, int robotCount) {

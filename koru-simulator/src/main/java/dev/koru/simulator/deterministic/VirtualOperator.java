@@ -107,7 +107,7 @@ final class VirtualOperator {
     VirtualModel startRollout(boolean bad) {
         VirtualModel model = new VirtualModel(++modelCount);
         if (bad) {
-            fleet.markBad(model);
+            fleet.markBad(model, 8);
         }
         registerModel(model);
         RolloutSpec spec = new RolloutSpec(
@@ -119,7 +119,15 @@ final class VirtualOperator {
         return model;
     }
 
-    Optional<RolloutStatus> findActiveRollout() {
+    /** Replaces any active rollout by one of a good model, and promotes that at once. */
+VirtualModel promoteModel() {
+findActiveRollout().ifPresent(this::rollBack);
+VirtualModel model = startRollout(false);
+STAGES.forEach(stage -> findActiveRollout().ifPresent(this::advance));
+return model;
+}
+
+Optional<RolloutStatus> findActiveRollout() {
         return client.call(api -> api.rollouts().listRollouts()).stream()
                 .filter(rollout -> rollout.state().isActive())
                 .findFirst();

@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
@@ -25,14 +26,14 @@ final class VirtualRobot implements RobotHost {
     private final Simulation simulation;
     private final SimulatedMachine machine;
     private final SimulatedRobot robot;
-    private final Set<Long> badModelIds;
+    private final Map<Long, Integer> takeoverIntervals;
     private long runningModelId;
     private int diskFaultCount;
     private boolean reporting = true;
 
-    VirtualRobot(Simulation simulation, String name, List<NodeAddress> gateways, Set<Long> badModelIds) {
+    VirtualRobot(Simulation simulation, String name, List<NodeAddress> gateways, Map<Long, Integer> takeoverIntervals) {
         this.simulation = simulation;
-        this.badModelIds = badModelIds;
+        this.takeoverIntervals = takeoverIntervals;
         machine = simulation.addMachine(name);
         machine.setClockRate(VirtualCluster.drawClockRate(simulation));
         simulation
@@ -105,8 +106,8 @@ final class VirtualRobot implements RobotHost {
 
     private void submitReport() {
         if (reporting) {
-            int takeoverCount = badModelIds.contains(runningModelId)
-                            && simulation.getRandom().nextInt(8) == 0
+            int takeoverCount = takeoverIntervals.containsKey(runningModelId)
+                            && simulation.getRandom().nextInt(takeoverIntervals.get(runningModelId)) == 0
                     ? 1
                     : 0;
             robot.submitReport(new HealthReport(

@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.daemon.DaemonConfig;
@@ -135,7 +136,7 @@ class ReleaseDataTest {
     @Test
     void agentKeepsItsKnownGoodModelAndItsSpool() throws IOException {
         VirtualRobot robot =
-                new VirtualRobot(simulation, ROBOT, List.of(ClusterSpec.toAddress(server.getSpec())), Set.of());
+                new VirtualRobot(simulation, ROBOT, List.of(ClusterSpec.toAddress(server.getSpec())), Map.of());
         robot.crash(false);
         Disk disk = robot.getMachine().getDisk().getRoot();
         RecordedRelease.copyTree(release.getPath("robots/" + ROBOT + "/data"), disk);
