@@ -18,7 +18,7 @@ from typing import Protocol
 from koru_agent import HealthReport, ModelRunner
 
 FORCE_TOLERANCE = 0.5
-SLIP_PROBABILITY = 0.003
+SLIP_PROBABILITY = 0.00003
 
 
 class ForceModel(Protocol):

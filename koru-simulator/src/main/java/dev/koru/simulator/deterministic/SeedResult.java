@@ -9,4 +9,10 @@ import java.util.List;
  * @param failures broken promises, failures to make progress and unexpected exceptions
  */
 public record SeedResult(
-        long seed, long eventCount, int faultCount, int decisionCount, long gateRollbackCount, int probeCount, List<String> failures) {}
+        long seed,
+        long eventCount,
+        int faultCount,
+        int decisionCount,
+        long gateRollbackCount,
+        int probeCount,
+        List<String> failures) {}

@@ -1,6 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import dev.koru.api.rollout.DecisionKind;
 import com.google.protobuf.TextFormat;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
@@ -10,6 +9,7 @@ import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.DecisionKind;
 import dev.koru.simulator.history.Bounds;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(5);private static final Duration WATCH_DURATION = Duration.ofMinutes(5);
+    private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration WATCH_DURATION = Duration.ofMinutes(5);
     /** The reference clock is exact. A robot's lease is up to 60 ms longer because its own clock is slow. */
     private static final Bounds BOUNDS = Bounds.withTolerances(2, 70);
 
@@ -80,9 +81,10 @@ public final class SeedRun {
         fleet.startRobots(cluster.listGatewayAddresses());
         SplittableRandom random = simulation.getRandom();
         long endMillis = simulation.getTimeMillis() + random.nextLong(40_000, 240_000);
-        long watchMillis = random.nextInt(6) == 0 ? WATCH_DURATION.toMillis() : 0;long maxCommandGapMillis = simulation.choose(List.of(3000L, 12_000L, 40_000L));
-        FaultSchedule faults =
-                new FaultSchedule(simulation, cluster, new FaultCatalog(simulation, cluster, fleet), endMillis + watchMillis);
+        long watchMillis = random.nextInt(6) == 0 ? WATCH_DURATION.toMillis() : 0;
+        long maxCommandGapMillis = simulation.choose(List.of(3000L, 12_000L, 40_000L));
+        FaultSchedule faults = new FaultSchedule(
+                simulation, cluster, new FaultCatalog(simulation, cluster, fleet), endMillis + watchMillis);
         while (simulation.getTimeMillis() <= endMillis) {
             try {
                 operator.issueRandomCommand();
@@ -91,21 +93,23 @@ public final class SeedRun {
             }
             simulation.runFor(Duration.ofMillis(random.nextLong(maxCommandGapMillis)));
         }
-        if (watchMillis > 0) { runWatch(endMillis + watchMillis); }
-return faults;
-}
+        if (watchMillis > 0) {
+            runWatch(endMillis + watchMillis);
+        }
+        return faults;
+    }
 
-/** Promotes a model that turns bad afterwards, and leaves the gate alone, so that its probes meet the faults. */
-private void runWatch(long endMillis) {
-try {
-VirtualModel model = operator.promoteModel();
-simulation.runFor(Duration.ofSeconds(10));
-fleet.markBad(model, 60);
-} catch (ApiException e) {
-LOG.info("The promotion failed at {} ms: {}", simulation.getTimeMillis(), e.getMessage());
-}
-simulation.runFor(Duration.ofMillis(Math.max(0, endMillis - simulation.getTimeMillis())));
-}
+    /** Promotes a model that turns bad afterwards, and leaves the gate alone, so that its probes meet the faults. */
+    private void runWatch(long endMillis) {
+        try {
+            VirtualModel model = operator.promoteModel();
+            simulation.runFor(Duration.ofSeconds(10));
+            fleet.markBad(model, 60);
+        } catch (ApiException e) {
+            LOG.info("The promotion failed at {} ms: {}", simulation.getTimeMillis(), e.getMessage());
+        }
+        simulation.runFor(Duration.ofMillis(Math.max(0, endMillis - simulation.getTimeMillis())));
+    }
 
     /** Every member must recover, and a rollout must reach every robot, in half of the runs with one node down for good. */
     private void runLivenessPhase() {
@@ -206,7 +210,10 @@ simulation.runFor(Duration.ofMillis(Math.max(0, endMillis - simulation.getTimeMi
                 simulation.getEventCount(),
                 faults.getFaultCount(),
                 decisions.size(),
-                gateRollbacks.size(),(int) decisions.stream().filter(decision -> decision.kind() == DecisionKind.PROBE_START).count(),
+                gateRollbacks.size(),
+                (int) decisions.stream()
+                        .filter(decision -> decision.kind() == DecisionKind.PROBE_START)
+                        .count(),
                 failures);
     }
 

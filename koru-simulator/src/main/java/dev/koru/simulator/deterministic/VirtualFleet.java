@@ -1,7 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.report.EventCounts;
@@ -10,9 +8,9 @@ import dev.koru.protocol.ModelDigests;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.Simulation;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** The robots of one run, with their inventory and history. One run in eight has a larger fleet, where the gate has more power. */
 final class VirtualFleet {
@@ -24,9 +22,9 @@ final class VirtualFleet {
     private final List<InventoryRow> inventory = new ArrayList<>();
     private final List<HistoryRow> history = new ArrayList<>();
     private final List<VirtualRobot> robots = new ArrayList<>();
-    
-/** The mean number of seconds between two takeovers of a robot, by the id of a bad model. */
-private final Map<Long, Integer> takeoverIntervals = new HashMap<>();
+
+    /** The mean number of seconds between two takeovers of a robot, by the id of a bad model. */
+    private final Map<Long, Integer> takeoverIntervals = new HashMap<>();
 
     VirtualFleet(Simulation simulation) {
         this.simulation = simulation;
@@ -64,7 +62,9 @@ private final Map<Long, Integer> takeoverIntervals = new HashMap<>();
                 true);
     }
 
-    void markBad(VirtualModel model, int takeoverIntervalSeconds) { takeoverIntervals.put(ModelDigests.toModelId(model.getDigest()), takeoverIntervalSeconds); }
+    void markBad(VirtualModel model, int takeoverIntervalSeconds) {
+        takeoverIntervals.put(ModelDigests.toModelId(model.getDigest()), takeoverIntervalSeconds);
+    }
 
     boolean isBad(String digest) {
         return takeoverIntervals.containsKey(ModelDigests.toModelId(digest));

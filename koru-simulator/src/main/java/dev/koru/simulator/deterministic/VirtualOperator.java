@@ -120,14 +120,14 @@ final class VirtualOperator {
     }
 
     /** Replaces any active rollout by one of a good model, and promotes that at once. */
-VirtualModel promoteModel() {
-findActiveRollout().ifPresent(this::rollBack);
-VirtualModel model = startRollout(false);
-STAGES.forEach(stage -> findActiveRollout().ifPresent(this::advance));
-return model;
-}
+    VirtualModel promoteModel() {
+        findActiveRollout().ifPresent(this::rollBack);
+        VirtualModel model = startRollout(false);
+        STAGES.forEach(stage -> findActiveRollout().ifPresent(this::advance));
+        return model;
+    }
 
-Optional<RolloutStatus> findActiveRollout() {
+    Optional<RolloutStatus> findActiveRollout() {
         return client.call(api -> api.rollouts().listRollouts()).stream()
                 .filter(rollout -> rollout.state().isActive())
                 .findFirst();

@@ -1,6 +1,5 @@
 package dev.koru.simulator.deterministic;
 
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
@@ -14,7 +13,7 @@ import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** A robot on its own simulated machine. It reports once a second, and has takeovers only on a bad model. */
 final class VirtualRobot implements RobotHost {

@@ -17,7 +17,8 @@ class SeedRunTest {
                 .toList();
 
         assertThat(results).filteredOn(result -> !result.failures().isEmpty()).isEmpty();
-        assertThat(results.stream().mapToInt(SeedResult::faultCount).sum()).isGreaterThan(1000);assertThat(results.stream().mapToInt(SeedResult::probeCount).sum()).isGreaterThan(10);
+        assertThat(results.stream().mapToInt(SeedResult::faultCount).sum()).isGreaterThan(1000);
+        assertThat(results.stream().mapToInt(SeedResult::probeCount).sum()).isGreaterThan(10);
     }
 
     @ParameterizedTest

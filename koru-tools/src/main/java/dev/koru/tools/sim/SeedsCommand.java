@@ -22,7 +22,8 @@ final class SeedsCommand implements Callable<Integer> {
             long eventCount,
             long faultCount,
             long decisionCount,
-            long gateRollbackCount,long probeCount,
+            long gateRollbackCount,
+            long probeCount,
             List<SeedResult> failedSeeds) {}
 
     @Mixin
@@ -50,18 +51,21 @@ final class SeedsCommand implements Callable<Integer> {
                 results.stream().mapToLong(SeedResult::eventCount).sum(),
                 results.stream().mapToLong(SeedResult::faultCount).sum(),
                 results.stream().mapToLong(SeedResult::decisionCount).sum(),
-                results.stream().mapToLong(SeedResult::gateRollbackCount).sum(),results.stream().mapToLong(SeedResult::probeCount).sum(),
+                results.stream().mapToLong(SeedResult::gateRollbackCount).sum(),
+                results.stream().mapToLong(SeedResult::probeCount).sum(),
                 results.stream().filter(seed -> !seed.failures().isEmpty()).toList());
         output.printResult(
                 result,
-                totals -> "%d of %d seeds failed (%d events, %d faults, %d decisions, %d probes, %d rollbacks by the gate)"
-                        .formatted(
-                                totals.failedSeeds().size(),
-                                totals.seedCount(),
-                                totals.eventCount(),
-                                totals.faultCount(),
-                                totals.decisionCount(),
-                                totals.probeCount(), totals.gateRollbackCount()));
+                totals ->
+                        "%d of %d seeds failed (%d events, %d faults, %d decisions, %d probes, %d rollbacks by the gate)"
+                                .formatted(
+                                        totals.failedSeeds().size(),
+                                        totals.seedCount(),
+                                        totals.eventCount(),
+                                        totals.faultCount(),
+                                        totals.decisionCount(),
+                                        totals.probeCount(),
+                                        totals.gateRollbackCount()));
         return result.failedSeeds().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
 
