@@ -42,6 +42,24 @@ class FailoverTest {
     }
 
     @Test
+    void leadershipTransfersDoNotDelayTheNextElection() {
+        for (int transfer = 0; transfer < 3; transfer++) {
+            SimulatedNode current = group.awaitConvergence();
+            assertThat(current.getLog()
+                            .transferLeadership(
+                                    group.listNodesExcept(current).get(0).getName()))
+                    .isTrue();
+            group.runForSeconds(1);
+        }
+        SimulatedNode frozen = group.awaitConvergence();
+
+        frozen.getMachine().pause();
+        group.runForSeconds(1);
+
+        assertThat(group.findLeader(group.listNodesExcept(frozen))).isPresent();
+    }
+
+    @Test
     void resumedDeposedLeaderConfirmsNothing() {
         group.awaitResult(leader.confirmLeadership());
         leader.confirmLeadership();

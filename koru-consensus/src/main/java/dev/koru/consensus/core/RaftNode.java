@@ -115,6 +115,9 @@ public final class RaftNode {
 
     public void onTick() {
         state.tick++;
+        if (countTicksSinceLeaderContact() >= Ticks.LEADER_CONTACT) {
+            state.timeoutBackoff.recordLeaderLoss();
+        }
         state.timeoutBackoff.onTick(state.term, state.leaderId != null);
         restartRule.onTick();
         if (leader == null) {
@@ -295,6 +298,9 @@ public final class RaftNode {
     }
 
     private void stepDown() {
+        if (leader != null && !leader.isTransferring()) {
+            state.timeoutBackoff.recordLeaderLoss();
+        }
         leader = null;
         state.leaderId = null;
     }
