@@ -175,6 +175,18 @@ class IngestNodeTest {
     }
 
     @Test
+    void groupOfAnEarlierGenerationDoesNotAnswerForALaterOne() {
+        CompletableFuture<IngestResponse> later =
+                cluster.createClient().send(() -> IngestRequest.newBuilder().setMinGeneration(2));
+        CompletableFuture<IngestResponse> current =
+                cluster.createClient().send(() -> IngestRequest.newBuilder().setMinGeneration(1));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(later).isNotDone();
+        assertThat(current).isCompleted();
+    }
+
+    @Test
     void importsAndExportsHistory() {
         cluster.sendRequest(
                 IngestRequest.newBuilder().setHistoryImport(ByteString.copyFrom(TestFleet.HISTORY.toBytes())));

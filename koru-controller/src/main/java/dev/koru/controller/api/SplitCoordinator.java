@@ -29,7 +29,7 @@ record SplitCoordinator(RequestExecutor requests, PartitionCaller partitions, Mu
                 targetCount == 2 * count,
                 "partition_count is %d, but a split of %d partitions gives %d"
                         .formatted(targetCount, count, 2 * count));
-        return queryStatuses(0, count, false).thenCompose(statuses -> {
+        return queryStatuses(0, count, 0).thenCompose(statuses -> {
             int storedCount = statuses.stream()
                     .mapToInt(response -> response.getPartitionStatus().getPartitionCount())
                     .max()
@@ -51,7 +51,7 @@ record SplitCoordinator(RequestExecutor requests, PartitionCaller partitions, Mu
         int count = split.getPartitionCount();
         return requests.saveCommand(
                         Commands.createCommand(Commands.SYSTEM_ACTOR).setPrepareSplit(split))
-                .thenCompose(prepared -> queryStatuses(count, 2 * count, split.getGeneration() != 0))
+                .thenCompose(prepared -> queryStatuses(count, 2 * count, split.getGeneration()))
                 .thenCompose(statuses -> requests.saveCommand(
                         requests.createCommand(context, "cluster.split", 2 * count + " partitions", "")
                                 .setCommitSplit(split)));
@@ -73,11 +73,11 @@ record SplitCoordinator(RequestExecutor requests, PartitionCaller partitions, Mu
                         + 1);
     }
 
-    private CompletableFuture<List<IngestResponse>> queryStatuses(
-            int firstId, int endId, boolean awaitsFullReplication) {
+    /** A nonzero {@code generation} waits for complete groups of that attempt. Those of an earlier one may still run. */
+    private CompletableFuture<List<IngestResponse>> queryStatuses(int firstId, int endId, long generation) {
         IngestRequest request = IngestRequest.newBuilder()
-                .setPartitionStatusQuery(
-                        PartitionStatusQuery.newBuilder().setAwaitFullReplication(awaitsFullReplication))
+                .setMinGeneration(generation)
+                .setPartitionStatusQuery(PartitionStatusQuery.newBuilder().setAwaitFullReplication(generation != 0))
                 .build();
         return Futures.collectResults(
                 IntStream.range(firstId, endId).boxed().toList(),

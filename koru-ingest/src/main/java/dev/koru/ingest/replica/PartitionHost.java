@@ -118,6 +118,10 @@ public final class PartitionHost {
                 openReplica();
             }
         } else if (current.isRedundant() || current.isAbandoned()) {
+            LOG.info(
+                    "Deleting the replica of partition {}, because {}",
+                    partitionId,
+                    current.isAbandoned() ? "its split was abandoned" : "its assigned nodes have all of its data");
             deleteReplica(current);
         } else {
             current.runTick();
@@ -125,7 +129,7 @@ public final class PartitionHost {
     }
 
     private void deleteReplica(PartitionReplica current) {
-        LOG.info("Deleting the replica of partition {}, because its assigned nodes have all of its data", partitionId);
+
         replica = null;
         changingFiles = true;
         current.deleteFiles()

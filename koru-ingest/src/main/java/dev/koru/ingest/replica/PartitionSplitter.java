@@ -2,6 +2,7 @@ package dev.koru.ingest.replica;
 
 import com.google.protobuf.ByteString;
 import dev.koru.cluster.PartitionClient;
+import dev.koru.cluster.SitePartitions;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.state.ApplyResult;
@@ -126,10 +127,17 @@ final class PartitionSplitter {
                 .setContent(content.substring(offset, endOffset))
                 .setLast(endOffset == content.size())
                 .build();
+        Topology.Partition child = SitePartitions.getPartition(
+                context.services().context().directory().getTopology(),
+                header.getSplit().getChildId());
         return children.computeIfAbsent(
                         header.getSplit().getChildId(),
                         id -> new PartitionClient(context.services().context(), context.eventLoop(), id))
-                .send(IngestRequest.newBuilder().setHandoffChunk(chunk), CHUNK_TIMEOUT)
+                .send(
+                        IngestRequest.newBuilder()
+                                .setMinGeneration(child.getFirstGeneration())
+                                .setHandoffChunk(chunk),
+                        CHUNK_TIMEOUT)
                 .thenCompose(response -> {
                     if (response.getStatus() != IngestResponse.Status.STATUS_OK) {
                         return CompletableFuture.failedFuture(new IOException(response.getErrorMessage()));

@@ -84,7 +84,7 @@ final class RequestHandler {
         if (request.hasRestartRuleOverride() || request.hasRejoinOrder() || request.hasReplicaStatusQuery()) {
             return CompletableFuture.completedFuture(response.setReplicaStatus(statuses.getLocalStatus()));
         }
-        if (!log.isLeader()) {
+        if (!log.isLeader() || log.getGroup().getStatus().generation() < request.getMinGeneration()) {
             return CompletableFuture.completedFuture(createRedirect());
         }
         if (configuration.isAwaitingHandoff() && !SERVED_BEFORE_HANDOFF.contains(request.getBodyCase())) {
