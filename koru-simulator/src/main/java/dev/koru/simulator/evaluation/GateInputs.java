@@ -59,7 +59,7 @@ public final class GateInputs {
     public static List<MetricDefinition> defineCustomMetrics(MetricTable metrics) {
         return IntStream.range(0, metrics.getCount())
                 .filter(index -> getMetricId(metrics, index) >= BuiltInMetrics.FIRST_CUSTOM_ID)
-                .mapToObj(index -> defineMetric(getMetricId(metrics, index), metrics.getMetric(index)))
+                .mapToObj(index -> metrics.getMetric(index).toDefinition(getMetricId(metrics, index)))
                 .toList();
     }
 
@@ -88,21 +88,4 @@ public final class GateInputs {
                 .toList();
     }
 
-    private static MetricDefinition defineMetric(int id, CustomMetric metric) {
-        MetricDefinition.Builder definition = MetricDefinition.newBuilder()
-                .setId(id)
-                .setName(metric.name())
-                .setLowerIsWorse(metric.kind() == CustomMetric.Kind.COMPLETIONS)
-                .setKind(
-                        switch (metric.kind()) {
-                            case INCIDENTS -> MetricDefinition.Kind.KIND_INCIDENTS;
-                            case FAILURES -> MetricDefinition.Kind.KIND_FAILURES;
-                            case COMPLETIONS -> MetricDefinition.Kind.KIND_COMPLETIONS;
-                            case MEAN, SHARE -> MetricDefinition.Kind.KIND_VALUES;
-                        });
-        if (metric.kind() == CustomMetric.Kind.SHARE) {
-            definition.setValueLimit(metric.getLimit());
-        }
-        return definition.build();
-    }
 }

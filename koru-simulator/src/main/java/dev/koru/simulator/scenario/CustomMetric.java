@@ -1,5 +1,8 @@
 package dev.koru.simulator.scenario;
 
+import dev.koru.protocol.wire.MetricDefinition;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.gate.design.Tolerances;
 /**
  * A metric that the simulated robots report. {@link MetricTable} describes the built-in ones in the same way.
  *
@@ -24,6 +27,30 @@ public record CustomMetric(
 
     public double getLimit() {
         return LIMIT_OVER_MEDIAN * median;
+    }
+
+    public MetricDefinition toDefinition(int id) {
+        MetricDefinition.Builder definition = MetricDefinition.newBuilder()
+                .setId(id)
+                .setName(name)
+                .setLowerIsWorse(kind == Kind.COMPLETIONS)
+                .setKind(
+                        switch (kind) {
+                            case INCIDENTS -> MetricDefinition.Kind.KIND_INCIDENTS;
+                            case FAILURES -> MetricDefinition.Kind.KIND_FAILURES;
+                            case COMPLETIONS -> MetricDefinition.Kind.KIND_COMPLETIONS;
+                            case MEAN, SHARE -> MetricDefinition.Kind.KIND_VALUES;
+                        });
+        if (kind == Kind.SHARE) {
+            definition.setValueLimit(getLimit());
+        }
+        return definition.build();
+    }
+
+    /** Returns whether {@code factor} is a worsening beyond the gate's default tolerance. */
+    boolean isHarmfulFactor(double factor) {
+        MetricDefinition definition = toDefinition(BuiltInMetrics.FIRST_CUSTOM_ID);
+        return perRobotHour > 0 && Tolerances.getHarmSign(definition) * (factor - Tolerances.getToleratedRatio(definition)) > 0;
     }
 
     /** What robots report, and how it is judged. */

@@ -108,8 +108,7 @@ public final class MetricTable {
         }
         for (long mask = toMask(effect.metrics()); mask != 0; mask &= mask - 1) {
             CustomMetric metric = metrics.get(Long.numberOfTrailingZeros(mask));
-            if (metric.perRobotHour() > 0
-                    && (metric.kind() == Kind.COMPLETIONS ? effect.factor() < 1 : effect.factor() > 1)) {
+            if (metric.isHarmfulFactor(effect.factor())) {
                 return true;
             }
         }
