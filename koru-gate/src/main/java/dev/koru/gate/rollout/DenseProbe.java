@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A probe of all dense metrics at once. It takes whole sites: among scattered cohorts, the few on the old model would take
+ * A probe of all dense metrics at once. It takes whole sites, also for one class: among scattered cohorts, the few on the old model would take
  * over the work of all their neighbors, and a tolerated loss would look large.
  */
 final class DenseProbe extends Probe {
@@ -48,16 +48,18 @@ final class DenseProbe extends Probe {
         super(context, number, state);
     }
 
-    /** Returns those of {@code cohorts} that are at random whole sites. */
-    static int[] selectCohorts(Layout layout, int[] cohorts, RandomGenerator random) {
+    /** Returns those of {@code cohorts} that are at random whole sites of {@code scope}, whether or not they are its members. */
+    static int[] selectCohorts(Layout layout, int scope, int[] cohorts, RandomGenerator random) {
         Map<Integer, List<Integer>> sites = Arrays.stream(cohorts)
                 .boxed()
                 .collect(Collectors.groupingBy(layout::getSite, TreeMap::new, Collectors.toList()));
         List<Integer> selected = new ArrayList<>();
         for (int site : Draw.shuffleValues(
                 sites.keySet().stream().mapToInt(Integer::intValue).toArray(), random)) {
-            if (selected.size() < COHORT_COUNT) {
-                selected.addAll(sites.getOrDefault(site, List.of()));
+            List<Integer> siteCohorts = sites.getOrDefault(site, List.of());
+            if (selected.size() < COHORT_COUNT
+                    && siteCohorts.stream().anyMatch(cohort -> layout.isMember(cohort, scope))) {
+                selected.addAll(siteCohorts);
             }
         }
         return selected.stream().mapToInt(Integer::intValue).sorted().toArray();
@@ -165,6 +167,8 @@ final class DenseProbe extends Probe {
                 experiment.getPeriod(),
                 Objects.requireNonNull(experiment.findDenseOrigin()),
                 metric,
-                context.selectTested(context.layout.getFleetScope()));
+                context.selectTested(context.layout.getFleetScope())
+                        .and(cohort -> context.layout.isMember(cohort, state.getScope())
+                                || !context.assignments.isProbed(cohort)));
     }
 }

@@ -137,7 +137,15 @@ final class Probes {
                     }
                     Probe probe = startProbe(
                             suspicion,
-                            dense ? DenseProbe.selectCohorts(layout, cohorts, decision.getRandom()) : cohorts,
+                            dense
+                                    ? DenseProbe.selectCohorts(
+                                            layout,
+                                            suspicion.scope(),
+                                            layout.streamCohorts()
+                                                    .filter(cohort -> isAvailable(cohort) && !decision.isFrozen(cohort))
+                                                    .toArray(),
+                                            decision.getRandom())
+                                    : cohorts,
                             false,
                             decision);
                     probe.streamCohorts().forEach(takenCohorts::set);
@@ -248,7 +256,7 @@ final class Probes {
                 if (cohorts.length >= DenseProbe.MIN_CERTIFIED_COHORT_COUNT) {
                     startProbe(
                             Alarm.ofSuspicion(layout.getFleetScope(), metric, 1, 1),
-                            DenseProbe.selectCohorts(layout, cohorts, decision.getRandom()),
+                            DenseProbe.selectCohorts(layout, layout.getFleetScope(), cohorts, decision.getRandom()),
                             true,
                             decision);
                 }

@@ -10,7 +10,6 @@ import dev.koru.protocol.wire.MetricDefinition;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetLayout.Site;
 import dev.koru.simulator.fleet.FleetModel;
-import dev.koru.simulator.scenario.CustomMetric;
 import dev.koru.simulator.scenario.MetricTable;
 import dev.koru.simulator.scenario.Scenario;
 import java.util.List;
@@ -87,5 +86,4 @@ public final class GateInputs {
                                 .toList()))
                 .toList();
     }
-
 }

@@ -1,8 +1,9 @@
 package dev.koru.simulator.scenario;
 
-import dev.koru.protocol.wire.MetricDefinition;
-import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.gate.design.Tolerances;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.MetricDefinition;
+
 /**
  * A metric that the simulated robots report. {@link MetricTable} describes the built-in ones in the same way.
  *
@@ -50,7 +51,8 @@ public record CustomMetric(
     /** Returns whether {@code factor} is a worsening beyond the gate's default tolerance. */
     boolean isHarmfulFactor(double factor) {
         MetricDefinition definition = toDefinition(BuiltInMetrics.FIRST_CUSTOM_ID);
-        return perRobotHour > 0 && Tolerances.getHarmSign(definition) * (factor - Tolerances.getToleratedRatio(definition)) > 0;
+        return perRobotHour > 0
+                && Tolerances.getHarmSign(definition) * (factor - Tolerances.getToleratedRatio(definition)) > 0;
     }
 
     /** What robots report, and how it is judged. */
