@@ -13,6 +13,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 KORU = REPOSITORY / "packaging/bin/koru"
 GOOD_MODEL = '{"gain": 2.0, "offset": 1.0}'
+INVENTORY_HEADER = "robot_id,site,hardware_revision,task\n"
 ROBOT_COUNT = 30
 # Longer than a lease.
 TIMEOUT_SECONDS = 130
@@ -50,7 +51,7 @@ def start_cluster() -> None:
     unittest.addModuleCleanup(run_koru, "cluster stop")
     run_koru("cluster start")
     rows = "".join(f"r{index},r{index},v1,pick\n" for index in range(ROBOT_COUNT))
-    Path("fleet.csv").write_text("robot_id,site,hardware_revision,task\n" + rows)
+    Path("fleet.csv").write_text(INVENTORY_HEADER + rows)
     run_koru("fleet import fleet.csv")
     Path("good").write_text(GOOD_MODEL)
     run_koru("model register good --name good --known-good")
@@ -92,10 +93,29 @@ class RobotFixture(unittest.TestCase):
         command = ("python3", "-B", client / "examples/picker.py", self.directory / "control.sock")
         return self.start_process(self.picker_log, *prefix, *command, PYTHONPATH=str(client))
 
-    def start_rollout(self) -> str:
-        """Return the content of the new model, whose gain is 2.1."""
+    def enroll_site_member(self, suffix: str, config: str) -> str:
+        """Return the id and directory of another machine at this robot's site."""
+        member_id = f"{self.robot_id}-{suffix}"
+        Path("member.csv").write_text(f"{INVENTORY_HEADER}{member_id},{self.robot_id},v1,pick\n")
+        run_koru("fleet import member.csv")
+        run_koru(f"agent enroll {member_id} --directory {member_id} --installed-model good")
+        if config:
+            Path(member_id, "agent.yaml").write_text(config)
+        return member_id
+
+    def start_site_cache(self, config: str = "") -> Path:
+        """Return its log."""
+        cache_id = self.enroll_site_member("cache", config)
+        log = Path(f"{cache_id}.log")
+        self.start_process(log, KORU, "agent", "cache", "--directory", cache_id, "--listen", "127.0.0.1:7400")
+        self.wait_for_text(log, "listens on")
+        run_koru(f"cluster settings --site-cache {cache_id}=127.0.0.1:7400")
+        return log
+
+    def start_rollout(self, content: str = "") -> str:
+        """Return the content of the new model, whose gain is 2.1 by default."""
         name = self.robot_id
-        content = GOOD_MODEL.replace("2.0", "2.1") + " " * int(name[1:])
+        content = content or GOOD_MODEL.replace("2.0", "2.1") + " " * int(name[1:])
         Path("model").write_text(content)
         run_koru(f"model register model --name {name}")
         stages = [{"percent": 100, "min_soak_seconds": 3600}]
@@ -117,6 +137,9 @@ class RobotFixture(unittest.TestCase):
 
     def get_status(self) -> dict[str, str]:
         return dict(json.loads(run_command(KORU, "agent", "status", "--json", "--directory", self.directory)))
+
+    def get_cause(self) -> str:
+        return self.get_status()["cause"] or ""
 
     def wait_until(self, condition: Callable[[], bool]) -> None:
         deadline = time.monotonic() + TIMEOUT_SECONDS

@@ -27,7 +27,7 @@ class DiskTest(RobotFixture):
         run_koru(f"rollout rollback {self.robot_id}")
 
         self.wait_for_gain("2.0")
-        self.assertIn("Read-only file system", self.get_status()["cause"])
+        self.assertIn("Read-only file system", self.get_cause())
 
     def test_uses_native_libraries_despite_a_full_temporary_directory(self) -> None:
         temporary_directory = Path("full").resolve()
@@ -41,6 +41,15 @@ class DiskTest(RobotFixture):
         self.wait_until(lambda: self.get_status()["condition"] == "normal")
         self.assertIn("tcnative", Path(f"/proc/{agent.pid}/maps").read_text())
 
+    def test_servers_start_with_a_full_and_noexec_temporary_directory(self) -> None:
+        self.mount_file_system(self.directory, "-t", "tmpfs", "-o", "noexec,size=4k,nr_inodes=1", "none")
+        run_koru("cluster stop")
+
+        run_command("env", f"KORU_JAVA_OPTIONS=-Djava.io.tmpdir={self.directory}", KORU, "cluster", "start")
+
+        self.start_rollout()
+        self.assertIn(self.robot_id, run_koru(f"rollout rollback {self.robot_id}"))
+
     def test_names_the_cause_of_a_stalled_download(self) -> None:
         self.enroll_robot()
         self.mount_file_system(self.directory / "models", "-t", "tmpfs", "-o", "size=1m", "none")
@@ -50,7 +59,7 @@ class DiskTest(RobotFixture):
         self.start_rollout()
 
         self.wait_until(lambda: self.get_status()["condition"] == "download_stalled")
-        self.assertIn("0 are available", self.get_status()["cause"])
+        self.assertIn("0 are available", self.get_cause())
 
     def test_first_release_of_the_client_never_loads_a_damaged_model(self) -> None:
         run_command("sh", "-c", 'git -C "$0" archive 1197fe1 clients/python | tar -x', REPOSITORY)
@@ -113,7 +122,7 @@ class NetworkTest(RobotFixture):
         self.start_process(Path("proxy.log"), "tinyproxy", "-d", "-c", "proxy.conf")
         self.enroll_robot()
         agent = self.start_agent(https_proxy="http://robot:wrong@127.0.0.1:3128", no_proxy="")
-        self.wait_until(lambda: "status: 40" in self.get_status()["cause"])
+        self.wait_until(lambda: "status: 40" in self.get_cause())
         agent.terminate()
         agent.wait()
 
@@ -123,6 +132,22 @@ class NetworkTest(RobotFixture):
         self.wait_for_gain("2.1")
         run_koru(f"rollout rollback {self.robot_id} --wait")
         self.wait_for_gain("2.0")
+
+    def test_learns_of_its_site_cache_and_of_other_gateways(self) -> None:
+        self.enroll_robot()
+        cache_log = self.start_site_cache()
+        agent = self.start_agent()
+        self.start_picker()
+        self.start_rollout()
+        self.wait_for_gain("2.1")
+        self.assertIn("Cached model", cache_log.read_text())
+        agent.terminate()
+        agent.wait()
+
+        (self.directory / "agent.yaml").write_text("gateways: ['127.0.0.1:7500']")
+        self.start_agent()
+
+        self.wait_until(lambda: self.get_status()["gateway"] is not None)
 
     def test_enrolls_renews_and_connects_with_a_clock_in_1970(self) -> None:
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
@@ -140,9 +165,9 @@ class NetworkTest(RobotFixture):
         key = (self.directory / "credentials/identity.key").read_text()
         (self.directory / "credentials/identity.crt").write_text("")
         (self.directory / "credentials/node-ca.crt").unlink()
-        self.wait_until(lambda: "enroll command" in self.get_status()["cause"])
+        self.wait_until(lambda: "enroll command" in self.get_cause())
 
         self.enroll_robot()
 
-        self.wait_until(lambda: "enroll command" not in self.get_status()["cause"])
+        self.wait_until(lambda: "enroll command" not in self.get_cause())
         self.assertEqual((self.directory / "credentials/identity.key").read_text(), key)

@@ -36,7 +36,9 @@ class OnnxModel:
 
 
 def load_model(path: Path | None) -> ForceModel:
-    return IDEAL_MODEL if path is None else OnnxModel(path)
+    if path is None:
+        return IDEAL_MODEL
+    return OnnxModel(path)
 
 
 def export_release(output_directory: Path, gain: float) -> None:

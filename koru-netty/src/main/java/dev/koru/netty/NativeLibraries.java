@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 
-/** Chooses where Netty unpacks its native libraries. If no directory works, the JDK's slower sockets and TLS are used. */
+/** Chooses where Netty and Zstandard unpack their native libraries. Without a directory, Netty uses the JDK's instead. */
 final class NativeLibraries {
     private static final String DIRECTORY_PROPERTY = "io.netty.native.workdir";
     private static final long REQUIRED_BYTES = 16L << 20;
@@ -19,7 +19,10 @@ final class NativeLibraries {
             Stream.of(Path.of(System.getProperty("java.io.tmpdir")), dataDirectory, Path.of("/dev/shm"))
                     .filter(NativeLibraries::canHoldExecutables)
                     .findFirst()
-                    .ifPresent(directory -> System.setProperty(DIRECTORY_PROPERTY, directory.toString()));
+                    .ifPresent(directory -> {
+                        System.setProperty(DIRECTORY_PROPERTY, directory.toString());
+                        System.getProperties().putIfAbsent("ZstdTempFolder", directory.toString());
+                    });
         }
     }
 

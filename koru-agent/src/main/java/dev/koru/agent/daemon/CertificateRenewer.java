@@ -48,7 +48,8 @@ final class CertificateRenewer {
     private @Nullable FileTime directoryTime;
     private long nextAttemptMillis = Long.MIN_VALUE;
     private long retryDelayMillis = CHECK_PERIOD.toMillis();
-    private volatile @Nullable String failure;
+    private volatile @Nullable String readFailure;
+private volatile @Nullable String renewalFailure;
 
     CertificateRenewer(
             Path credentialsDirectory,
@@ -88,22 +89,24 @@ final class CertificateRenewer {
     }
 
     Optional<String> findFailure() {
-        return Optional.ofNullable(failure);
+        return Optional.ofNullable(readFailure == null ? renewalFailure : readFailure);
     }
 
     void checkCredentials(Instant wallTime, long nowMillis, boolean refused) {
-        if (reloadCredentials()
-                || nowMillis < nextAttemptMillis
-                || !(refused || isDue(credentials.identity().certificate(), wallTime))) {
-            return;
-        }
+        if (reloadCredentials() || !(refused || isDue(credentials.identity().certificate(), wallTime))) {
+renewalFailure = null;
+return;
+}
+if (nowMillis < nextAttemptMillis) {
+return;
+}
         try {
             renewCertificate();
-            failure = null;
+renewalFailure = null;
             retryDelayMillis = CHECK_PERIOD.toMillis();
             nextAttemptMillis = nowMillis + MIN_RENEWAL_PERIOD.toMillis();
         } catch (IOException | RuntimeException e) {
-            failure = "cannot renew the certificate: " + e.getMessage();
+            renewalFailure = "cannot renew the certificate: " + e.getMessage();
             LOG.warn("Cannot renew the certificate, retrying in {} s: {}", retryDelayMillis / 1000, e.toString());
             nextAttemptMillis = nowMillis + retryDelayMillis;
             retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY.toMillis());
@@ -120,13 +123,13 @@ final class CertificateRenewer {
             directoryTime = time;
             return adoptCredentials(Credentials.load(credentialsDirectory));
         } catch (IOException | RuntimeException e) {
-            failure = "cannot read the credentials; run the enroll command again: " + e.getMessage();
+            readFailure = "cannot read the credentials; run the enroll command again: " + e.getMessage();
             return false;
         }
     }
 
     private boolean adoptCredentials(Credentials next) {
-        failure = null;
+readFailure = null;
         boolean changed = !next.equals(credentials);
         if (changed) {
             onChange.accept(next);

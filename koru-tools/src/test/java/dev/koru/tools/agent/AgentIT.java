@@ -56,7 +56,17 @@ class AgentIT {
         runKoru("cluster start");
         writeFile(
                 "fleet.csv",
-                Stream.of("left", "right", "killed", "hung", "python", "cache", "cached", "renewed", "tampered")
+                Stream.of(
+                                "left",
+                                "right",
+                                "killed",
+                                "hung",
+                                "python",
+                                "cache",
+                                "cached",
+                                "renewed",
+                                "expired",
+                                "tampered")
                         .map(name -> name + "," + name + ",v1,pick\n")
                         .collect(Collectors.joining("", "robot_id,site,hardware_revision,task\n", "")));
         runKoru("fleet import fleet.csv");
@@ -159,14 +169,7 @@ class AgentIT {
     @Test
     void renewsAnExpiringCertificateAndIsRefusedOnceRevoked() throws Exception {
         enrollRobot("renewed");
-        Path credentialsDirectory = directory.resolve("renewed/credentials");
-        X509Certificate enrolled = Identity.loadCertificate(credentialsDirectory, Credentials.IDENTITY_FILE_NAME);
-        Identity.saveCertificate(
-                credentialsDirectory,
-                Credentials.IDENTITY_FILE_NAME,
-                ClusterAuthority.load(directory.resolve(".koru"))
-                        .robots()
-                        .issueCertificate("renewed", enrolled.getPublicKey(), List.of(), Duration.ofHours(1)));
+        replaceCertificate("renewed", Duration.ofHours(1));
         startProcess("renewed", KORU, "agent", "--directory", "renewed");
         waitForText("renewed.log", "Renewed the certificate");
         runKoru("fleet revoke renewed");
@@ -188,6 +191,44 @@ class AgentIT {
 
         waitForText("tampered/active", "genuine weights");
         assertThat(readFile("tampered.log")).doesNotContain("Cannot store model");
+    }
+
+    @Test
+    void namesAnExpiredCertificateAndConnectsAfterANewEnrollment() throws Exception {
+        enrollRobot("expired");
+        replaceCertificate("expired", Duration.ofMillis(1));
+        writeFile(
+                "expired/agent.yaml",
+                readFile("expired/agent.yaml")
+                        .replaceAll(
+                                "(https://[^:]+):\\d+",
+                                "$1:" + FreePorts.findBasePorts(1).get(0)));
+        startProcess("expired", KORU, "agent", "--directory", "expired");
+        waitForText("expired.log", "No gateway is reachable");
+waitForText("expired.log", "Cannot renew");
+        assertThat(runKoru("agent status --directory expired"))
+                .containsPattern("(?i)no gateway is reachable.*(certificate|alert)")
+                .contains("cannot renew the certificate");
+
+        enrollRobot("expired");
+
+        assertThat(Polling.pollUntil(
+                        () -> runKoru("agent status --directory expired"),
+                        status -> !status.contains("not connected"),
+                        Duration.ofMillis(500),
+                        Duration.ofSeconds(90)))
+                .doesNotContain("not connected", "certificate");
+    }
+
+    private static void replaceCertificate(String name, Duration validity) throws IOException {
+        Path credentialsDirectory = directory.resolve(name + "/credentials");
+        X509Certificate enrolled = Identity.loadCertificate(credentialsDirectory, Credentials.IDENTITY_FILE_NAME);
+        Identity.saveCertificate(
+                credentialsDirectory,
+                Credentials.IDENTITY_FILE_NAME,
+                ClusterAuthority.load(directory.resolve(".koru"))
+                        .robots()
+                        .issueCertificate(name, enrolled.getPublicKey(), List.of(), validity));
     }
 
     private Process startAgent(String name, String extraConfig) throws Exception {
