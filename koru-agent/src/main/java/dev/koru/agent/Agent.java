@@ -66,7 +66,7 @@ public final class Agent {
         collector = new ReportCollector(eventLoop, random, bootId, spool, sender);
         supervisor = new ModelSupervisor(eventLoop, random, config, ports, new SupervisorListener());
         collector.setModel(
-                ModelDigests.toModelId(supervisor.getState().getKnownGood().getDigest()));
+                ModelDigests.toModelId(supervisor.getState().getKnownGood().getDigest()), false);
         updateSite();
     }
 
@@ -217,8 +217,8 @@ public final class Agent {
         }
 
         @Override
-        public void onModelChanged(long modelId) {
-            collector.setModel(modelId);
+        public void onModelChanged(long modelId, boolean granted) {
+collector.setModel(modelId, granted);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.koru.netty;
 
+import io.netty.channel.epoll.EpollSocketChannel;
 import com.google.protobuf.MessageLite;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
@@ -141,8 +142,11 @@ final class NettyNetwork implements Network {
                                 tls.newHandler(channel.alloc()),
                                 new WireProtocolCheck(port.getClientKind()),
                                 new LengthFieldBasedFrameDecoder(
-                                        maxFrameBytes + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-                                connection);
+                                        maxFrameBytes + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
+if (port == Port.ROBOT && tls.isServer() && channel instanceof EpollSocketChannel socket) {
+channel.pipeline().addLast(new DelayedAckKeeper(socket));
+}
+channel.pipeline().addLast(connection);
             }
         };
     }

@@ -3,8 +3,6 @@ package dev.koru.security;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.SigningKey;
-import dev.koru.protocol.wire.SuspendOrder;
-import dev.koru.protocol.wire.SuspendOrderOrBuilder;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
@@ -52,19 +50,7 @@ public final class Signatures {
                 trustRoots.operator().getPublicKey());
     }
 
-    public static boolean isAuthentic(SuspendOrder order, TrustRoots trustRoots) {
-        return verifyText(
-                formatOrder(order), order.getSignature(), trustRoots.operator().getPublicKey());
-    }
-
-    public static SuspendOrder signSuspendOrder(String clusterId, long rolloutId, String reason, Identity operator) {
-        SuspendOrder.Builder order = SuspendOrder.newBuilder()
-                .setClusterId(clusterId)
-                .setRolloutId(rolloutId)
-                .setReason(reason);
-        return order.setSignature(signText(formatOrder(order), operator.privateKey()))
-                .build();
-    }
+    
 
     private static String formatSigningKey(String name, byte[] publicKey) {
         return String.join(
@@ -75,14 +61,7 @@ public final class Signatures {
         return "koru-model-v1\n" + digest;
     }
 
-    private static String formatOrder(SuspendOrderOrBuilder order) {
-        return String.join(
-                "\n",
-                "koru-suspend-v1",
-                order.getClusterId(),
-                HexFormat.of().toHexDigits(order.getRolloutId()),
-                order.getReason());
-    }
+    
 
     private static ByteString signText(String text, PrivateKey key) {
         try {

@@ -33,7 +33,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
         void onStatus(RobotStatus status);
 
-        void onModelChanged(long modelId);
+        /** {@code granted} is false for a revert. */
+        void onModelChanged(long modelId, boolean granted);
 
         /** {@code signal} has only a model and one flag. */
         void onSignal(Summary.Builder signal);
@@ -295,7 +296,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     private void setRunningDigest(@Nullable String digest) {
         monitor.setRunningDigest(digest);
-        listener.onModelChanged(StatusPublisher.toModelId(digest));
+        listener.onModelChanged(StatusPublisher.toModelId(digest), lease != null);
         state.recordRunningModel(stopped ? null : digest);
     }
 

@@ -36,6 +36,7 @@ public final class ReportCollector {
     private long modelId;
     private long lastReportMillis;
     private boolean summaryOpen;
+private boolean nextReportUrgent;
     private int unsentIntervalMillis;
 
     public ReportCollector(
@@ -64,9 +65,11 @@ public final class ReportCollector {
             closeSummary();
         } else if (nextReportOverflows) {
             closeSummary();
-        } else if (!closeTimer.isPending()) {
-            closeTimer.setDelay(SUMMARY_PERIOD_MILLIS);
-        }
+        } else if (nextReportUrgent) {
+queueSummary();
+sender.flush();
+} else if (!closeTimer.isPending()) { closeTimer.setDelay(SUMMARY_PERIOD_MILLIS); }
+nextReportUrgent = false;
     }
 
     /** Spools adjacent reports, the last of which ends now, without summaries. */
@@ -101,9 +104,13 @@ public final class ReportCollector {
         sender.flush();
     }
 
-    /** Keeps the time of the next frame, so that a decision does not synchronize the frames of the fleet. */
-    public void setModel(long newModelId) {
+    /**
+     * Keeps the time of the next frame, so that a decision does not synchronize the frames of the fleet. If {@code urgent},
+     * the first report gets a frame of its own, because the gate times its looks from the first exposure.
+     */
+    public void setModel(long newModelId, boolean urgent) {
         if (newModelId != modelId) {
+            nextReportUrgent = urgent;
             queueSummary();
             modelId = newModelId;
         }

@@ -49,7 +49,7 @@ class SummaryTest extends SingleRobotFixture {
     }
 
     @Test
-    void modelChangeClosesTheSummary() {
+    void modelChangeClosesTheSummaryAndSoDoesTheFirstReportOfACandidate() {
         HealthReport report = new HealthReport(10, true, 0, 0, 0, 0, 1);
         robot.submitReports(report, 3);
         activateCandidate();
@@ -59,7 +59,7 @@ class SummaryTest extends SingleRobotFixture {
                 .extracting(Summary::getModelId, Summary::getPickAttemptCount)
                 .containsExactly(
                         tuple(ModelDigests.toModelId(MODEL_A.getDigest()), 3),
-                        tuple(ModelDigests.toModelId(MODEL_B.getDigest()), 2));
+                        tuple(ModelDigests.toModelId(MODEL_B.getDigest()), 1), tuple(ModelDigests.toModelId(MODEL_B.getDigest()), 1));
     }
 
     @Test
