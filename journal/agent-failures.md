@@ -78,3 +78,24 @@ One run on a three-node local cluster, with the Python example or hooks as the c
 Reading the code found three faults that the trial did not. The Python client never attached again after a refusal, so a quick
 restart could leave it without assignments. A recall did not reach cohorts of a class that was imported later. And
 `installed_model` was ignored when it was added after the first start.
+
+## A lease expiry no longer uses up a retry
+
+The rule above was wrong. Two Wi-Fi outages of 125 s meet it, and banned a good model. One robot cannot tell them from a model that
+cuts its link, and a narrower window only moves the error. An expiry now lengthens the backoff, up to 640 s, and the gate compares
+silence with the controls.
+
+## Clocks in containers
+
+A container can have its own `CLOCK_BOOTTIME`. With the agent's ahead, the client saw a lease that ended days later.
+
+- *Send durations.* A client that reads an assignment late would extend it.
+- *Read the peer's time namespace.* Its process is invisible from another container.
+- *Let `safe_point` carry the client's clock* (chosen). Each permit follows one, and delay in transit can only shorten a deadline.
+
+A program that sends no clock still needs the agent's. The systemd unit covers it by killing a frozen agent.
+
+## A read-only directory
+
+The agent cannot replace its socket there. An abstract socket has no permissions, and a fixed name in `/dev/shm` could be taken by
+any user. While the disk is writable, the agent therefore leaves a link to a random name in memory, and clients try it second.

@@ -218,7 +218,7 @@ public final class Agent {
 
         @Override
         public void onModelChanged(long modelId, boolean granted) {
-collector.setModel(modelId, granted);
+            collector.setModel(modelId, granted);
         }
 
         @Override

@@ -2,9 +2,10 @@ package dev.koru.netty;
 
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import java.util.concurrent.TimeUnit;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.util.concurrent.TimeUnit;
+
 /**
  * Lets a gateway's next answer carry TCP's acknowledgement. Once a frame has had no answer, Linux acknowledges the next one
  * at once, in a packet of its own. Clearing {@code TCP_QUICKACK} undoes that.

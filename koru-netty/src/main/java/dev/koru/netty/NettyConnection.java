@@ -180,6 +180,9 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         boolean refused = cause.toString().matches("(?is).*alert.*certificate.*");
-closeWithReason(refused ? "the peer refuses this side's certificate, which has expired or is of another cluster" : cause.toString());
+        closeWithReason(
+                refused
+                        ? "the peer refuses this side's certificate, which has expired or is of another cluster"
+                        : cause.toString());
     }
 }

@@ -1,6 +1,5 @@
 package dev.koru.netty;
 
-import io.netty.channel.epoll.EpollSocketChannel;
 import com.google.protobuf.MessageLite;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
@@ -19,6 +18,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
@@ -143,10 +143,10 @@ final class NettyNetwork implements Network {
                                 new WireProtocolCheck(port.getClientKind()),
                                 new LengthFieldBasedFrameDecoder(
                                         maxFrameBytes + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
-if (port == Port.ROBOT && tls.isServer() && channel instanceof EpollSocketChannel socket) {
-channel.pipeline().addLast(new DelayedAckKeeper(socket));
-}
-channel.pipeline().addLast(connection);
+                if (port == Port.ROBOT && tls.isServer() && channel instanceof EpollSocketChannel socket) {
+                    channel.pipeline().addLast(new DelayedAckKeeper(socket));
+                }
+                channel.pipeline().addLast(connection);
             }
         };
     }

@@ -11,7 +11,6 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.util.Base64;
-import java.util.HexFormat;
 
 /** The operator's signatures. Each signed text starts with its purpose, so a signature is valid for one purpose only. */
 public final class Signatures {
@@ -50,8 +49,6 @@ public final class Signatures {
                 trustRoots.operator().getPublicKey());
     }
 
-    
-
     private static String formatSigningKey(String name, byte[] publicKey) {
         return String.join(
                 "\n", "koru-signing-key-v1", name, Base64.getEncoder().encodeToString(publicKey));
@@ -60,8 +57,6 @@ public final class Signatures {
     private static String formatModel(String digest) {
         return "koru-model-v1\n" + digest;
     }
-
-    
 
     private static ByteString signText(String text, PrivateKey key) {
         try {

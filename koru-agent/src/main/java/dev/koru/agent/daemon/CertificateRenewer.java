@@ -49,7 +49,7 @@ final class CertificateRenewer {
     private long nextAttemptMillis = Long.MIN_VALUE;
     private long retryDelayMillis = CHECK_PERIOD.toMillis();
     private volatile @Nullable String readFailure;
-private volatile @Nullable String renewalFailure;
+    private volatile @Nullable String renewalFailure;
 
     CertificateRenewer(
             Path credentialsDirectory,
@@ -94,15 +94,15 @@ private volatile @Nullable String renewalFailure;
 
     void checkCredentials(Instant wallTime, long nowMillis, boolean refused) {
         if (reloadCredentials() || !(refused || isDue(credentials.identity().certificate(), wallTime))) {
-renewalFailure = null;
-return;
-}
-if (nowMillis < nextAttemptMillis) {
-return;
-}
+            renewalFailure = null;
+            return;
+        }
+        if (nowMillis < nextAttemptMillis) {
+            return;
+        }
         try {
             renewCertificate();
-renewalFailure = null;
+            renewalFailure = null;
             retryDelayMillis = CHECK_PERIOD.toMillis();
             nextAttemptMillis = nowMillis + MIN_RENEWAL_PERIOD.toMillis();
         } catch (IOException | RuntimeException e) {
@@ -129,7 +129,7 @@ renewalFailure = null;
     }
 
     private boolean adoptCredentials(Credentials next) {
-readFailure = null;
+        readFailure = null;
         boolean changed = !next.equals(credentials);
         if (changed) {
             onChange.accept(next);

@@ -36,7 +36,7 @@ public final class ReportCollector {
     private long modelId;
     private long lastReportMillis;
     private boolean summaryOpen;
-private boolean nextReportUrgent;
+    private boolean nextReportUrgent;
     private int unsentIntervalMillis;
 
     public ReportCollector(
@@ -66,10 +66,12 @@ private boolean nextReportUrgent;
         } else if (nextReportOverflows) {
             closeSummary();
         } else if (nextReportUrgent) {
-queueSummary();
-sender.flush();
-} else if (!closeTimer.isPending()) { closeTimer.setDelay(SUMMARY_PERIOD_MILLIS); }
-nextReportUrgent = false;
+            queueSummary();
+            sender.flush();
+        } else if (!closeTimer.isPending()) {
+            closeTimer.setDelay(SUMMARY_PERIOD_MILLIS);
+        }
+        nextReportUrgent = false;
     }
 
     /** Spools adjacent reports, the last of which ends now, without summaries. */

@@ -59,7 +59,8 @@ class SummaryTest extends SingleRobotFixture {
                 .extracting(Summary::getModelId, Summary::getPickAttemptCount)
                 .containsExactly(
                         tuple(ModelDigests.toModelId(MODEL_A.getDigest()), 3),
-                        tuple(ModelDigests.toModelId(MODEL_B.getDigest()), 1), tuple(ModelDigests.toModelId(MODEL_B.getDigest()), 1));
+                        tuple(ModelDigests.toModelId(MODEL_B.getDigest()), 1),
+                        tuple(ModelDigests.toModelId(MODEL_B.getDigest()), 1));
     }
 
     @Test

@@ -1,0 +1,31 @@
+# Damaged files on robots and caches, and downloads
+
+## Models
+
+**Problem.** The agent verified a model in the background, after its control process had loaded it. With one flipped bit, the robot
+ran the damaged file and reported the good digest. Gateways never checked a cached file again.
+
+- *Let the clients hash.* Hooks and existing programs would stay unprotected.
+- *Hash before each revert.* The agent's JVM has no optimizing compiler, so a large model would delay a revert by seconds.
+- *Hash once per run, and remember a CRC-32C per 16 KiB* (chosen). The check before a revert only computes CRCs, and a server can
+  check just the blocks that it sends. Downloads are always hashed, because a CRC does not resist forgery.
+
+A withdrawal waits 200 ms at most for that check, and then goes out without a fallback: leaving a model must not wait for a disk.
+A client that says `loaded` needs no check.
+
+## The spool
+
+The parser skipped a damaged record silently. A second copy of each record would double the writes, and would not help files of the
+first release. The existing CRC-32C locates one flipped bit, so the parser now corrects it; `RecordFileTest` loses no record in 500
+flips. Worse damage becomes a gap between the neighbouring records. At the end of a run's records it cannot be told from an
+interrupted write, and its report count is unknown, so it is only logged.
+
+## Downloads
+
+One chunk of 256 KiB per round trip gave 1.3 MB/s at 200 ms, and at 64 kbit/s no chunk arrived within the 30 s timeout. A fixed
+window of 4 MiB would cure the first, but put 9 minutes of data ahead of a rollback in the slow link's queue. The window therefore
+follows the delay. It uses 82% of 100 Mbit/s at 200 ms, and 91% of 64 kbit/s with a queue of at most 1.9 s.
+
+The first version measured the whole response time. With 80 robots on one cache, the test did not finish in 120 s of virtual time:
+the cache's own queue looked like a full link, so chunks shrank and the cache got more requests. Responses now state their time in
+the server.
