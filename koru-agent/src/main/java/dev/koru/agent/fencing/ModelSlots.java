@@ -36,6 +36,15 @@ final class ModelSlots {
                             .findFirst()
                             .or(() -> findReplacement(state)));
         }
+        if (isDemoted(state, desired)) {
+            ModelSlot demoted = state.getKnownGood();
+            replaceKnownGood(
+                    state,
+                    state.getFallbacksList().stream()
+                            .filter(slot -> isKnownGood(slot, desired))
+                            .findFirst());
+            state.setPrevious(demoted);
+        }
         if (isKnownGood(state.getPrevious(), desired)) {
             state.getPreviousBuilder().setRolloutId(getPromotingRolloutId(desired));
         }
@@ -101,6 +110,15 @@ final class ModelSlots {
 
     static Stream<ModelSlot> streamSpareSlots(AgentStateOrBuilder state) {
         return Stream.concat(state.getFallbacksList().stream(), streamPrevious(state));
+    }
+
+    /** A probe makes a stored fallback the known-good model again. That is a revert, so it needs no grant. */
+    private static boolean isDemoted(AgentStateOrBuilder state, DesiredState desired) {
+        ModelManifest suspect = desired.hasCandidate() ? desired.getCandidate() : desired.getPrefetch();
+        return !desired.getFrozen()
+                && !suspect.getDigest().isEmpty()
+                && suspect.getDigest().equals(state.getKnownGood().getDigest())
+                && state.getFallbacksList().stream().anyMatch(slot -> isKnownGood(slot, desired));
     }
 
     private static Stream<ModelSlot> streamPrevious(AgentStateOrBuilder state) {

@@ -93,4 +93,25 @@ class FallbackTest extends SingleRobotFixture {
 
         robot.waitForModel(MODEL_B, 2);
     }
+
+    @Test
+    void probeRevertsAPromotedModelWithoutAGrantOrADiskWriteAndReturnsOnlyWithAGrant() {
+        promoteCandidate();
+        cluster.publishState(
+                createStableState(MODEL_B).toBuilder().addFallbacks(MODEL_A).build());
+        cluster.runSeconds(2);
+        cluster.granting = false;
+        robot.machine.getDisk().setFreeBytes(0);
+
+        cluster.publishState(
+                createStableState(MODEL_A).toBuilder().setPrefetch(MODEL_B).build());
+        robot.waitForModel(MODEL_A, 1);
+
+        robot.machine.getDisk().setFreeBytes(1 << 20);
+        publishCandidate();
+        cluster.runSeconds(30);
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+        cluster.granting = true;
+        robot.waitForModel(MODEL_B, 2);
+    }
 }

@@ -205,7 +205,7 @@ class AgentIT {
                                 "$1:" + FreePorts.findBasePorts(1).get(0)));
         startProcess("expired", KORU, "agent", "--directory", "expired");
         waitForText("expired.log", "No gateway is reachable");
-waitForText("expired.log", "Cannot renew");
+        waitForText("expired.log", "Cannot renew");
         assertThat(runKoru("agent status --directory expired"))
                 .containsPattern("(?i)no gateway is reachable.*(certificate|alert)")
                 .contains("cannot renew the certificate");
