@@ -29,6 +29,7 @@ public final class FakeGateway {
     public final SimulatedMachine machine;
     public final List<RevertOrder> carriedOrders = new ArrayList<>();
     public boolean degraded;
+    public boolean quiet;
 
     private final FakeCluster cluster;
     private final List<Connection<GatewayMessage>> connections = new ArrayList<>();
@@ -75,6 +76,7 @@ public final class FakeGateway {
                         .setAddresses(cluster.addresses)
                         .addAllRevertOrders(cluster.revertOrders)
                         .addAllSettledOrderIds(cluster.settledOrderIds)
+                        .setQuiet(quiet)
                         .setDegraded(degraded))
                 .build();
     }

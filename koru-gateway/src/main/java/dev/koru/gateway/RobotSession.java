@@ -204,8 +204,10 @@ final class RobotSession {
         if (isOpen()) {
             sentDegraded = isDegraded(getEventLoop().getTimeMillis());
             send(GatewayMessage.newBuilder()
-                    .setDirectiveUpdate(
-                            directives.takeUpdate(shard.getView(), placement).setDegraded(sentDegraded))
+                    .setDirectiveUpdate(directives
+                            .takeUpdate(shard.getView(), placement)
+                            .setDegraded(sentDegraded)
+                            .setQuiet(shard.isQuiet()))
                     .build());
         }
     }

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.TokenBucket;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.PauseDetector;
 import java.time.Duration;
@@ -17,12 +18,17 @@ final class Shard {
      */
     private static final int MAX_DIRECTIVE_BURST = 500;
 
+    /** Less than a tenth of the handshakes that one thread can do. */
+    private static final int MAX_QUIET_SESSIONS_PER_SECOND = 50;
+
     private final EventLoop eventLoop;
     private final GatewayServices services;
     private final Set<RobotSession> sessions = new LinkedHashSet<>();
     private final GrantIssuer grantIssuer;
     private final PauseDetector pauseDetector;
     private FleetView view = FleetView.EMPTY;
+    private final TokenBucket quietSessions;
+    private boolean quiet;
     private long confirmedRound;
     private long majorityLossMillis;
 
@@ -31,6 +37,8 @@ final class Shard {
         this.services = services;
         this.grantIssuer = new GrantIssuer(eventLoop, services);
         this.pauseDetector = new PauseDetector(eventLoop);
+        this.quietSessions = new TokenBucket(
+                MAX_QUIET_SESSIONS_PER_SECOND, MAX_QUIET_SESSIONS_PER_SECOND, eventLoop.getTimeMillis());
         this.majorityLossMillis = eventLoop.getTimeMillis();
         eventLoop.scheduleRepeating(SCAN_PERIOD, this::scanSessions);
     }
@@ -64,7 +72,13 @@ final class Shard {
         return Math.min(pauseDetector.getUninterruptedMillis(), nowMillis - majorityLossMillis);
     }
 
+    /** Returns whether few sessions opened shortly before the latest one. */
+    boolean isQuiet() {
+        return quiet;
+    }
+
     void addSession(RobotSession session) {
+        quiet = quietSessions.tryAcquire(1, eventLoop.getTimeMillis());
         sessions.add(session);
         RobotSession previous = services.sessions().addSession(session);
         if (previous != null) {

@@ -219,9 +219,10 @@ public final class GatewayLink {
                 listener.listHeldOrders());
     }
 
-    private void onFirstDirective(GatewaySession session) {
+    private void onFirstDirective(GatewaySession session, boolean quiet) {
         aliasAttemptCount = 0;
-        standbyDelayMillis = STANDBY_DELAY_MILLIS + STANDBY_DELAY_PER_CONNECT_TIME * session.getAgeMillis();
+        standbyDelayMillis =
+                STANDBY_DELAY_MILLIS + (quiet ? 0 : STANDBY_DELAY_PER_CONNECT_TIME * session.getAgeMillis());
         if (active == null
                 || (session.isHealthy() && (!active.isHealthy() || (isPreferred(session) && !isPreferred(active))))) {
             activateSession(session);
@@ -230,6 +231,10 @@ public final class GatewayLink {
             failedAttemptCount++;
         }
         scheduleNextAttempt();
+        if (quiet && standby == null && attempts.isEmpty() && hasHealthyGateway()) {
+            // Without a standby, a frozen gateway delays this robot's revert by seconds.
+            connectTimer.setDelay(0);
+        }
     }
 
     private void replaceStandby(GatewaySession session) {
@@ -333,7 +338,7 @@ public final class GatewayLink {
                 acceptUpdate(message.getDirectiveUpdate());
             }
             if (attempts.remove(session)) {
-                onFirstDirective(session);
+                onFirstDirective(session, message.getDirectiveUpdate().getQuiet());
             } else if (session == active) {
                 listener.onMessage(message, session.isCurrent());
                 checkActiveHealth(wasHealthy != session.isHealthy());

@@ -113,6 +113,21 @@ class GatewayLinkTest {
     }
 
     @Test
+    void opensItsStandbyAtOnceIfTheGatewayIsQuiet() {
+        cluster.gateways.forEach(gateway -> gateway.machine.kill());
+        cluster.simulation.runFor(Duration.ofMillis(20));
+        for (FakeGateway gateway : cluster.gateways) {
+            gateway.quiet = true;
+            gateway.start();
+        }
+        cluster.helloCount = 0;
+
+        cluster.runSeconds(1);
+
+        assertThat(cluster.helloCount).isEqualTo(2 * robots.size());
+    }
+
+    @Test
     void keepsItsConnectionsWhileAllGatewaysWaitForAnElection() {
         cluster.gateways.forEach(gateway -> gateway.degraded = true);
         cluster.runSeconds(3);
