@@ -3,6 +3,7 @@ import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { LocalCluster } from "../../test/js/local-cluster.js";
 import { COHORT_COUNT, formatHistory, formatInventory, ROBOT_COUNT } from "./inputs.js";
+import { measureSideLoad } from "./side-load.js";
 import { TimedClient } from "./timed-client.js";
 
 /** The name that the simulator gives its first rollout. */
@@ -10,7 +11,13 @@ const ROLLOUT = "release-1";
 const WIDEST_GATED_STAGE = 3;
 const ACTIVATION_MILLIS = 20_000;
 
-const { values: options } = parseArgs({ options: { robots: { type: "string", default: "42000" } } });
+const { values: options } = parseArgs({
+  options: {
+    robots: { type: "string", default: "42000" },
+    "skip-browser": { type: "boolean" },
+    "skip-inventory": { type: "boolean" },
+  },
+});
 
 async function repeatCall(count, call) {
   for (let index = 0; index < count; index++) {
@@ -19,13 +26,30 @@ async function repeatCall(count, call) {
 }
 
 /** The dashboard comes first, so that no earlier query has warmed up the servers for it. */
-async function measureQueries(client, screenshotFile) {
-  await repeatCall(3, () => client.timeDashboard(screenshotFile));
+async function measureQueries(client) {
+  const [robot] = (await client.callApi("robots?cohort_id=0")).items;
+  const robotId = encodeURIComponent(robot.robot_id);
+  const panelsByPage = {
+    [ROLLOUT]: ["cluster", "figures", "evidence", "timeline", "progress", "map-legend"],
+    "/fleet": ["fleet-counts", "robots"],
+    [`/robot/${robotId}`]: ["robot-status"],
+    "/audit": ["audit-entries"],
+  };
+  for (const [fragment, panelIds] of options["skip-browser"] ? [] : Object.entries(panelsByPage)) {
+    await repeatCall(3, () => client.timePage(fragment, panelIds));
+  }
   for (const verb of ["status", "explain"]) {
     await repeatCall(5, () => client.timeCommand(verb, "rollout", verb, ROLLOUT));
   }
-  for (const [label, suffix] of Object.entries({ status: "", explanation: "/explanation", progress: "/progress" })) {
-    await repeatCall(51, () => client.timeRequest(label, `rollouts/${ROLLOUT}${suffix}`));
+  const rolloutPaths = ["", "/explanation", "/progress", "/robots"].map((suffix) => `rollouts/${ROLLOUT}${suffix}`);
+  for (const path of [
+    ...rolloutPaths,
+    "fleet/live",
+    "fleet/live/robots",
+    `fleet/timeline?robot_id=${robotId}`,
+    "audit?actor=gate",
+  ]) {
+    await repeatCall(51, () => client.timeRequest(path, path));
   }
 }
 
@@ -41,10 +65,11 @@ async function measureConnectedFleet(cluster, client) {
     await setTimeout(2000);
   }
   await setTimeout(ACTIVATION_MILLIS);
-  await measureQueries(client, "target/dashboard-connected.png");
+  await measureQueries(client);
+  const sideLoad = await measureSideLoad(cluster, client, ROLLOUT);
   assert.equal((await client.callApi(`rollouts/${ROLLOUT}`)).state, "running");
   const { nodes } = await client.callApi("cluster");
-  return `${nodes.reduce((sum, node) => sum + node.connected_robot_count, 0)} connected robots`;
+  return `${nodes.reduce((sum, node) => sum + node.connected_robot_count, 0)} connected robots\n${sideLoad}`;
 }
 
 async function measureLargeInventory(cluster, client) {
@@ -57,7 +82,7 @@ async function measureLargeInventory(cluster, client) {
   await cluster.registerModels();
   const specFile = await cluster.createFile("rollout.yaml", JSON.stringify({ name: ROLLOUT, model: "v2" }));
   await client.timeCommand("start", "rollout", "start", specFile);
-  await measureQueries(client, "target/dashboard-large.png");
+  await measureQueries(client);
   await measureDecisionsDuringImport(client, await cluster.createFile("moved.csv", formatInventory(1)));
   await client.timeRequest("rollback", `rollouts/${ROLLOUT}/rollback`, "POST");
   return `${ROBOT_COUNT} offline robots in ${COHORT_COUNT} cohorts, ${(await getEpoch()) - initialEpoch} elections`;
@@ -93,7 +118,7 @@ async function runOnNewCluster(measure, ...initOptions) {
 }
 
 const results = [
-  await runOnNewCluster(measureConnectedFleet, "--extra-gateways", "1"),
-  await runOnNewCluster(measureLargeInventory),
+  await runOnNewCluster(measureConnectedFleet, "--extra-gateways", "3"),
+  options["skip-inventory"] ? "" : await runOnNewCluster(measureLargeInventory),
 ];
 console.log(`Milliseconds: first / median / worst\n${results.join("\n")}`);

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { Agent, request } from "node:https";
-import { json } from "node:stream/consumers";
+import { json, text } from "node:stream/consumers";
 import { launchBrowser } from "../../test/js/browser.js";
 
 /** Times an operator's requests, commands and page loads against one cluster. */
@@ -13,7 +13,8 @@ export class TimedClient {
 
   constructor(cluster) {
     this.#cluster = cluster;
-    this.#agent = new Agent({ keepAlive: true, ca: readFileSync(cluster.caFile) });
+    // An idle connection is closed before the server's idle timeout can race with a request.
+    this.#agent = new Agent({ keepAlive: true, timeout: 10_000, ca: readFileSync(cluster.caFile) });
   }
 
   /** Requests go through a follower, which is the slower case, and share a connection. */
@@ -26,6 +27,12 @@ export class TimedClient {
     return result;
   }
 
+  async scrapeMetrics() {
+    const scrapeNode = async (address) =>
+      text((await once(request(`https://${address}/metrics`, { agent: this.#agent }).end(), "response"))[0]);
+    return (await Promise.all(this.#cluster.addresses.map(scrapeNode))).join("");
+  }
+
   timeRequest(label, path, method) {
     return this.#timeCall(`API ${label}`, () => this.callApi(path, method));
   }
@@ -35,22 +42,18 @@ export class TimedClient {
   }
 
   /** Times a new browser from the start of navigation until the first animation frame in which every panel has data. */
-  async timeDashboard(screenshotFile) {
+  async timePage(fragment, panelIds) {
     const browser = await launchBrowser(this.#cluster);
     try {
       const page = await browser.newPage({ viewport: { width: 1440, height: 1100 } });
       await page.addInitScript((token) => sessionStorage.setItem("koru.token", token), this.#cluster.adminToken);
-      await page.goto(this.#cluster.followerUrl, { waitUntil: "commit" });
+      await page.goto(`${this.#cluster.followerUrl}/#${fragment}`, { waitUntil: "commit" });
       const loadTime = await page.waitForFunction(
-        () =>
-          ["cluster", "figures", "evidence", "timeline", "progress"].every(
-            (id) => document.getElementById(id)?.textContent,
-          ) &&
-          /[1-9]/.test(document.getElementById("map-legend").textContent) &&
-          performance.now(),
+        (ids) =>
+          ids.every((id) => /[1-9]|no evidence/.test(document.getElementById(id)?.textContent)) && performance.now(),
+        panelIds,
       );
-      this.#recordTime("dashboard", await loadTime.jsonValue());
-      await page.screenshot({ path: screenshotFile, fullPage: true });
+      this.#recordTime(`Page #${fragment}`, await loadTime.jsonValue());
     } finally {
       await browser.close();
     }

@@ -26,7 +26,13 @@ function openDashboard(token) {
 
 async function confirmAction(page, buttonName, reason) {
   await submitAction(page, buttonName, reason);
-  await page.locator("#timeline").getByText(reason).waitFor();
+  const error = page.locator("#confirmation-error");
+  await page
+    .locator("#timeline")
+    .getByText(reason)
+    .or(error.filter({ hasText: /./ }))
+    .waitFor();
+  assert.equal(await error.textContent(), "");
 }
 
 test("the modules type-check against the served OpenAPI document", async () => {

@@ -25,21 +25,31 @@ after(async () => {
   await cluster.stop();
 });
 
-test("a notification leads to the harmed robots and the onset", { timeout: 600_000 }, async () => {
+test("a notification leads to the harmed robots and the onset", { timeout: 300_000 }, async () => {
   const url = `http://127.0.0.1:${receiver.address().port}`;
-  await cluster.runCommand("webhook", "create", "pager", "--url", url, "--events", "urgent", "--secret-file", "secret");
+  await cluster.runCommand(
+    "webhook",
+    "create",
+    "pager",
+    "--url",
+    url,
+    "--events",
+    "urgent,probe_start",
+    "--secret-file",
+    "secret",
+  );
   await cluster.startSimulation({
     fleet: {
-      robots: 960,
-      sites: 40,
-      cohorts: 240,
+      robots: 1200,
+      sites: 20,
+      cohorts: 120,
       hardware_revisions: ["rev-a", "rev-b"],
       tasks: ["bin-pick", "tote-move", "pack"],
     },
-    rates: { per_robot_hour: 40 },
+    rates: { per_robot_hour: 0.2 },
     nuisance: { enabled: false },
-    history: { duration: "2h" },
-    effects: [{ scope: "site", name: SITE, factor: 15, onset: `${ONSET_SECONDS}s` }],
+
+    effects: [{ scope: "site", name: SITE, factor: 2000, onset: `${ONSET_SECONDS}s` }],
     rollout: { stages: [{ percent: 50, require_approval: true }, { percent: 100 }] },
     live: { warm_up: "2s", timeout: "10m" },
   });
@@ -48,11 +58,11 @@ test("a notification leads to the harmed robots and the onset", { timeout: 600_0
   response.end();
   assert.match(event.summary, new RegExp(SITE));
 
-  const page = await signIn(browser, event.url, cluster.adminToken, { viewport: { width: 1280, height: 900 } });
+  const page = await signIn(browser, event.url, cluster.adminToken, { viewport: { width: 1280, height: 1340 } });
   await page.locator("#worst-robots").getByText(SITE).first().waitFor();
   await page.locator("#chart text").getByText("onset").waitFor();
   await page.locator("#progress:not(:empty)").waitFor();
-  await page.screenshot({ path: "target/dashboard.png", fullPage: true });
+  await page.screenshot({ path: "target/dashboard.png" });
   assert.match(await page.locator("#worst-cohorts a").first().innerText(), new RegExp(`^${SITE}/`));
   assert.equal(await page.locator("#evidence button").first().getAttribute("class"), "link bad");
   assert.ok(await page.locator("#evidence").evaluate((panel) => panel.scrollWidth <= panel.clientWidth));
@@ -71,7 +81,7 @@ test("a notification leads to the harmed robots and the onset", { timeout: 600_0
     .click();
   await page.getByRole("heading", { name: /robots of one cohort/ }).waitFor();
   await page.getByRole("link", { name: "Fleet", exact: true }).click();
-  await page.getByRole("heading", { name: "960 robots" }).waitFor();
+  await page.getByRole("heading", { name: "1,200 robots" }).waitFor();
   await page.getByLabel("Filter rows").fill(SITE);
   await page.locator("#fleet-counts").getByRole("link", { name: SITE }).waitFor();
   assert.equal(await page.locator("#fleet-counts a").count(), 1);

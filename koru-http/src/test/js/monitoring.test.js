@@ -90,7 +90,7 @@ test("every alert rule evaluates, and names only metrics that the servers export
   const { groups } = await callPrometheus("rules");
   for (const rule of groups[0].rules) {
     assert.equal(rule.health, "ok", rule.name);
-    await Promise.all(rule.query.match(/koru_\w+|\bup\b/g).map(waitForSeries));
+    await Promise.all(rule.query.match(/(koru|disk)_\w+|\bup\b/g).map(waitForSeries));
   }
 });
 
@@ -99,7 +99,10 @@ test("alerts follow a pending approval, a rollback and an outage", async () => {
   assert.deepEqual(await evaluateQuery('ALERTS{alertname=~"KoruRollback|KoruNoLeader",alertstate="firing"}'), []);
   await cluster.runCommand("rollout", "rollback", "release-1");
   await waitForSeries('ALERTS{alertname="KoruRollback",alertstate="firing"}');
+  cluster.simulation.child.kill();
+  await waitForSeries('ALERTS{alertname="KoruSiteOffline"}');
   await cluster.runCommand("cluster", "stop");
   await waitForSeries('ALERTS{alertname="KoruNoLeader",alertstate="firing"}');
   await waitForSeries('ALERTS{alertname="KoruNodeDown"}');
+  await waitForSeries('ALERTS{alertname="KoruPartitionWithoutLeader",alertstate="firing"}');
 });

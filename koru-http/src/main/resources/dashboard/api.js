@@ -10,6 +10,14 @@ const RETRYABLE_CODES = ["not_leader", "no_majority", "unavailable", "outcome_un
 /** The controllers, the last one that answered first. */
 let origins = [location.origin];
 
+/** @type {Map<string, number>} */
+const responseTimesByOrigin = new Map();
+
+/** @param {string} origin */
+function isSilent(origin) {
+  return performance.now() - (responseTimesByOrigin.get(origin) ?? 0) > 1.5 * FAILOVER_DELAY_MILLIS;
+}
+
 /** @param {string[]} controllerOrigins */
 export function addOrigins(controllerOrigins) {
   origins = [
@@ -65,7 +73,7 @@ export function callApi(path, mutation) {
   let timer = 0;
   return new Promise((resolve, reject) => {
     const startAttempt = async () => {
-      clearTimeout(timer);
+      clearInterval(timer);
       const origin = candidates.shift();
       if (origin === undefined) {
         if (runningCount === 0) {
@@ -73,10 +81,12 @@ export function callApi(path, mutation) {
         }
         return;
       }
-      timer = setTimeout(startAttempt, FAILOVER_DELAY_MILLIS);
+      // A read that is merely slow is not repeated, which would multiply the load on a busy cluster.
+      timer = setInterval(() => (mutation || isSilent(origin)) && startAttempt(), FAILOVER_DELAY_MILLIS);
       runningCount++;
       try {
         resolve(await sendRequest(origin, path, mutation));
+        clearInterval(timer);
         candidates.length = 0;
         origins = [...new Set([origin, ...origins])];
       } catch (error) {
@@ -113,6 +123,7 @@ async function sendRequest(origin, path, mutation) {
     body: mutation && JSON.stringify(mutation.body),
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
   });
+  responseTimesByOrigin.set(origin, performance.now());
   const result = await response.json();
   if (response.ok) {
     return result;

@@ -64,13 +64,11 @@ export function createChart(test, decisions, width) {
 function listMarkers(test, decisions) {
   return [
     ...(test.onset_at ? [{ time: Date.parse(test.onset_at), label: "onset", className: "warning" }] : []),
-    ...decisions
-      .toReversed()
-      .map(({ saved_at, kind }) => ({
-        time: Date.parse(saved_at),
-        label: formatConstant(kind),
-        className: COLOR_CLASSES[kind],
-      })),
+    ...decisions.toReversed().map(({ saved_at, kind }) => ({
+      time: Date.parse(saved_at),
+      label: formatConstant(kind),
+      className: COLOR_CLASSES[kind],
+    })),
   ];
 }
 

@@ -74,7 +74,7 @@ export function createSegment(className, start, end) {
 export function createMeter(colorClass, fraction) {
   return createElement(
     "span",
-    "",
+    "meter",
     createElement("span", "track", createSegment(colorClass, 0, fraction)),
     `${Math.floor(100 * Math.min(1, fraction))}%`,
   );

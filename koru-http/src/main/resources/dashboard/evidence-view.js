@@ -1,4 +1,4 @@
-/** @import {Evidence, Explanation} from "api-types" */
+/** @import {Decision, Evidence, Explanation} from "api-types" */
 import { createElement, createMeter, createSegment, createTable, getElement, setContent } from "./dom.js";
 import { formatConstant, formatCount, formatRatio, formatSeconds, formatTime } from "./format.js";
 
@@ -11,6 +11,22 @@ const NOTABLE_EVIDENCE = 0.01;
 /** @param {Evidence} test */
 export function getTestKey(test) {
   return JSON.stringify([test.metric, test.scope, test.scope_name]);
+}
+
+/**
+ * Adds the tests that caused a rollback, which the gate no longer runs while the rest of the rollout continues.
+ * @param {Explanation} explanation
+ * @param {Decision[]} decisions
+ * @returns {Explanation}
+ */
+export function addSavedAlarms(explanation, decisions) {
+  const alarms = decisions
+    .filter(({ kind }) => kind.endsWith("rollback"))
+    .flatMap(({ evidence }) => evidence.filter((test) => test.rule));
+  return {
+    ...explanation,
+    evidence: [...new Map([...explanation.evidence, ...alarms].map((test) => [getTestKey(test), test])).values()],
+  };
 }
 
 /**
@@ -91,7 +107,7 @@ function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_up
     createSegment("range", computePosition(lower), computePosition(upper)),
     createSegment("marker muted", 0.5, 0.5),
   );
-  const interval = `(${lower.toFixed(2)} to ${rate_ratio_upper?.toFixed(2) ?? "∞"})`;
+  const interval = `(${formatRatio(lower)} to ${rate_ratio_upper === null ? "∞" : formatRatio(upper)})`;
   if (ratio === null) {
     return createElement("span", "", track, interval);
   }

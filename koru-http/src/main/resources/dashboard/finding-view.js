@@ -105,7 +105,7 @@ function createFigures(test) {
   const createArmFigure = (arm, value, rawCount, count) =>
     value !== null
       ? createFigure(`${arm} value`, value.toPrecision(3))
-      : createFigure(`${arm} events, reported (counted)`, `${formatCount(rawCount ?? count)} (${formatCount(count)})`);
+      : createFigure(`${arm} events, ${formatCount(count)} counted`, `${formatCount(rawCount ?? count)} reported`);
   const ratio = test.rate_ratio_since_onset ?? test.rate_ratio;
   return [
     test.onset_at
@@ -134,7 +134,7 @@ function createContributions(heading, contributions) {
   const rows = contributions.map(({ name, cohort_id, event_count, expected_count, rate_ratio }) => [
     cohort_id === null ? createLink(name, "fleet", name) : createLink(name, "fleet", "", cohort_id),
     formatCount(event_count),
-    expected_count.toFixed(1),
+    expected_count.toFixed(2),
     formatRatio(rate_ratio),
   ]);
   return rows.length > 0 ? createTable([heading, "Counted", "Expected", "Ratio"], rows) : "";

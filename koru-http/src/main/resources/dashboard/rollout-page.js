@@ -3,7 +3,7 @@ import { renderActions } from "./actions.js";
 import { fetchForView } from "./api.js";
 import { CohortMap } from "./cohort-map.js";
 import { setContent, showPage } from "./dom.js";
-import { renderExplanation } from "./evidence-view.js";
+import { addSavedAlarms, renderExplanation } from "./evidence-view.js";
 import { FindingView } from "./finding-view.js";
 import { pollOnChange, startPolling } from "./poller.js";
 import { renderProgress } from "./progress-view.js";
@@ -68,7 +68,7 @@ function pollDetails(getStatus, getFleetVersion, signal) {
   cohortMap.setDecisions([]);
 
   const refreshEvidence = async () => {
-    const explanation = await fetchForView(`rollouts/${id}/explanation`, signal);
+    const explanation = addSavedAlarms(await fetchForView(`rollouts/${id}/explanation`, signal), decisions);
     renderExplanation(explanation, (key) => finding.selectTest(key));
     finding.setExplanation(explanation);
   };

@@ -23,7 +23,7 @@ class PolicyCommandsIT {
         cluster.runCommand("token create author --role operator --secret-file ./author.token", 0);
         cluster.runCommand("token create reviewer --role operator --secret-file ./reviewer.token", 0);
         cluster.runCommand("token create lyon --role operator --site lyon --secret-file ./lyon.token", 0);
-        for (String site : List.of("bonn", "lyon", "oslo")) {
+        for (String site : List.of("bonn", "lyon", "oslo", "riga")) {
             cluster.createRelease(site);
         }
     }
@@ -47,7 +47,7 @@ class PolicyCommandsIT {
             lyon     | seed: 1                                                           | such as riga/rev-a/pick
             """)
     void refusesASpecificationThatSkipsTheGate(String token, String field, String expectedMessage) throws IOException {
-        writeSpec("{name: skip, model: bonn, selector: {sites: [riga, rome]}, allow_unwatched: true, " + field + "}");
+        writeSpec("{name: skip, model: riga, selector: {sites: [riga, rome]}, allow_unwatched: true, " + field + "}");
 
         assertForbidden(token, "rollout start ./spec.yaml", expectedMessage);
     }
