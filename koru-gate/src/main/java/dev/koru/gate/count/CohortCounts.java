@@ -150,11 +150,16 @@ public final class CohortCounts {
         }
     }
 
-    void addBacklog(long modelId, double seconds) {
+    /** Adds the work of {@link IncidentKind#UNTIMED} events, which must not drain the fast detectors as a backlog does. */
+    void addUntimedWork(long modelId, double seconds) {
         ModelCounts model = reserveModel(modelId);
         model.addWorkingSeconds(seconds);
-        model.backlogSeconds += seconds;
         model.markChanged();
+    }
+
+    void addBacklog(long modelId, double seconds) {
+        addUntimedWork(modelId, seconds);
+        reserveModel(modelId).backlogSeconds += seconds;
         announceBacklog(modelId, seconds);
     }
 

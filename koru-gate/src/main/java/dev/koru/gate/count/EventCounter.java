@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * robot ran. A call for one robot takes constant time and ignores an unknown robot. Not thread-safe.
  */
 public final class EventCounter {
-    /** Data that is older on arrival is stale, or else {@link IncidentKind#UNTIMED}. */
-    static final long MAX_TIMELY_AGE_MILLIS = 60_000;
+    /** An event that is older on arrival is {@link IncidentKind#UNTIMED}, because it comes in a batch. */
+    static final long MAX_TIMELY_AGE_MILLIS = 10_000;
+
+    /** See {@link #isStale}. */
+    static final long MAX_CURRENT_AGE_MILLIS = 60_000;
 
     /** An incident that cuts its robot's link occurs at most this long before the reports time out. */
     private static final long LINK_CUT_WINDOW_MILLIS = PartitionCounter.SILENCE_TIMEOUT_MILLIS + 5000;
@@ -168,7 +171,10 @@ public final class EventCounter {
     public void addLateWork(int robotId, long modelId, double workingSeconds) {
         TrackedRobot robot = findRobot(robotId);
         if (robot != null) {
-            robot.cohort.counts.addBacklog(modelId, Math.min(workingSeconds, MAX_TIMELY_AGE_MILLIS / 1000.0));
+            double timelySeconds = Math.min(workingSeconds, MAX_TIMELY_AGE_MILLIS / 1000.0);
+            robot.cohort.counts.addUntimedWork(
+                    modelId, Math.min(workingSeconds, MAX_CURRENT_AGE_MILLIS / 1000.0) - timelySeconds);
+            robot.cohort.counts.addBacklog(modelId, timelySeconds);
         }
     }
 
@@ -228,7 +234,7 @@ public final class EventCounter {
         long ageMillis = counts.getTimeMillis() - occurredMillis;
         boolean ledToSilence =
                 occurredMillis <= robot.timeoutMillis && occurredMillis >= robot.timeoutMillis - LINK_CUT_WINDOW_MILLIS;
-        return ageMillis > (ledToSilence ? TrackedRobot.RECENT_MILLIS : MAX_TIMELY_AGE_MILLIS);
+        return ageMillis > (ledToSilence ? TrackedRobot.RECENT_MILLIS : MAX_CURRENT_AGE_MILLIS);
     }
 
     void countReportedEvents(TrackedRobot robot, int metricId, long modelId, long occurredMillis, long rawCount) {

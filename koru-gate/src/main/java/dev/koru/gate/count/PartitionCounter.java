@@ -268,8 +268,8 @@ public final class PartitionCounter {
         }
     }
 
-    private boolean isSummaryTimely() {
-        return counts.getTimeMillis() - summaryEndMillis <= EventCounter.MAX_TIMELY_AGE_MILLIS;
+    private boolean isSummaryCurrent() {
+        return counts.getTimeMillis() - summaryEndMillis <= EventCounter.MAX_CURRENT_AGE_MILLIS;
     }
 
     private void addEvents(TrackedRobot robot, int metricId, long count) {
@@ -280,14 +280,14 @@ public final class PartitionCounter {
 
     /** Sums are not kept by model, so an old summary must not add to them. */
     private void addSums(TrackedRobot robot, int metricId, double numerator, double denominator) {
-        if (isSummaryTimely()) {
+        if (isSummaryCurrent()) {
             robot.cohort.counts.getSums().addSums(metricId, numerator, denominator, counts.getTimeMillis());
         }
     }
 
     private void addFailures(TrackedRobot robot, int flags) {
         if ((flags & CRASHED) != 0) {
-            if (isSummaryTimely()) {
+            if (isSummaryCurrent()) {
                 events.addCrash(robot.id, summaryModelId);
             } else {
                 addEvents(robot, BuiltInMetrics.CRASH, 1);
@@ -295,7 +295,7 @@ public final class PartitionCounter {
         }
         // After a long gap, the robot was probably switched off.
         if ((flags & UNCLEAN_RESTART) != 0
-                && isSummaryTimely()
+                && isSummaryCurrent()
                 && summaryEndMillis - robot.lastSummaryMillis < TrackedRobot.RECENT_MILLIS) {
             events.addRestart(robot.id, summaryModelId);
         }
@@ -312,10 +312,8 @@ public final class PartitionCounter {
         }
         CohortCounts cohort = robot.cohort.counts;
         long arrivalIntervalMillis = Math.min(SCAN_INTERVAL_MILLIS, counts.getTimeMillis() - robot.lastArrivalMillis);
-        if (!isSummaryTimely()) {
-            // Its events are untimed, so its work must not drain the fast detectors as a backlog does.
-            cohort.reserveModel(summaryModelId).addWorkingSeconds(workingMillis * 0.001);
-            cohort.reserveModel(summaryModelId).markChanged();
+        if (counts.getTimeMillis() - summaryEndMillis > EventCounter.MAX_TIMELY_AGE_MILLIS) {
+            cohort.addUntimedWork(summaryModelId, workingMillis * 0.001);
         } else if (intervalMillis - arrivalIntervalMillis > MAX_JITTER_MILLIS) {
             cohort.addBacklog(summaryModelId, workingMillis * 0.001);
         } else {
@@ -330,7 +328,7 @@ public final class PartitionCounter {
     }
 
     private void updateRobotState(TrackedRobot robot, boolean working, int flags) {
-        if (summaryEndMillis < robot.lastSummaryMillis || !isSummaryTimely()) {
+        if (summaryEndMillis < robot.lastSummaryMillis || !isSummaryCurrent()) {
             return;
         }
         robot.lastSummaryMillis = summaryEndMillis;

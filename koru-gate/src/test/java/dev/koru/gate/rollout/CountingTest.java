@@ -105,32 +105,23 @@ class CountingTest {
         fleet.importHistory(age -> 1);
         fleet.start(createSpec(0.5));
         fleet.runFor(Duration.ofSeconds(90));
-        for (int robotId = 0; robotId < 360; robotId++) {
-            long modelId = fleet.gate.isOnCandidate(robotId / SimulatedFleet.ROBOTS_PER_COHORT)
-                    ? SimulatedFleet.CANDIDATE_MODEL_ID
-                    : SimulatedFleet.OLD_MODEL_ID;
-            for (int ageSeconds = 1; ageSeconds <= 3 * 3600; ageSeconds++) {
-                int takeoverCount = (ageSeconds + 7 * robotId) % 900 == 0 ? 1 : 0;
-                fleet.gate
-                        .getSummaries()
-                        .addSummary(
-                                robotId,
-                                modelId,
-                                fleet.nowMillis - 1000L * ageSeconds,
-                                1000,
-                                1000,
-                                takeoverCount,
-                                0,
-                                0,
-                                0,
-                                0,
-                                0);
-            }
-        }
+        replayThreeHours(4);
         fleet.setBehavior(multiplyTakeovers(10));
 
         assertThat(fleet.awaitRollback(Duration.ofSeconds(10)).getCohortIdsList())
                 .isEmpty();
+    }
+
+    @Test
+    void takesNoReplayForASuddenRise() {
+        fleet.hourlyTakeoverCount = 1;
+        fleet.importHistory(age -> 1);
+        fleet.startWatch(createSpec());
+
+        replayThreeHours(36);
+        fleet.runFor(Duration.ofMinutes(20));
+
+        fleet.assertNoRollback();
     }
 
     @Test
@@ -214,6 +205,32 @@ class CountingTest {
                         .setCount(1)));
         fleet.runFor(Duration.ofMinutes(1));
         fleet.assertNoRollback();
+    }
+
+    /** Sends the reports of five sites that are between 10 s and three hours old. */
+    private void replayThreeHours(int hourlyTakeoverCount) {
+        for (int robotId = 0; robotId < 360; robotId++) {
+            long modelId = fleet.gate.isOnCandidate(robotId / SimulatedFleet.ROBOTS_PER_COHORT)
+                    ? SimulatedFleet.CANDIDATE_MODEL_ID
+                    : SimulatedFleet.OLD_MODEL_ID;
+            for (int ageSeconds = 11; ageSeconds <= 3 * 3600; ageSeconds++) {
+                int takeoverCount = (ageSeconds + 7 * robotId) % (3600 / hourlyTakeoverCount) == 0 ? 1 : 0;
+                fleet.gate
+                        .getSummaries()
+                        .addSummary(
+                                robotId,
+                                modelId,
+                                fleet.nowMillis - 1000L * ageSeconds,
+                                1000,
+                                1000,
+                                takeoverCount,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0);
+            }
+        }
     }
 
     private void postCollision(long occurredMillis, long modelId) {
