@@ -72,3 +72,32 @@ The reference was written after the state machine, so it checks the manual and t
 
 "A label is a value that all robots of a cohort share" lets one odd row drop a label, and an exclusion then silently misses
 that cohort. A cohort therefore has the values of all its robots, and exclusions err toward excluding.
+
+## Custom specs on the gate
+
+We ran 560 random specs on fleets of 6 to 24 cohorts, with takeovers, freezes, failovers and overrides. A third had tenfold
+takeovers. The first 120, before any fix, had 20 good models held for four days and no false rollback.
+
+| Finding | Change |
+|---|---|
+| A cohort that ran out of switches kept its last swap arm. Those on the old model kept being drawn, so a 10% stage ended with every cohort on the candidate | It returns to the stage's assignment, and the gate pages |
+| A takeover of all canaries held the stage for ever | The stage draws again. That draw spends the stage's look budget a second time |
+| A stage that lost canaries before they had switched never began to count | It begins after the switch timeout |
+| A lone cohort can never be certified: its count test has no control | Without a stated limit, the test goes to the watch after six periods. Mild harm in such a rollout is left to the detectors |
+| With probes off, one draw over a few cohorts cannot reach the level | The hold stays, because nothing could confirm harm later either. The gate pages and says why |
+| With `max_switches: 4`, no probe could start, and tenfold harm only paged | The minimum is 10 |
+
+## Cost
+
+Three nodes with all roles and default heaps shared one 8-core virtual machine, with no robots connected. Times are for
+HTTPS requests on new connections.
+
+| | 42,000 robots, 310 one-site rollouts (three runs) | 1,000,000 robots, 60 (two runs) |
+|---|---|---|
+| Import, through the CLI | 4.5 to 6.2 s | 11 and 16 s |
+| Start: median; slowest | 61 to 113; 276 ms | 144 and 174; 274 ms |
+| Saving a rollback, median: alone; among all | 54 to 207; 88 and 129 ms | 65 and 68; 72 ms |
+| From starting all nodes to a saved decision | 11.6, 17.5 and 17.6 s | 25 and 41 s |
+
+Both runs at 1,000,000 robots changed their leader between the import and the end of its preview. Applying that import takes
+about 0.5 s of CPU time on the log's thread, and a second upload of the file fills the default heap (a full collection of 0.8 s).

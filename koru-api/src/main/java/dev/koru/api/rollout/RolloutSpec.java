@@ -78,7 +78,7 @@ public record RolloutSpec(
                 "warm_up_seconds", warmUpSeconds, 0, Duration.ofDays(1).toSeconds());
         Validation.requireRange(
                 "watch_seconds", watchSeconds, 0, Duration.ofDays(365).toSeconds());
-        Validation.requireRange("max_switches", maxSwitches, 4, 10_000);
+        Validation.requireRange("max_switches", maxSwitches, 10, 10_000);
         validateStages(stages);
     }
 

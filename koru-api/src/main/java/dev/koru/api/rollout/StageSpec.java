@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param requireApproval whether an operator must approve before the rollout leaves this stage
  * @param maxFleetRateRatio the stage passes once the canary-to-control rate ratio is shown to be below this value
  * @param maxClassRateRatio the same limit for each hardware revision and each task
- * @param pilotSites sites whose target cohorts all join this stage, in addition to the drawn ones
+ * @param pilotSites sites whose target cohorts all join this stage, and count toward its share
  */
 public record StageSpec(
         double percent,

@@ -20,7 +20,7 @@ class StoredJsonTest {
               "require_approval": true, "max_fleet_rate_ratio": 4.0, "max_class_rate_ratio": 5.0, "pilot_sites": ["k"]},
               {"percent": 100.0}],
              "freeze_windows": [{"sites": ["l"], "time_zone": "UTC", "days": ["friday"], "start": "22:00", "end": "06:00"}],
-             "warm_up_seconds": 6, "probes": false, "watch_seconds": 7, "max_switches": 8,
+             "warm_up_seconds": 6, "probes": false, "watch_seconds": 7, "max_switches": 18,
              "critical_events": [{"metric": "collision", "count": 9}], "take_over": true}
             """;
 

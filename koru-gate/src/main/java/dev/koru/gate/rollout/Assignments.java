@@ -96,6 +96,10 @@ final class Assignments {
         return states[cohort].excluded;
     }
 
+    boolean isRevertedByGate(int cohort) {
+        return states[cohort].revertedByGate;
+    }
+
     boolean isOnCandidate(int cohort) {
         return states[cohort].onCandidate;
     }

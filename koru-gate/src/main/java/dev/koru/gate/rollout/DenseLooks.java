@@ -79,7 +79,7 @@ final class DenseLooks {
     void saveProgress() {
         StageState stage = context.stage;
         if (hasLooks() && stage.getExperiment().findDenseOrigin() == null) {
-            stage.getExperiment().awaitDenseOrigin(false);
+            stage.getExperiment().awaitDenseOrigin(stage.hasLostCanary(context.assignments));
         }
         if (!stage.getRecord().getPassedDenseMetricsList().containsAll(passedMetrics)) {
             passedMetrics.addAll(stage.getRecord().getPassedDenseMetricsList());

@@ -263,6 +263,14 @@ public final class Gate implements AutoCloseable {
         nextAdvanceCheckMillis = nowMillis
                 + Math.max(
                         MIN_CHECK_INTERVAL_MILLIS, Math.min(MAX_CHECK_INTERVAL_MILLIS, stage.getElapsedMillis() / 200));
+        if (stages.needsNewCanaries(decision)) {
+            decision.getStep()
+                    .setAdvance(GateStep.Advance.newBuilder()
+                            .setStageIndex(stage.getIndex())
+                            .addAllAddedCohortIds(context.layout.listCohortIds(
+                                    Arrays.stream(stages.beginStage(stage.getIndex(), decision)))));
+            return;
+        }
         stage.completeOrigin();
         if (mayLeaveStage(decision)
                 && listHolds(nowMillis, decision.getConditions()).isEmpty()) {
@@ -295,8 +303,8 @@ public final class Gate implements AutoCloseable {
             monitors.learner.saveBaselines();
         }
         decision.getStep()
-                .setAdvance(advance.addAllAddedCohortIds(
-                        context.layout.listCohortIds(Arrays.stream(stages.beginNextStage(decision)))));
+                .setAdvance(advance.addAllAddedCohortIds(context.layout.listCohortIds(
+                        Arrays.stream(stages.beginStage(advance.getStageIndex(), decision)))));
     }
 
     private void reportOutages(Decision decision) {

@@ -56,6 +56,11 @@ final class StageState {
         return record.hasSwapMillis();
     }
 
+    /** Returns whether a canary of the current draw has left the rollout, and will therefore never switch. */
+    boolean hasLostCanary(Assignments assignments) {
+        return !getExperiment().getPeriod().getDraw().streamCanaryCohorts().allMatch(assignments::isEligible);
+    }
+
     List<BetRecord> listPendingCertifications() {
         return record.getCertificationsList().stream()
                 .filter(test -> test.getProgress() < 1)

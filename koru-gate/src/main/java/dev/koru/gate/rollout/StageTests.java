@@ -62,10 +62,19 @@ final class StageTests {
                 stage.setRecord(record.toBuilder().setScored(true));
             } else if (context.canSwitchBack() && context.getTimeMillis() >= nextRedrawMillis) {
                 startSwapPeriod(decision);
+            } else if (layout.getSpec().getProbesOff() && context.getTimeMillis() >= nextRedrawMillis) {
+                nextRedrawMillis = context.getTimeMillis() + REDRAW_INTERVAL_MILLIS;
+                reportUncertifiable(decision, "probes are off");
             }
             return;
         }
-        experiment.awaitOrigin(SWITCHED_SHARE, layout.getSpec().getWarmUpMillis(), stage.isSwapping());
+        if (experiment.findOrigin() == null) {
+
+            experiment.awaitOrigin(
+                    SWITCHED_SHARE,
+                    layout.getSpec().getWarmUpMillis(),
+                    stage.isSwapping() || stage.hasLostCanary(context.assignments));
+        }
         Origin origin = experiment.findOrigin();
         if (origin != null && context.getTimeMillis() >= computePeriodEndMillis(origin)) {
             finishPeriod(experiment, origin, decision);
@@ -128,7 +137,17 @@ final class StageTests {
                         .anyMatch(test -> test.getProgress() < MIN_HORIZON_PROGRESS);
         if ((endsDraw || futile) && !certified && context.canSwitchBack() && !decision.isFinal()) {
             startSwapPeriod(decision);
+        } else if (futile && layout.getSpec().getProbesOff()) {
+            reportUncertifiable(decision, "probes are off");
         }
+    }
+
+    private void reportUncertifiable(Decision decision, String cause) {
+        BetRecord test = stage.listPendingCertifications().get(0);
+        decision.reportAlarm(
+                Alarm.ofExperiment(Evidence.Rule.RULE_NONE, test.getScope(), test.getMetric(), stage.getExperiment()),
+                "The stage is unlikely to pass by itself: it needs its cohorts to alternate between the two models, but "
+                        + cause + ". Review the evidence, then override or roll back.");
     }
 
     private void updatePendingTests(Function<BetRecord, BetRecord> update) {
@@ -142,7 +161,14 @@ final class StageTests {
         long timeoutMillis = stage.getSchedule()
                 .getCertificationTimeoutMillis(
                         test.getScope(), test.getMetric(), stage.getRecord().getPeriodMillis());
+        // A lone cohort has no control in any period, so further periods add almost no evidence.
+        boolean unprovable =
+                context.streamEligible(layout.getFleetScope()).limit(2).count() == 1
+                        && !stage.getSchedule().getStage().hasFleetLimit()
+                        && !stage.getSchedule().getStage().hasClassLimit()
+                        && stage.getRecord().getFinishedPeriodCount() >= StageSchedule.HORIZON_PERIOD_COUNT;
         return context.streamEligible(test.getScope()).findAny().isEmpty()
+                || unprovable
                 || (test.getProgress() > 0 && test.getProgress() < 1 && stage.getElapsedMillis() >= timeoutMillis);
     }
 
@@ -193,6 +219,20 @@ final class StageTests {
                 .sorted()
                 .filter(assignments::isEligible)
                 .toArray();
+        nextRedrawMillis = context.getTimeMillis() + REDRAW_INTERVAL_MILLIS;
+        int[] exhausted = Arrays.stream(uncertified)
+                .filter(cohort -> !context.hasSwitchesForDraw(cohort))
+                .toArray();
+        // A cohort that kept its last arm could stay on the candidate, until the stage had every cohort.
+        Arrays.stream(exhausted)
+                .filter(cohort -> !decision.isFrozen(cohort))
+                .forEach(cohort -> assignments.setSwapArm(cohort, Assignments.Arm.NONE));
+        if (2 * exhausted.length > uncertified.length) {
+            reportUncertifiable(decision, "its cohorts have reached max_switches");
+        } else if (context.streamEligible(layout.getFleetScope()).limit(2).count() == 1
+                && stage.getRecord().getFinishedPeriodCount() >= StageSchedule.HORIZON_PERIOD_COUNT) {
+            reportUncertifiable(decision, "a lone cohort has no control");
+        }
         if (!stage.isSwapping()) {
             stage.getDraws().forEach(Experiment::endPeriod);
             stage.setRecord(stage.getRecord().toBuilder().setSwapMillis(context.getTimeMillis()));
@@ -208,7 +248,6 @@ final class StageTests {
                         && context.observations.getWorkingCount(cohort) > 0
                         && !probes.isInProbedScope(cohort))
                 .toArray();
-        nextRedrawMillis = context.getTimeMillis() + REDRAW_INTERVAL_MILLIS;
         if (cohorts.length == 0) {
             stage.getExperiment().endPeriod();
             return;

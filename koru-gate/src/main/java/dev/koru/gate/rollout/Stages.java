@@ -51,9 +51,21 @@ final class Stages {
                 && (frozenCount == 0 || streamControls().count() - frozenCount >= 2L * countMissingCanaries(next));
     }
 
-    /** Begins the stage after the current one, and returns the cohorts that it adds. */
-    int[] beginNextStage(Decision decision) {
-        int stageIndex = stage.getIndex() + 1;
+    /**
+     * Returns whether the stage must draw again, because other rollouts have taken all of its canaries. A stage whose
+     * canaries the gate itself reverted waits for an operator instead.
+     */
+    boolean needsNewCanaries(Decision decision) {
+        return !decision.getConditions().paused()
+                && layout.streamCohorts()
+                        .filter(assignments::isCanary)
+                        .allMatch(cohort -> assignments.isExcluded(cohort) && !assignments.isRevertedByGate(cohort))
+                && streamControls().findAny().isPresent()
+                && streamControls().noneMatch(decision::isFrozen);
+    }
+
+    /** Begins the next stage, or the current one anew, and returns the cohorts that it adds. */
+    int[] beginStage(int stageIndex, Decision decision) {
         StageSchedule schedule = new StageSchedule(layout, stageIndex);
         int[] controls = streamControls().toArray();
         Arrays.stream(controls)

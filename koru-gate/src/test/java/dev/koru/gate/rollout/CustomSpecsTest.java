@@ -1,0 +1,66 @@
+package dev.koru.gate.rollout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.protocol.wire.GateStep;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Specs and events that leave a stage of a small fleet without its usual means. */
+class CustomSpecsTest {
+    private final SimulatedFleet fleet = new SimulatedFleet(1, 1);
+
+    @Test
+    void stageDrawsAgainWhenAnotherRolloutTakesAllCanaries() {
+        fleet.start(SimulatedFleet.createSpec(0.3, 0.5));
+        fleet.gate.setExcludedCohorts(fleet.gate.getSaved().canaryCohortIds());
+        fleet.runFor(Duration.ofMinutes(1));
+        assertThat(fleet.listCandidateCohortIds()).isNotEmpty();
+        assertThat(fleet.runUntil(() -> fleet.gate.getSaved().stageIndex() == 1, Duration.ofHours(12)))
+                .isTrue();
+    }
+
+    @Test
+    void swapAtTheSwitchLimitReturnsToTheCanariesAndPages() {
+        fleet.start(SimulatedFleet.createSpec(0.3).setSwitchLimit(4));
+        List<Integer> canaries = fleet.listCandidateCohortIds();
+        fleet.gate.setAdvanceAllowed(false);
+        fleet.runFor(Duration.ofDays(2));
+        assertThat(fleet.listCandidateCohortIds()).isEqualTo(canaries);
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM))
+                .anyMatch(notice -> notice.getPage() && notice.getMessage().contains("max_switches"));
+    }
+
+    @Test
+    void stageThatCannotPassWithoutProbesPages() {
+        fleet.start(SimulatedFleet.createSpec(0.5).setProbesOff(true));
+        fleet.runFor(Duration.ofDays(1));
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM))
+                .anyMatch(notice -> notice.getPage() && notice.getMessage().contains("unlikely to pass"));
+    }
+
+    @Test
+    void loneCohortIsPromotedAfterTheHorizon() {
+        startOnOneCohort();
+        fleet.awaitPromotion(Duration.ofDays(2));
+    }
+
+    @Test
+    void loneCohortLeavesAHarmfulModel() {
+        fleet.importHistory(age -> 1);
+        fleet.setBehavior(SimulatedFleet.multiplyTakeovers(10));
+        startOnOneCohort();
+        fleet.awaitRollback(Duration.ofDays(2));
+        assertThat(fleet.gate.getSaved().promoted()).isFalse();
+    }
+
+    private void startOnOneCohort() {
+        fleet.start(SimulatedFleet.createSpec(0.5));
+        BitSet others = new BitSet();
+        others.set(0, SimulatedFleet.COHORTS_PER_SITE);
+        others.clear(fleet.listCandidateCohortIds().get(0));
+        fleet.gate.setExcludedCohorts(others);
+    }
+}
