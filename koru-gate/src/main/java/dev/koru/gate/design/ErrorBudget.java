@@ -3,15 +3,18 @@ package dev.koru.gate.design;
 import dev.koru.gate.proto.GateSpec;
 import java.util.List;
 
-/** Divides a rollout's false rollback budget among its tests. The levels sum to at most the budget, however many run. */
+/**
+ * Divides a rollout's false rollback budget among its randomization tests. However many run, their levels sum to at most 85%
+ * of it. The rest is for the rules whose error rate is only measured.
+ */
 public final class ErrorBudget {
     /** The probability that a model at a certification limit passes. */
     public static final double CERTIFICATION_LEVEL = 0.01;
 
-    private static final double LOOK_SHARE = 0.55;
+    private static final double LOOK_SHARE = 0.4;
     private static final double COUNT_TEST_SHARE = 0.05;
     private static final double DENSE_LOOK_SHARE = 0.05;
-    private static final double FIRST_METRIC_SHARE = 0.5;
+    private static final double FIRST_METRIC_SHARE = 0.6;
     private static final double FLEET_SHARE = 0.85;
     private static final int MIN_NOMINAL_PROBE_COUNT = 10;
 

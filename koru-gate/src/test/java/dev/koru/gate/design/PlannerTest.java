@@ -47,7 +47,7 @@ class PlannerTest {
                         + (layout.isDense(metric) ? 0 : budget.getCountTestLevel(scope, metric));
             }
         }
-        assertThat(total).isBetween(0.0099, 0.01);
+        assertThat(total).isBetween(0.0084, 0.0085);
     }
 
     @Test
