@@ -55,7 +55,10 @@ final class CohortTest {
 
     // A canary holds its stage while its events since the switch have this ratio and this log likelihood ratio.
     private static final double WARNING_RATIO = 3;
-    private static final double WARNING_STRENGTH = 4;
+    private static final double WARNING_STRENGTH = 2.5;
+
+    /** The log likelihood ratio that each canary needs if most of them are affected. */
+    private static final double SHARED_HARM_STRENGTH = 8;
 
     record Warning(int cohort, int metric, double progress) {}
 
@@ -150,7 +153,7 @@ final class CohortTest {
     /** Local trouble rarely strikes two sites at once, so most of the canaries together need less evidence each. */
     private boolean areMostCanariesAffected(State trigger) {
         Predicate<State> affected = state -> state.metric == trigger.metric
-                && isElevated(state, 2 * WARNING_STRENGTH)
+                && isElevated(state, SHARED_HARM_STRENGTH)
                 && computeAffectedScore(state) >= 1;
         if (!affected.test(trigger)) {
             return false;
