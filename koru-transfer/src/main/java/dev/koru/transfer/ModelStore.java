@@ -21,6 +21,8 @@ public final class ModelStore {
     /** The largest unit of reads, writes and transfers. */
     public static final int CHUNK_BYTES = 256 * 1024;
 
+    private static final long SYNC_INTERVAL_BYTES = 8L << 20;
+
     /** Downloads leave this much space for the state that shares the disk. */
     private static final long RESERVED_BYTES = 32L << 20;
 
@@ -89,7 +91,7 @@ public final class ModelStore {
             for (byte[] chunk = input.readNBytes(CHUNK_BYTES);
                     chunk.length > 0;
                     chunk = input.readNBytes(CHUNK_BYTES)) {
-                file.write(sizeBytes, ByteBuffer.wrap(chunk));
+                appendContent(file, ByteBuffer.wrap(chunk));
                 sizeBytes += chunk.length;
             }
             commitFile(name, digest);
@@ -142,7 +144,7 @@ public final class ModelStore {
     /** Appends to the partial download of a model and returns its new size. */
     long appendToDownload(String digest, ByteString data) throws IOException {
         try (DiskFile file = disk.openFile(checkDigest(digest) + DOWNLOAD_SUFFIX)) {
-            file.write(file.getSize(), data.asReadOnlyByteBuffer());
+            appendContent(file, data.asReadOnlyByteBuffer());
             return file.getSize();
         }
     }
@@ -150,6 +152,16 @@ public final class ModelStore {
     /** Stores the partial download as the model, or deletes it and throws {@link DigestMismatchException}. */
     void commitDownload(String digest) throws IOException {
         commitFile(checkDigest(digest) + DOWNLOAD_SUFFIX, digest);
+    }
+
+    /** Appends to a large file and syncs it in steps, because one fsync of all of it would stall every log on its disk. */
+    public static void appendContent(DiskFile file, ByteBuffer content) throws IOException {
+        long startOffset = file.getSize();
+        long endOffset = startOffset + content.remaining();
+        file.write(startOffset, content);
+        if (endOffset / SYNC_INTERVAL_BYTES > startOffset / SYNC_INTERVAL_BYTES) {
+            file.sync();
+        }
     }
 
     static int getChunkSize(long sizeBytes, long offset, int maxBytes) {

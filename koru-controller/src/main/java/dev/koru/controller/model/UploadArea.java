@@ -54,7 +54,7 @@ public final class UploadArea {
         public void appendChunk(byte[] chunk) throws IOException {
 
             try (DiskFile file = directory.openFile(fileName)) {
-                file.write(sizeBytes, ByteBuffer.wrap(chunk));
+                ModelStore.appendContent(file, ByteBuffer.wrap(chunk));
             }
             sizeBytes += chunk.length;
         }
