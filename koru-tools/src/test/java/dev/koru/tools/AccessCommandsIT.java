@@ -2,7 +2,11 @@ package dev.koru.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.api.access.EnrollmentRequest;
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.security.Identity;
+import dev.koru.security.Pem;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -37,5 +41,19 @@ class AccessCommandsIT {
                         .expectExitCode(ExitCodes.UNAVAILABLE)
                         .errors())
                 .contains("node-ca.crt");
+    }
+
+    @Test
+    void enrollmentHandsOutTheConfiguredGateways() throws IOException {
+        cluster.runCommand("enrollment gateways balancer.example.com:7400", 0);
+
+        assertThat(cluster.getDirectory()
+                        .connect()
+                        .access()
+                        .enrollRobot(new EnrollmentRequest(
+                                "oslo-pick",
+                                Pem.formatPublicKey(Identity.generateKeyPair().getPublic())))
+                        .gateways())
+                .containsExactly("balancer.example.com:7400");
     }
 }

@@ -1,15 +1,10 @@
 package dev.koru.api.client;
 
-import dev.koru.api.ApiException;
 import dev.koru.api.json.Yaml;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.util.List;
 
 /**
@@ -27,14 +22,6 @@ public record ClientProfile(List<URI> endpoints, String caCertificateFile, Strin
                 profile.endpoints,
                 clusterDirectory.resolve(profile.caCertificateFile).toString(),
                 clusterDirectory.resolve(profile.tokenFile).toString());
-    }
-
-    public static X509Certificate readCertificate(Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-        } catch (CertificateException e) {
-            throw ApiException.invalid(file + " is not a PEM certificate");
-        }
     }
 
     public static String readToken(Path file) throws IOException {

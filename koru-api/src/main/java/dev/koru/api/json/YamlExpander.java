@@ -19,7 +19,7 @@ import org.yaml.snakeyaml.nodes.Tag;
  * and reads digits after a leading zero as octal. So aliases and merge keys are expanded, and such digits are quoted:
  * a text field then keeps them as written, and a numeric field reads them as decimal, as YAML 1.2 does.
  */
-final class YamlExpander {
+public final class YamlExpander {
     private static final Pattern AFFECTED_SYNTAX = Pattern.compile("\\*|<<|(?<![\\w.:])0[0-9_]");
     private static final Pattern LEADING_ZERO_INTEGER = Pattern.compile("[-+]?0[0-9_]+");
     private static final int MAX_EXPANDED_LENGTH = 2 << 20;
@@ -30,7 +30,7 @@ final class YamlExpander {
 
     private YamlExpander() {}
 
-    static String expandDocument(String text) throws JsonMappingException {
+    public static String expandDocument(String text) throws JsonMappingException {
         if (!AFFECTED_SYNTAX.matcher(text).find()) {
             return text;
         }

@@ -17,7 +17,6 @@ import dev.koru.controller.state.StoredJson;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -71,11 +70,9 @@ final class RolloutRules {
         require(
                 spec.watchSeconds() >= policy.minWatchSeconds(),
                 "watch_seconds must be at least " + policy.minWatchSeconds());
-        List<String> metrics = spec.metrics().stream()
-                .map(metric -> String.valueOf(metric).toLowerCase(Locale.ROOT))
-                .toList();
+
         require(
-                metrics.isEmpty() || metrics.containsAll(policy.requiredMetrics()),
+                spec.metrics().isEmpty() || spec.metrics().containsAll(policy.requiredMetrics()),
                 "metrics must include " + policy.requiredMetrics());
         require(
                 spec.stages().stream()

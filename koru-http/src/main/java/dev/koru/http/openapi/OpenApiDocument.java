@@ -1,5 +1,6 @@
 package dev.koru.http.openapi;
 
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -83,9 +84,14 @@ public final class OpenApiDocument {
         }
         if (!endpoint.kind().hasJsonBody()) {
             for (RecordComponent component : endpoint.requestType().getRecordComponents()) {
-                parameters.add(
-                        describeParameter(SchemaRegistry.getFieldName(component), "query", component.getGenericType())
-                                .put("required", RequiredFields.isRequired(component)));
+                ObjectNode parameter =
+                        describeParameter(SchemaRegistry.getFieldName(component), "query", component.getGenericType());
+                JsonPropertyDescription description =
+                        component.getAccessor().getAnnotation(JsonPropertyDescription.class);
+                if (description != null) {
+                    parameter.put("description", description.value());
+                }
+                parameters.add(parameter.put("required", RequiredFields.isRequired(component)));
             }
         }
     }

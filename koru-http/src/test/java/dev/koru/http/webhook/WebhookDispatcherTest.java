@@ -14,6 +14,7 @@ import dev.koru.api.webhook.WebhookBatch;
 import dev.koru.api.webhook.WebhookSource;
 import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.http.StubNode;
+import dev.koru.runtime.ProxySettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -136,6 +138,20 @@ class WebhookDispatcherTest {
         assertThat(SlackMessage.of(List.of(event, event)).text().split("\n\n", -1))
                 .hasSize(2)
                 .containsOnly(":rotating_light: &lt;!channel&gt; &amp; more <https://koru/#picker|Dashboard>");
+    }
+
+    @Test
+    void sendsThroughTheProxyOfTheEnvironment() throws Exception {
+        WebhookSender sender = new WebhookSender(new ProxySettings(
+                Map.of("HTTP_PROXY", "localhost:" + receiver.getAddress().getPort())));
+        WebhookSpec webhook = new WebhookSpec("proxied", URI.create("http://receiver.invalid/events"), SECRET);
+        WebhookEvent event = WebhookEvent.of(
+                new WebhookSource("test", null),
+                createBatch(webhook, false, 0, 1).notifications().get(0));
+
+        sender.sendEvents(webhook, List.of(event), index -> {}).join();
+
+        assertThat(awaitDelivery().event()).isEqualTo(event);
     }
 
     @Test

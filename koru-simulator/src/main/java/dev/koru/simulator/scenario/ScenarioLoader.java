@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.koru.api.json.Json;
 import dev.koru.api.json.MappingErrors;
+import dev.koru.api.json.YamlExpander;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -77,7 +79,9 @@ public final class ScenarioLoader {
             throw new IOException("extends is cyclic or nested more than " + MAX_EXTENDS_DEPTH + " levels deep");
         }
         try (Reader input = new UnicodeReader(Files.newInputStream(file))) {
-            ObjectNode tree = requireMapping(MAPPER.readTree(input));
+            StringWriter text = new StringWriter();
+            input.transferTo(text);
+            ObjectNode tree = requireMapping(MAPPER.readTree(YamlExpander.expandDocument(text.toString())));
             JsonNode base = tree.remove("extends");
             return base == null
                     ? tree
