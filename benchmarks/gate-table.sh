@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures the tables of docs/gate-results.md. Each job writes NAME.json, and NAME.log with its trials' decisions.
-# Jobs that have a result are skipped. The parts NAME.1, NAME.2, ... of a long job are independent samples of one row.
+# Jobs that have a result file, even an empty one, are skipped, so several instances can share a directory.
+# The parts NAME.1, NAME.2, ... of a long job are independent samples of one row.
 #
 # JOB_PATTERN      a regular expression that selects jobs by name
 # SHARD            I/N runs every N-th selected job, starting with the I-th (from 0), for N machines
@@ -22,11 +23,13 @@ job_count=0
 exit_code=0
 cd "$(dirname "${BASH_SOURCE[0]}")/../scenarios/gate"
 
+export KORU_JAVA_OPTIONS=${KORU_JAVA_OPTIONS:--XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms1g -Xmn200m}
+
 # Arguments: NAME, then those of `koru gate`.
 run_job() {
   local name=$1 result=$output_directory/$1.json checksum
   shift
-  if [[ $name =~ ${JOB_PATTERN:-.} ]] && ((job_count++ % shard_count == shard_index)) && [[ ! -s $result ]]; then
+  if [[ $name =~ ${JOB_PATTERN:-.} ]] && ((job_count++ % shard_count == shard_index)) && (set -o noclobber && : >"$result") 2>/dev/null; then
     echo "Running $name at ${SECONDS}s" >&2
     read -r checksum _ < <(cksum <<<"$name")
     "${KORU_COMMAND:-../../koru}" gate "$@" --seed $((seed + checksum)) --json >"$result" || exit_code=1
@@ -53,53 +56,60 @@ evaluate_parts() {
   done
 }
 
-# Arguments: NAME_PREFIX DIRECTORY TRIALS TRIALS_PER_FLEET [KEY=VALUE...]
+# Arguments: PART_COUNT NAME_PREFIX DIRECTORY TRIALS TRIALS_PER_FLEET [KEY=VALUE...]
 evaluate_directory() {
   local file
-  for file in "$2"/*.yaml; do
-    evaluate_scenario "$1-$(basename "$file" .yaml)" "$file" "${@:3}"
+  for file in "$3"/*.yaml; do
+    evaluate_parts "$1" "$2-$(basename "$file" .yaml)" "$file" "${@:4}"
   done
 }
 
-run_job peers compare stage-1-held.yaml delay/*-x{3,10}.yaml --good-trials "$(scale_count 1500)" \
-  --trials "$(scale_count 200)" --trials-per-fleet 10 --set fleet.drawn=true --set history.duration=1d \
-  --set nuisance.lasting_changes.per_week=2 --set 'evaluation.stage_holds=[8h]'
-
-evaluate_parts 24 life-42000 drawn/good-life.yaml 48 1
-evaluate_parts 15 life-twelve-metrics twelve-metrics.yaml 32 1 history.duration=1d evaluation.watch_duration=7d
-evaluate_parts 15 life-slower twelve-metrics.yaml 32 1 history.duration=1d evaluation.watch_duration=7d \
-  'effects=[{metrics: [throughput, totes_moved], factor: 0.98}, {metrics: [cycle_time, grasp_time], factor: 1.02}]'
-evaluate_parts 10 day-thirty-two-metrics thirty-two-metrics.yaml 32 4 history.duration=1d evaluation.watch_duration=1d
-evaluate_parts 6 drawn-harm-42000 drawn/harm.yaml 200 4
-evaluate_scenario drawn-harm-2000 drawn/harm.yaml 1200 1 fleet.robots=2000
-evaluate_parts 3 life-5000 drawn/good-life.yaml 300 1 fleet.robots=5000
-for robot_count in 2000 500 50; do
-  evaluate_scenario "life-$robot_count" drawn/good-life.yaml 1000 1 "fleet.robots=$robot_count"
+slower='effects=[{metrics: [throughput, totes_moved], factor: 0.98}, {metrics: [cycle_time, grasp_time], factor: 1.02}]'
+evaluate_parts 80 life-42000 drawn/good-life.yaml 8 1
+evaluate_parts 20 day-twelve-metrics twelve-metrics.yaml 16 8 history.duration=1d evaluation.watch_duration=1d
+evaluate_parts 20 day-slower twelve-metrics.yaml 16 8 history.duration=1d evaluation.watch_duration=1d "$slower"
+week=(fleet.robots=5000 history.duration=1d evaluation.watch_duration=7d)
+evaluate_parts 12 week-twelve-metrics twelve-metrics.yaml 40 1 "${week[@]}"
+evaluate_parts 12 week-slower twelve-metrics.yaml 40 1 "${week[@]}" "$slower"
+evaluate_parts 4 day-thirty-two-metrics thirty-two-metrics.yaml 80 1 "${week[@]}" evaluation.watch_duration=1d
+evaluate_parts 12 drawn-harm-42000 drawn/harm.yaml 80 4
+evaluate_parts 6 drawn-harm-full-history drawn/harm.yaml 80 10 history.drawn=false
+evaluate_parts 2 drawn-harm-2000 drawn/harm.yaml 500 1 fleet.robots=2000
+evaluate_parts 8 life-5000 drawn/good-life.yaml 80 1 fleet.robots=5000
+evaluate_parts 5 life-2000 drawn/good-life.yaml 200 1 fleet.robots=2000
+evaluate_parts 2 life-500 drawn/good-life.yaml 500 1 fleet.robots=500
+evaluate_parts 1 life-50 drawn/good-life.yaml 1000 1 fleet.robots=50
+evaluate_parts 4 drawn-fleet-x1.5 drawn/fleet-x1.5.yaml 100 4
+for robot_count in 42000 5000 500; do
+  evaluate_scenario "promotion-$robot_count" drawn/good-life.yaml 240 4 evaluation.watch_duration=0s "fleet.robots=$robot_count"
 done
-evaluate_scenario drawn-promotion drawn/good-life.yaml 300 2 evaluation.watch_duration=0s
-evaluate_scenario drawn-fleet-x1.5 drawn/fleet-x1.5.yaml 600 4
 
-evaluate_directory good good 600 50
-evaluate_directory field-good field-good 300 4
-evaluate_directory field-harm field-harm 100 4
-evaluate_directory small-field-good field-good 300 1 fleet.robots=2000
-evaluate_directory small-field-harm field-harm 300 1 fleet.robots=2000
-evaluate_directory watch watch 200 10
-evaluate_directory dense dense 200 10
-evaluate_directory harm harm 200 50
+evaluate_directory 3 good good 80 80
+evaluate_directory 2 field-good field-good 48 6
+evaluate_directory 1 field-harm field-harm 48 6
+evaluate_directory 1 small-field-good field-good 300 1 fleet.robots=2000
+evaluate_directory 1 small-field-harm field-harm 100 1 fleet.robots=2000
+evaluate_directory 1 watch watch 100 10
+evaluate_directory 1 dense dense 100 10
+evaluate_directory 1 harm harm 60 60
 
-for name in good-release bad-release subtle-regression cohort-regression; do
-  evaluate_scenario "stage-$name" "../$name.yaml" 600 50
+for name in bad-release subtle-regression cohort-regression; do
+  evaluate_scenario "stage-$name" "../$name.yaml" 400 100
 done
-evaluate_scenario stage-late-x10 delay/fleet-x10.yaml 600 50 effects.0.onset=10m
-evaluate_scenario stage-x10-2000 ../bad-release.yaml 600 10 fleet.robots=2000
-evaluate_scenario stage-x10-twelve-metrics twelve-metrics.yaml 600 50 'effects=[{factor: 10}]'
+evaluate_scenario stage-late-x10 delay/fleet-x10.yaml 400 100 effects.0.onset=10m
+evaluate_scenario stage-x10-2000 ../bad-release.yaml 400 10 fleet.robots=2000
+evaluate_scenario stage-x10-twelve-metrics twelve-metrics.yaml 400 100 'effects=[{factor: 10}]'
+evaluate_parts 3 stage-good-release ../good-release.yaml 400 100
 
 if [[ -n $trace_directory ]]; then
   for file in "$trace_directory"/*.cohorts; do
-    evaluate_scenario "trace-$(basename "$file" .cohorts)" ../good-release.yaml 600 1 \
+    evaluate_parts 4 "trace-$(basename "$file" .cohorts)" ../good-release.yaml 120 1 \
       "evaluation.trace=${file%.cohorts}" evaluation.watch_duration=7d
   done
 fi
+
+run_job peers compare stage-1-held.yaml delay/*-x{3,10}.yaml --good-trials "$(scale_count 800)" \
+  --trials "$(scale_count 60)" --trials-per-fleet 10 --set fleet.drawn=true --set history.duration=1d \
+  --set nuisance.lasting_changes.per_week=2 --set 'evaluation.stage_holds=[4h]'
 echo "Finished at ${SECONDS}s" >&2
 exit "$exit_code"
