@@ -64,7 +64,7 @@ gave the same verdict. The others were rejected with the cause, most because the
 
 Closing the quarantine leak had a price: x20 on a tenth of the robots passed stage 1 in 8 of 100 trials before, and in 131 of 500 after.
 
-The first tables of `docs/gate-results.md` were measured on the statistics of 693feec. Only `freeze-cohort` was measured again after
+The first tables of [the results](sequential-gate-results.md) were measured on the statistics of 693feec. Only `freeze-cohort` was measured again after
 the change to the lost state, which can prolong a hold. The fix to the trials changes the random draws of `fleet-surge`.
 
 ## Live runs against virtual time

@@ -1,15 +1,8 @@
-# Gate results
+# Results of the sequential gate
 
-Error rates and delays of the [gate](gate.md) at commit `9a3e4a1`, on 42,000 simulated robots and one partition, in
-[virtual time](scenarios.md#virtual-time-trials). The nuisance is assumed, not fitted to field data;
-`koru gate replay` tests the gate on your own reports. A *rate* is events per robot-hour, and is 1 unless stated.
-
-```sh
-benchmarks/gate-table.sh results 5000    # all scenarios: roughly 40 core-hours on AMD EPYC virtual machines
-./koru gate evaluate scenarios/gate/delay/fleet-x10.yaml --trials 200    # one row
-```
-
-Tuning used other seeds. Virtual-time results do not depend on the hardware.
+These are the tables of the gate that release 1197fe1 has, measured at commit `9a3e4a1` on 42,000 simulated robots in an
+even fleet. They met their targets, and hid the faults that [the drawn benchmark](drawn-benchmark.md) shows. A *rate* is events per
+robot-hour, and is 1 unless stated. Scenario names and commands are those of that release.
 
 | Measure | Target | Measured |
 |---|---|---|

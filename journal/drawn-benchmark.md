@@ -1,0 +1,36 @@
+# The drawn benchmark
+
+The sequential gate met [every target](sequential-gate-results.md) on one even fleet, with harm that began in stage 1. That table was
+a sample, and the gate was tuned to it. Trials now draw the fleet, the length of its history and the harm, continue into the watch,
+and follow each robot's switches, lease and reports.
+
+## One fleet model or two
+
+A C++ prototype simulates a week of 42,000 robots in 8 s on the virtual machines that I used. It has constant working shares, no dropouts, no
+dense metrics, and counters in flat arrays. A second, equally plain model in Java would have made scenario keys mean different things in live runs and in trials, and
+would have bypassed the production counters. I extended the existing event-driven model instead, and missed the prototype's cost by a wide margin.
+
+| Step | CPU seconds per simulated day of 42,000 robots |
+|---|---|
+| The prototype | 1 |
+| Fleet model alone, one thread | 4.2 |
+| With an alias table drawn in batches, and a table of normal values | 2.4 |
+| With the gate's counters | 8.5 |
+| Whole trials, six threads at once, including compilation | 34 |
+| With one pass for all dense detectors, and incidents added in prefetched batches | 25 |
+
+The profile is now flat, and its hottest lines are the first loads of a cohort's or robot's objects. Choosing the parallel collector
+and huge pages saved about a fifth. Histories run four sites at a time, which fit in the cache.
+
+The sites used to run 30 s ahead of the gate. Probes switch robots in any second, so each site now runs only in the seconds in which it has an event.
+
+## Faults of the benchmark itself
+
+- Blocked aisles gave pick failures to tasks that never pick. That caused two thirds of the undecided probes.
+- A stall released 10 s of events without their working time, which kept 17% of a good fleet on the old model. Production sends both together.
+- "The last reachable robot" included robots that reconnected after the rollback. Some robot always does, so a revert of 2 s measured 20 s.
+- A model that is 2% slower counted as harmful, so its rollbacks did not count as false.
+- The peers' test tuned on one fleet and measured on another, and passed only by its seed. It now uses 20 fleets for each.
+
+`FastPathAgreementTest` sends the same fleets through per-second summaries. It takes gaps, backlogs and dense values from each robot's state, not from the fast path.
+It does not cover stalls or crashes.

@@ -1,0 +1,40 @@
+# Tuning the watch
+
+The first version of the detectors and probes followed a C++ prototype's design. On the [drawn benchmark](drawn-benchmark.md) it gave
+wrong answers, and missed the targets for local harm. All figures here are from tuning seeds; [the results](../docs/gate-results.md) use others.
+
+## Wrong answers
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The gross harm rule rolled back 1 of 6 good models within a day, and decided 14 of 40 rises of only x2 | When a pooled probe starts, the expected rate falls to 0, and with it the allowance for the last second's events | The drain keeps its peak for a second. Deducting the lost allowance once was not enough, because those events arrive after the fall |
+| It rolled back 1 of 24 good models in a x4 surge on both models | The rule's level lags by 4 minutes. Meanwhile the surge sits at the null ratio, where the threshold is reached by chance | The 30 s before the run must have been calm: 0 of 48. Cohorts in local probes, selected for their high rates, no longer count |
+| A model that is 2% slower was rolled back in at least 4 of 8 watches | A probe of one task put a quarter of a site's cohorts on the old model, where they took over the lost work of the whole site | Dense probes always take whole sites: 0 of 80 (10,000 robots, 2 days) |
+| Stage 2 of a good model took 69 h | Any probe held a narrow stage, and among 250 canaries one is always open | Only an early probe with a ratio of 6 or more holds it |
+| 65 switches per robot at 500 robots | Each dip in a site's demand started a dense probe of the whole fleet | Few sites need a gross change, controls excuse one, and the backoff follows the probe's share of the fleet |
+| Fleet x10 with late reports took 175 s | The probe's assignment hid the events of robots that still ran the candidate | The gross harm rule follows what robots run: 21 s |
+| A flood at one site ran for 10 h | Site probes ignored continuing bursts | They count them: 68 min |
+
+## Local detectors
+
+6,000 robots; medians of 96 trials, and means of 24 lives. Each row adds to the one above, so only the pairs of adjacent rows show a change by itself.
+
+| Variant | Site x10: cut; final | Site x3 | Cohort x10 | Cohort; site probes a week | Old-model time; left |
+|---|---|---|---|---|---|
+| As the prototype | 8.5; 23.5 min | 37; 101 min | 21 min; 2.3 h | 205; 50 | 2.1%; 1.5% |
+| Share tests, levels of the fleet and of other metrics, obstruction filter, 30 s first period | 2.3; 17.1 | 29; 99 | 18; 2.2 | 189; 32 | 1.7%; 1.2% |
+| Margin from the baseline's standard error, periods of 4.5 events instead of 6, cohort share threshold 10 | | 27; 82 | 14.7; 2.2 | 176; 33 | 2.0%; 1.8% |
+| Class levels in a cohort's baseline; no recounts from a few robots | | | | 98; 33 | 1.4%; 0.35% |
+| The simulator no longer gives pick failures to tasks that never pick | | | | 91; 37 | 0.70%; 0.05% |
+
+- A *share test* compares one metric with the site's other metrics, or one cohort with its site. Shocks cancel out, so it needs no allowance for them.
+  It is off in a scope once a probe has cleared there for good, because some sites have shocks in one metric alone.
+- My first guess for the undecided probes was blocked aisles in quiet cohorts. The filter for them gained little (25 to 19 a week). Most came from
+  the simulator's own fault in the last row, which I found only by reading the decision logs.
+- Rejected: a site margin of 1.0 instead of 1.1, with periods of 4 events (site x3 in 25 and 77 min, but 47 site probes); a cohort margin of 0.9 instead of 1.05
+  with looser rules for obstructions and undecided probes (483 cohort probes, and 11 escapes of 320 instead of 13).
+
+## What no setting reached
+
+Seven settings gave 10 to 13 escapes in the same 320 drawn harms. With the final ones, all 11 were single cohorts with few events. Seven raised
+no alarm, and four were in a probe at the end. The old-model time ranged from 0.7% to 2.6% over these settings, so more probes buy almost nothing.
