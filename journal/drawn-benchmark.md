@@ -29,6 +29,7 @@ The sites used to run 30 s ahead of the gate. Probes switch robots in any second
 - Blocked aisles gave pick failures to tasks that never pick. That caused two thirds of the undecided probes.
 - A stall released 10 s of events without their working time, which kept 17% of a good fleet on the old model. Production sends both together.
 - "The last reachable robot" included robots that reconnected after the rollback. Some robot always does, so a revert of 2 s measured 20 s.
+  My first fix dropped the switch time from every delay; a cut of 4 s with switches of 30 s gave it away.
 - A model that is 2% slower counted as harmful, so its rollbacks did not count as false.
 - The peers' test tuned on one fleet and measured on another, and passed only by its seed. It now uses 20 fleets for each.
 

@@ -57,7 +57,7 @@ public final class Exposure {
     void setReachable(int robot, boolean reachable) {
         // A robot that missed its revert counts as unreachable until it has made up for it.
         boolean owesRevert = runningRobots.get(robot) && !assignedRobots.get(robot);
-        unreachableRobots.set(robot, !reachable || owesRevert);
+        unreachableRobots.set(robot, !reachable || (owesRevert && unreachableRobots.get(robot)));
         version += owesRevert ? 1 : 0;
     }
 

@@ -94,6 +94,14 @@ class GateTrialTest {
     }
 
     @Test
+    void includesTheSwitchTimeInTheRevert() {
+        EvaluationSummary summary = evaluateScenario(
+                "effects: [{factor: 10}]\nevaluation: {field: {min_switch_time: 40s, max_switch_time: 40s}}", 1);
+
+        assertThat(summary.revertP50Seconds()).isEqualTo(Objects.requireNonNull(summary.detectionP50Seconds()) + 40);
+    }
+
+    @Test
     void countsHeldHarmAsAnEscapeWithoutADelay() {
         EvaluationSummary summary = evaluateScenario("effects: [{factor: 1.1}]\nevaluation: {stage_timeout: 30s}", 1);
 
