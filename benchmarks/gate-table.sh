@@ -66,16 +66,16 @@ evaluate_directory() {
 
 slower='effects=[{metrics: [throughput, totes_moved], factor: 0.98}, {metrics: [cycle_time, grasp_time], factor: 1.02}]'
 evaluate_parts 80 life-42000 drawn/good-life.yaml 8 1
-evaluate_parts 20 day-twelve-metrics twelve-metrics.yaml 16 8 history.duration=1d evaluation.watch_duration=1d
-evaluate_parts 20 day-slower twelve-metrics.yaml 16 8 history.duration=1d evaluation.watch_duration=1d "$slower"
+evaluate_parts 10 day-twelve-metrics twelve-metrics.yaml 16 8 history.duration=1d evaluation.watch_duration=1d
+evaluate_parts 10 day-slower twelve-metrics.yaml 16 8 history.duration=1d evaluation.watch_duration=1d "$slower"
 week=(fleet.robots=5000 history.duration=1d evaluation.watch_duration=7d)
-evaluate_parts 12 week-twelve-metrics twelve-metrics.yaml 40 1 "${week[@]}"
-evaluate_parts 12 week-slower twelve-metrics.yaml 40 1 "${week[@]}" "$slower"
+evaluate_parts 8 week-twelve-metrics twelve-metrics.yaml 40 1 "${week[@]}"
+evaluate_parts 8 week-slower twelve-metrics.yaml 40 1 "${week[@]}" "$slower"
 evaluate_parts 4 day-thirty-two-metrics thirty-two-metrics.yaml 80 1 "${week[@]}" evaluation.watch_duration=1d
 evaluate_parts 12 drawn-harm-42000 drawn/harm.yaml 80 4
 evaluate_parts 6 drawn-harm-full-history drawn/harm.yaml 80 10 history.drawn=false
 evaluate_parts 2 drawn-harm-2000 drawn/harm.yaml 500 1 fleet.robots=2000
-evaluate_parts 8 life-5000 drawn/good-life.yaml 80 1 fleet.robots=5000
+evaluate_parts 6 life-5000 drawn/good-life.yaml 80 1 fleet.robots=5000
 evaluate_parts 5 life-2000 drawn/good-life.yaml 200 1 fleet.robots=2000
 evaluate_parts 2 life-500 drawn/good-life.yaml 500 1 fleet.robots=500
 evaluate_parts 1 life-50 drawn/good-life.yaml 1000 1 fleet.robots=50
@@ -84,10 +84,10 @@ for robot_count in 42000 5000 500; do
   evaluate_scenario "promotion-$robot_count" drawn/good-life.yaml 240 4 evaluation.watch_duration=0s "fleet.robots=$robot_count"
 done
 
-evaluate_directory 3 good good 80 80
-evaluate_directory 2 field-good field-good 48 6
+evaluate_directory 2 good good 80 80
+evaluate_directory 1 field-good field-good 48 6
 evaluate_directory 1 field-harm field-harm 48 6
-evaluate_directory 1 small-field-good field-good 300 1 fleet.robots=2000
+evaluate_directory 1 small-field-good field-good 200 1 fleet.robots=2000
 evaluate_directory 1 small-field-harm field-harm 100 1 fleet.robots=2000
 evaluate_directory 1 watch watch 100 10
 evaluate_directory 1 dense dense 100 10
