@@ -27,6 +27,8 @@ public final class EventCounter {
     /** An event that is older on arrival is {@link IncidentKind#UNTIMED}, because it comes in a batch. */
     static final long MAX_TIMELY_AGE_MILLIS = 10_000;
 
+    private static final long MAX_CATCH_UP_AGE_MILLIS = 2500;
+
     /** See {@link #isStale}. */
     static final long MAX_CURRENT_AGE_MILLIS = 60_000;
 
@@ -247,8 +249,17 @@ public final class EventCounter {
                     modelId,
                     occurredMillis,
                     rawCount,
-                    counts.getTimeMillis() - occurredMillis <= MAX_TIMELY_AGE_MILLIS);
+                    isTimely(robot, counts.getTimeMillis() - occurredMillis));
         }
+    }
+
+    /** A robot with a steady lag is timely. One that catches up sends the events of many seconds at once. */
+    private static boolean isTimely(TrackedRobot robot, long ageMillis) {
+        boolean catchesUp = robot.lastArrivalMillis != TrackedRobot.NEVER
+                && ageMillis > MAX_CATCH_UP_AGE_MILLIS
+                && Math.abs(ageMillis - (robot.lastArrivalMillis - robot.lastSummaryMillis))
+                        > PartitionCounter.MAX_JITTER_MILLIS;
+        return ageMillis <= MAX_TIMELY_AGE_MILLIS && !catchesUp;
     }
 
     /** Counts {@code rawCount} simultaneous events as one incident. */

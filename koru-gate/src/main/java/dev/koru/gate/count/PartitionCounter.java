@@ -39,7 +39,7 @@ public final class PartitionCounter {
     private static final long SCAN_INTERVAL_MILLIS = 1000;
 
     /** A summary that arrives this much sooner than its interval allows is part of a backlog. */
-    private static final long MAX_JITTER_MILLIS = 700;
+    static final long MAX_JITTER_MILLIS = 700;
 
     private final FleetCounts counts = new FleetCounts(false);
     private final EventCounter events = new EventCounter(counts);

@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
 public final class StageSchedule {
     public static final long MAX_PERIOD_MILLIS = Duration.ofHours(3).toMillis();
 
+    /** The tests of a larger draw read a random part of it. More cohorts would only shorten delays that are already seconds. */
+    public static final int MAX_TESTED_COHORT_COUNT = 8000;
+
     /** The variance of the logarithm of a cohort's rate around its baseline. */
     public static final double DRIFT_VARIANCE = 0.02;
 
@@ -228,6 +231,7 @@ public final class StageSchedule {
 
     /** Returns the information per event, relative to two equal arms. A lone cohort alternates between them. */
     private double getBalance() {
-        return getCanaryShare() == 1 ? 1 : 4 * getCanaryShare() * (1 - getCanaryShare());
+        double testedShare = (double) MAX_TESTED_COHORT_COUNT / layout.getCohortCount();
+        return Math.min(testedShare, getCanaryShare() == 1 ? 1 : 4 * getCanaryShare() * (1 - getCanaryShare()));
     }
 }

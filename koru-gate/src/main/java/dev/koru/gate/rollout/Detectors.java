@@ -52,7 +52,7 @@ final class Detectors {
     private final RolloutContext context;
     private final Layout layout;
     private final GrossHarmRule grossHarm;
-    private final CohortTest cohortTest;
+    private final CohortRule cohortRule;
     private final int metricCount;
     private final Detector[] detectors;
     private final SlowDetectors slow;
@@ -70,8 +70,8 @@ final class Detectors {
     private final double[] readCandidateSeconds;
     private final double[] windowSeconds;
 
-    Detectors(RolloutContext context, GrossHarmRule grossHarm, CohortTest cohortTest) {
-        this.cohortTest = cohortTest;
+    Detectors(RolloutContext context, GrossHarmRule grossHarm, CohortRule cohortRule) {
+        this.cohortRule = cohortRule;
         this.context = context;
         this.grossHarm = grossHarm;
         layout = context.layout;
@@ -333,7 +333,7 @@ final class Detectors {
             best = narrowSuspicion(best, sinceMillis);
         }
         if (layout.isCohort(best.scope())
-                && cohortTest.isClose(best.scope(), metric)
+                && cohortRule.isClose(best.scope(), metric)
                 && context.getTimeMillis() - sinceMillis < MAX_DEFERRAL_MILLIS) {
             return;
         }

@@ -194,7 +194,7 @@ public final class Gate implements AutoCloseable {
                         probes.describeProbe(probe)))
                 .toList();
         List<Evidence> rows = new StageRows(context, evidence).listRows(context.layout.listPooledScopes(), true);
-        monitors.cohortTest
+        monitors.cohortRule
                 .listWarnings()
                 .forEach(warning -> rows.add(evidence.describeTest(warning.cohort(), warning.metric(), null, false)
                         .setHarmProgress(Math.min(1, warning.progress()))

@@ -77,8 +77,8 @@ final class Holds {
         addCohortHold(
                 Kind.KIND_WARNING,
                 "Canary cohorts have far more incidents than the controls at their sites",
-                monitors.cohortTest.listWarnings().stream()
-                        .mapToInt(CohortTest.Warning::cohort)
+                monitors.cohortRule.listWarnings().stream()
+                        .mapToInt(CohortRule.Warning::cohort)
                         .distinct()
                         .toArray());
         addCohortHold(

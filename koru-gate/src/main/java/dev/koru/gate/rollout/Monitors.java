@@ -9,7 +9,7 @@ final class Monitors implements CountListener {
     private static final long STAGE_SAMPLE_INTERVAL_MILLIS = 10_000;
 
     final Detectors detectors;
-    final CohortTest cohortTest;
+    final CohortRule cohortRule;
     final AvailabilityRules availability;
     final DenseLooks denseLooks;
     final Looks looks;
@@ -27,8 +27,8 @@ final class Monitors implements CountListener {
         candidateModelId = context.layout.getSpec().getCandidateModelId();
         grossHarm = new GrossHarmRule(context);
         burstWeights = new BurstWeights(context);
-        cohortTest = new CohortTest(context);
-        detectors = new Detectors(context, grossHarm, cohortTest);
+        cohortRule = new CohortRule(context);
+        detectors = new Detectors(context, grossHarm, cohortRule);
         availability = new AvailabilityRules(context);
         denseLooks = new DenseLooks(context);
         looks = new Looks(context);
@@ -66,7 +66,7 @@ final class Monitors implements CountListener {
         looks.addEvent(cohort, metric, kind, onCandidate, inWashout);
         if (kind.isCounted()) {
             grossHarm.addLevelEvent(cohort, metric);
-            cohortTest.addEvent(cohort, metric);
+            cohortRule.addEvent(cohort, metric);
         }
         // Robots that are about to leave the candidate are in no warm-up.
         if (onCandidate && (!inWashout || !context.assignments.isOnCandidate(cohort))) {
@@ -96,7 +96,7 @@ final class Monitors implements CountListener {
         looks.runDueLooks();
         denseLooks.runDueLooks();
         grossHarm.confirmAlarms();
-        cohortTest.runTests();
+        cohortRule.runTests();
         availability.runChecks();
         detectors.confirmFastAlarms();
         denseDetectors.finishDueInterval();

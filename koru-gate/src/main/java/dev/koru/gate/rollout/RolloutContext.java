@@ -4,7 +4,10 @@ import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.StageSchedule;
+import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Observations;
+import dev.koru.gate.experiment.Period;
 import dev.koru.gate.proto.GatePlan;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -70,6 +73,14 @@ final class RolloutContext {
 
     IntStream streamEligible(int scope) {
         return Arrays.stream(layout.getMembers(scope)).filter(assignments::isEligible);
+    }
+
+    Period createStagePeriod(Draw draw) {
+        return new Period(
+                observations,
+                baselines,
+                offsets::getRate,
+                draw.sampleRows(StageSchedule.MAX_TESTED_COHORT_COUNT, createLookRandom(getTimeMillis(), -1, 0)));
     }
 
     /** Returns the cohorts that a test of {@code scope} reads. Rolled-back ones stay, because a draw put them in it. */

@@ -5,7 +5,6 @@ import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Origin;
-import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.CountTestsRecord;
@@ -28,7 +27,10 @@ final class StageTests {
     private static final String KEY = "count-tests";
     private static final double[] HARM_BETS =
             DoubleStream.iterate(9, Math::sqrt).limit(5).toArray();
-    private static final double SWITCHED_SHARE = 0.5;
+    private static final double SWAP_SWITCHED_SHARE = 0.5;
+
+    /** A stage counts from its first robots, whose events are the earliest evidence of harm. */
+    private static final double SWITCHED_SHARE = 0.1;
 
     /** A swapped period lasts this share of the time since the swap began, so that long swaps need few switches. */
     private static final double SWAP_PERIOD_GROWTH = 0.2;
@@ -71,7 +73,7 @@ final class StageTests {
         if (experiment.findOrigin() == null) {
 
             experiment.awaitOrigin(
-                    SWITCHED_SHARE,
+                    stage.isSwapping() ? SWAP_SWITCHED_SHARE : SWITCHED_SHARE,
                     layout.getSpec().getWarmUpMillis(),
                     stage.isSwapping() || stage.hasLostCanary(context.assignments));
         }
@@ -254,8 +256,7 @@ final class StageTests {
         }
         Draw draw = Draw.drawShare(
                 layout, cohorts, Math.min(0.5, stage.getSchedule().getStage().getFraction()), decision.getRandom());
-        stage.getExperiment()
-                .startPeriod(new Period(context.observations, context.baselines, context.offsets::getRate, draw));
+        stage.getExperiment().startPeriod(context.createStagePeriod(draw));
         for (int row = 0; row < draw.getDrawnCount(); row++) {
             assignments.setSwapArm(draw.getCohorts()[row], Assignments.Arm.ofModel(draw.isCanary(row)));
         }

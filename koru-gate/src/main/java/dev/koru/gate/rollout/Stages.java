@@ -3,7 +3,6 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.experiment.Draw;
-import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.proto.StageRecord;
 import java.util.Arrays;
@@ -143,8 +142,7 @@ final class Stages {
                         .mapToDouble(cohort -> workingCounts[cohort])
                         .sum()
                 / Math.max(1, Arrays.stream(canaries).map(layout::getRobotCount).sum())));
-        draw.ifPresent(drawn -> stage.getExperiment()
-                .startPeriod(new Period(context.observations, context.baselines, context.offsets::getRate, drawn)));
+        draw.ifPresent(drawn -> stage.getExperiment().startPeriod(context.createStagePeriod(drawn)));
     }
 
     private Optional<Draw> drawCanaries(StageSchedule schedule, int stageIndex, Decision decision) {
@@ -155,6 +153,8 @@ final class Stages {
                 .toArray();
         int missingCount = countMissingCanaries(schedule);
         candidates = narrowCandidates(candidates, cohort -> !decision.isFrozen(cohort), missingCount);
+        candidates = narrowCandidates(
+                candidates, cohort -> context.observations.getUsualWorkingCount(cohort) > 0, missingCount);
         candidates = narrowCandidates(
                 candidates,
                 cohort -> context.observations.getWorkingCount(cohort) > 0,

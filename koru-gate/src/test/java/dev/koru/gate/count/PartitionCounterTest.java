@@ -86,6 +86,19 @@ class PartitionCounterTest {
     }
 
     @Test
+    void tellsACatchUpFromASteadyLag() {
+        nowMillis += 8000;
+        counter.advanceTime(nowMillis);
+        addTakeovers(0, OLD_MODEL_ID, nowMillis - 7000, 1);
+        addTakeovers(1, OLD_MODEL_ID, nowMillis - 7000, 0);
+        nowMillis += 1000;
+        counter.advanceTime(nowMillis);
+        addTakeovers(1, OLD_MODEL_ID, nowMillis - 7000, 1);
+        assertThat(publishCounts().getCount(TAKEOVER, IncidentKind.UNTIMED)).isOne();
+        assertThat(publishCounts().getCount(TAKEOVER, IncidentKind.TIMELY)).isOne();
+    }
+
+    @Test
     void restoresTheSpacingOfPostedIncidents() {
         IntStream.range(0, 5)
                 .forEach(robotId ->

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * must be affected, which a blocked aisle does not do. And the control cohorts take the same test: a canary must exceed the
  * worst of them by a margin, so a fleet with more local trouble gets a higher threshold.
  */
-final class CohortTest {
+final class CohortRule {
     /** The events per expected event at which the statistic neither gains nor loses. */
     private static final double BREAK_EVEN_RATIO = 3.5;
 
@@ -98,7 +98,7 @@ final class CohortTest {
     private int stageIndex = -1;
     private boolean complete;
 
-    CohortTest(RolloutContext context) {
+    CohortRule(RolloutContext context) {
         this.context = context;
         layout = context.layout;
         metricCount = layout.getIncidentMetricCount();
