@@ -1,3 +1,2 @@
-description: Takeovers x1.25 on all canaries, below the limit of stage 1.
+description: Takeovers x1.25 on all canaries, just above the limit that stage 3 certifies.
 effects: [{factor: 1.25}]
-evaluation: {last_stage: 1}

@@ -1,3 +1,2 @@
-description: Takeovers x1.5 on all canaries, which stage 1 must not pass.
+description: Takeovers x1.5 on all canaries, which must not reach 100%.
 effects: [{factor: 1.5}]
-evaluation: {last_stage: 1}
