@@ -39,9 +39,9 @@ final class FaultSchedule {
     private final List<Fault> faults = new ArrayList<>();
     private final List<Interval> majorityLosses = new ArrayList<>();
     private final List<Interval> outages = new ArrayList<>();
-    private final long endMillis;
+    
     private final long meanGapMillis;
-    private int activeWeight;
+    private long endMillis;private int activeWeight;
     private long outageStartMillis;
     private int faultCount;
 
@@ -73,7 +73,10 @@ final class FaultSchedule {
         scheduleNextFault();
     }
 
-    List<Interval> listMajorityLosses() {
+    /** Continues a schedule that has ended, until {@code newEndMillis}. */
+void resumeFaults(long newEndMillis) { endMillis = newEndMillis; scheduleNextFault(); }
+
+List<Interval> listMajorityLosses() {
         return majorityLosses;
     }
 
