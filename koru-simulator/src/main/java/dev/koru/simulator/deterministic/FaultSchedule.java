@@ -39,9 +39,10 @@ final class FaultSchedule {
     private final List<Fault> faults = new ArrayList<>();
     private final List<Interval> majorityLosses = new ArrayList<>();
     private final List<Interval> outages = new ArrayList<>();
-    
+
     private final long meanGapMillis;
-    private long endMillis;private int activeWeight;
+    private long endMillis;
+    private int activeWeight;
     private long outageStartMillis;
     private int faultCount;
 
@@ -74,9 +75,12 @@ final class FaultSchedule {
     }
 
     /** Continues a schedule that has ended, until {@code newEndMillis}. */
-void resumeFaults(long newEndMillis) { endMillis = newEndMillis; scheduleNextFault(); }
+    void resumeFaults(long newEndMillis) {
+        endMillis = newEndMillis;
+        scheduleNextFault();
+    }
 
-List<Interval> listMajorityLosses() {
+    List<Interval> listMajorityLosses() {
         return majorityLosses;
     }
 

@@ -35,7 +35,8 @@ public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(5);
-    private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(10);private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
+    private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
     /** The reference clock is exact. A robot's lease is up to 60 ms longer because its own clock is slow. */
     private static final Bounds BOUNDS = Bounds.withTolerances(2, 70);
 
@@ -81,10 +82,10 @@ public final class SeedRun {
         fleet.startRobots(cluster.listGatewayAddresses());
         SplittableRandom random = simulation.getRandom();
         long endMillis = simulation.getTimeMillis() + random.nextLong(40_000, 240_000);
-        
+
         long maxCommandGapMillis = simulation.choose(List.of(3000L, 12_000L, 40_000L));
-        FaultSchedule faults = new FaultSchedule(
-                simulation, cluster, new FaultCatalog(simulation, cluster, fleet), endMillis);
+        FaultSchedule faults =
+                new FaultSchedule(simulation, cluster, new FaultCatalog(simulation, cluster, fleet), endMillis);
         while (simulation.getTimeMillis() <= endMillis) {
             try {
                 operator.issueRandomCommand();
@@ -93,26 +94,30 @@ public final class SeedRun {
             }
             simulation.runFor(Duration.ofMillis(random.nextLong(maxCommandGapMillis)));
         }
-        if (random.nextInt(6) == 0) { runWatch(faults); }
+        if (random.nextInt(6) == 0) {
+            runWatch(faults);
+        }
         return faults;
     }
 
     /** Promotes a model that then turns bad. The gate must react, and its probe then runs under further faults. */
-private void runWatch(FaultSchedule faults) {
-waitUntil("recover every member", RECOVERY_TIMEOUT, this::hasRecovered);
-AtomicReference<VirtualModel> promoted = new AtomicReference<>(VirtualModel.INSTALLED);
-retryCommand("promote a model", () -> promoted.set(operator.promoteModel()));
-VirtualModel model = Objects.requireNonNull(promoted.get());
-fleet.markBad(model, 60);
-waitUntil("react to a bad promoted model", WATCH_TIMEOUT, () -> {
-simulation.runFor(Duration.ofSeconds(10));
-return client.readLog().stream().anyMatch(decision -> decision.modelDigest().equals(model.getDigest()) && (decision.kind() == DecisionKind.PROBE_START || DecisionLog.isRollback(decision)));
-});
-faults.resumeFaults(simulation.getTimeMillis() + PROBE_FAULT_DURATION.toMillis());
-simulation.runFor(PROBE_FAULT_DURATION);
-}
+    private void runWatch(FaultSchedule faults) {
+        waitUntil("recover every member", RECOVERY_TIMEOUT, this::hasRecovered);
+        AtomicReference<VirtualModel> promoted = new AtomicReference<>(VirtualModel.INSTALLED);
+        retryCommand("promote a model", () -> promoted.set(operator.promoteModel()));
+        VirtualModel model = Objects.requireNonNull(promoted.get());
+        fleet.markBad(model, 60);
+        waitUntil("react to a bad promoted model", WATCH_TIMEOUT, () -> {
+            simulation.runFor(Duration.ofSeconds(10));
+            return client.readLog().stream()
+                    .anyMatch(decision -> decision.modelDigest().equals(model.getDigest())
+                            && (decision.kind() == DecisionKind.PROBE_START || DecisionLog.isRollback(decision)));
+        });
+        faults.resumeFaults(simulation.getTimeMillis() + PROBE_FAULT_DURATION.toMillis());
+        simulation.runFor(PROBE_FAULT_DURATION);
+    }
 
-/** Every member must recover, and a rollout must reach every robot, in half of the runs with one node down for good. */
+    /** Every member must recover, and a rollout must reach every robot, in half of the runs with one node down for good. */
     private void runLivenessPhase() {
         waitUntil("recover every member", RECOVERY_TIMEOUT, this::hasRecovered);
         if (cluster.hasInitialMembers() && simulation.getRandom().nextBoolean()) {
