@@ -4,7 +4,7 @@ import signal
 import socket
 from pathlib import Path
 
-from harness import GOOD_MODEL, HOOKS, REPOSITORY, TIMEOUT_SECONDS
+from harness import GOOD_MODEL, HOOKS, KORU, REPOSITORY, TIMEOUT_SECONDS
 from harness import RobotFixture, compute_digest, run_command, run_koru, start_cluster
 
 
