@@ -29,3 +29,6 @@ follows the delay. It uses 82% of 100 Mbit/s at 200 ms, and 91% of 64 kbit/s wit
 The first version measured the whole response time. With 80 robots on one cache, the test did not finish in 120 s of virtual time:
 the cache's own queue looked like a full link, so chunks shrank and the cache got more requests. Responses now state their time in
 the server.
+
+A site cache that served only complete files brought 200 MB to 8 robots in 34.7 s (one run), against 16 s for the link alone. Passing
+chunks on as they arrive gave 28.5, 28.7 and 29.7 s. Robots verify the file anyway.

@@ -67,6 +67,11 @@ public final class ModelServer {
         default boolean isFetching(String digest) {
             return false;
         }
+
+        /** Returns the size of a model that is being fetched, to pass its chunks on as they arrive. */
+        default OptionalLong findFetchSize(String digest) {
+            return OptionalLong.empty();
+        }
     }
 
     private record QueuedRequest(ModelChunkRequest request, long arrivalMillis) {}
@@ -198,7 +203,10 @@ public final class ModelServer {
             String digest = request.getDigest();
             long offset = request.getOffset();
             int maxBytes = request.getMaxBytes() == 0 ? ModelStore.CHUNK_BYTES : request.getMaxBytes();
-            if (sizeBytes.isEmpty()) {
+            OptionalLong fetchSize = policy.findFetchSize(digest);
+            if (sizeBytes.isEmpty() && fetchSize.isPresent() && request.getMaxBytes() > 0) {
+                servePartialChunk(digest, offset, fetchSize.getAsLong());
+            } else if (sizeBytes.isEmpty()) {
                 policy.onMiss(digest);
                 sendResponse(
                         policy.isFetching(digest)
@@ -217,9 +225,30 @@ public final class ModelServer {
             } else if (request.getMaxBytes() == 0) {
                 sendResponse(createResponse().setRetryAfterMillis(RETRY_MILLIS));
             } else {
-                eventLoop.schedule(Duration.ofMillis(THROTTLE_MILLIS), this::enqueueSession);
-                finishActiveRequest();
+                postponeRequest();
             }
+        }
+
+        private void servePartialChunk(String digest, long offset, long sizeBytes) {
+            int byteCount = ModelStore.getChunkSize(sizeBytes, offset, request.getMaxBytes());
+            BlockingCall.submit(
+                    worker,
+                    eventLoop,
+                    () -> store.readDownload(digest, offset, byteCount),
+                    data -> {
+                        if (data.isEmpty()) {
+                            postponeRequest();
+                        } else {
+                            sendResponse(
+                                    createResponse().setSizeBytes(sizeBytes).setData(data));
+                        }
+                    },
+                    this::onReadFailure);
+        }
+
+        private void postponeRequest() {
+            eventLoop.schedule(Duration.ofMillis(THROTTLE_MILLIS), this::enqueueSession);
+            finishActiveRequest();
         }
 
         private void onReadFailure(IOException cause) {

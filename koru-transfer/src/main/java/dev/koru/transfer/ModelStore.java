@@ -1,6 +1,7 @@
 package dev.koru.transfer;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.DiskFile;
@@ -146,6 +147,22 @@ public final class ModelStore {
         try (DiskFile file = disk.openFile(checkDigest(digest) + DOWNLOAD_SUFFIX)) {
             appendContent(file, data.asReadOnlyByteBuffer());
             return file.getSize();
+        }
+    }
+
+    /** Returns {@code byteCount} unverified bytes of a partial download, or none if they have not all arrived. */
+    synchronized ByteString readDownload(String digest, long offset, int byteCount) throws IOException {
+        String name = checkDigest(digest) + DOWNLOAD_SUFFIX;
+        if (byteCount == 0 || !disk.exists(name)) {
+            return ByteString.EMPTY;
+        }
+        try (DiskFile file = disk.openFile(name)) {
+            if (file.getSize() < offset + byteCount) {
+                return ByteString.EMPTY;
+            }
+            byte[] data = new byte[byteCount];
+            file.read(offset, ByteBuffer.wrap(data));
+            return UnsafeByteOperations.unsafeWrap(data);
         }
     }
 

@@ -48,7 +48,8 @@ public final class SiteCacheDaemon implements Closeable {
                 eventLoop,
                 worker,
                 environment.createRandom()));
-        new ModelServer(store, eventLoop, worker, cache).listen(network, ModelServices.ROBOT_MODELS);
+        new ModelServer(store, eventLoop, environment.createWorker("model-reads"), cache)
+                .listen(network, ModelServices.ROBOT_MODELS);
         CertificateRenewer.create(directory, credentials, addresses, network::setCredentials)
                 .start(environment, eventLoop, () -> false);
         LOG.info("The site cache listens on {}:{}", listenAddress.host(), listenAddress.getPort(Port.ROBOT_MODELS));

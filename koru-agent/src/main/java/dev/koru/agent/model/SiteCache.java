@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Downloads each model once for all robots of a site, and keeps the 8 most recently requested ones. Robots verify what
- * they receive, so the cache needs no trust. They wait for a download that makes progress, and otherwise go to a
+ * they receive, so the cache needs no trust. They follow a download that makes progress, and otherwise go to a
  * gateway. Confined to the event loop of its context.
  */
 public final class SiteCache implements ModelServer.Policy {
@@ -65,6 +66,12 @@ public final class SiteCache implements ModelServer.Policy {
         return fetch != null && eventLoop.getTimeMillis() - fetch.progressMillis < PROGRESS_TIMEOUT_MILLIS;
     }
 
+    @Override
+    public OptionalLong findFetchSize(String digest) {
+        Fetch fetch = fetches.get(digest);
+        return fetch != null && isFetching(digest) ? fetch.sizeBytes : OptionalLong.empty();
+    }
+
     private void evictModel(String digest) {
         recentDigests.remove(digest);
         Fetch fetch = fetches.remove(digest);
@@ -77,6 +84,7 @@ public final class SiteCache implements ModelServer.Policy {
     private final class Fetch implements ModelDownloader.Listener {
         private final String digest;
         private final Cancellable download;
+        private OptionalLong sizeBytes = OptionalLong.empty();
         private long progressMillis = eventLoop.getTimeMillis();
 
         Fetch(String digest) {
@@ -91,6 +99,7 @@ public final class SiteCache implements ModelServer.Policy {
 
         @Override
         public void onProgress(long receivedBytes, long sizeBytes) {
+            this.sizeBytes = OptionalLong.of(sizeBytes);
             progressMillis = eventLoop.getTimeMillis();
         }
 

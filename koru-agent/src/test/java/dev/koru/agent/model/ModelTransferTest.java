@@ -375,4 +375,17 @@ class ModelTransferTest {
                 context.worker(),
                 context.random());
     }
+
+    @Test
+    void siteCachePassesChunksOnBeforeItsDownloadEnds() throws IOException {
+        startOrigin("origin");
+        startCache(simulation.addMachine("cache"), "origin");
+        maxServedBytes = content.length / 2;
+        CompletableFuture<Boolean> download = startDownload(robot, content.length, "cache");
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(robot.getDisk().getUsedBytes()).isGreaterThan(content.length / 4);
+
+        maxServedBytes = content.length;
+        assertStored(robot, download);
+    }
 }
