@@ -77,7 +77,8 @@ final class FleetTrace {
 
     private static FleetLayout readLayout(Path file) throws IOException {
         FleetLayout.Builder builder = new FleetLayout.Builder();
-        for (String line : Files.readAllLines(file)) {
+        for (String line :
+                Files.readString(file).replace("\uFEFF", "").strip().lines().toList()) {
             String[] fields = line.strip().split(",", -1);
             Checks.require(fields.length == 4, "expected site,hardware_revision,task,robot_count, but found: " + line);
             int robotCount = Integer.parseInt(fields[3]);

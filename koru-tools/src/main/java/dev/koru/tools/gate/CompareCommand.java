@@ -106,13 +106,18 @@ final class CompareCommand implements Runnable {
             entry.delaysByOnset().forEach((onset, delays) -> {
                 text.append(String.format(
                         Locale.ROOT,
-                        "  onset %s: geometric mean of median delays %s (x%.2f)%n",
+                        "  onset %s: geometric mean of median delays %s (x%s)%n",
                         onset,
                         EvaluateCommand.formatSeconds(delays.geometricMeanSeconds()),
-                        delays.delayRatio()));
+                        EvaluateCommand.formatNumber("%.2f", delays.delayRatio(), 1)));
                 delays.detectionP50Seconds()
-                        .forEach((name, seconds) -> text.append(
-                                String.format("  %11s  %s%n", EvaluateCommand.formatSeconds(seconds), name)));
+                        .forEach((name, seconds) -> text.append(String.format(
+                                "  %11s  %6s excess incidents  %4d misses  %s%n",
+                                EvaluateCommand.formatSeconds(seconds),
+                                EvaluateCommand.formatNumber(
+                                        "%.0f", delays.excessIncidentsP50().get(name), 1),
+                                delays.missCounts().get(name),
+                                name)));
             });
             entry.tunedRules()
                     .forEach(rule -> text.append("  rule: ").append(rule).append('\n'));

@@ -135,7 +135,7 @@ final class EvaluateCommand implements Callable<Integer> {
                 summary.alarmCounts().isEmpty() ? "none" : summary.alarmCounts());
     }
 
-    private static String formatNumber(String format, @Nullable Double value, double scale) {
+    static String formatNumber(String format, @Nullable Double value, double scale) {
         return value == null ? "-" : String.format(Locale.ROOT, format, value * scale);
     }
 
