@@ -1,0 +1,28 @@
+# Online partition splits
+
+**Problem.** The partition count was fixed, so a growing fleet needed a new cluster. `site % 2N` refines `site % N`, so a
+partition can split at one log index.
+
+| Option | Verdict |
+|---|---|
+| Each replica of the parent formats the child from its own state | No transfer. But a new group needs all members once, by the restart rule, so one killed node would stop half of the sites. Not built |
+| Move single sites between partitions | Needs a site map on the gateways that survives restores |
+| **Form empty groups first, then send the parent's state through the child's log** | Chosen. The step that needs all nodes comes before the commit, and the child can be on new nodes |
+
+The handoff is an ordinary snapshot without reports and totals, so no second format exists. Both sides then drop the other's
+cohorts and robot statuses, and keep all deduplication records. Segments stay with the parent, and a query for a site visits
+its ancestors. A parent waits 250 ms after the view changes, so that gateways reroute before it starts to refuse frames.
+
+## What failed
+
+- A retried split uses a new generation, and nodes delete the groups of the earlier attempt. Those groups answered the
+  readiness check just before their deletion, the split was committed, and the new partitions never had members: 3 of 400
+  whole-cluster seeds. Requests now carry the generation that they expect. The first 150 seeds had passed.
+- A leader ignored the log clock of its own state. The child's state jumps to the parent's clock, which would have frozen
+  its time. This was found by reading.
+
+## A related trade-off
+
+A new replica now votes only after it has copied the segments. A second failure during the copy therefore stops the
+partition, where it used to continue. In return a node is not ready, and so no automation replaces the next disk, while it
+lacks confirmed reports.
