@@ -59,12 +59,16 @@ class ClusterLossTest(RobotFixture):
 
     def test_recalls_through_a_load_balancer_and_one_restarted_node(self) -> None:
         ports = re.findall(r"127\.0\.0\.1:(\d+)", Path(".koru/client.yaml").read_text())
-        Path("haproxy.cfg").write_text(BALANCER_CONFIG + "".join(f"  server s{port} 127.0.0.1:{port}\n" for port in ports))
+        Path("haproxy.cfg").write_text(
+            BALANCER_CONFIG + "".join(f"  server s{port} 127.0.0.1:{port}\n" for port in ports)
+        )
         self.start_process(Path("haproxy.log"), "haproxy", "-db", "-f", "haproxy.cfg")
         node = self.restart_alone("node-2")
         self.wait_for_text(Path("haproxy.log"), "is UP")
 
-        self.revert_without_majority(f"model recall {self.robot_id} --confirm --endpoint https://127.0.0.1:{BALANCER_PORT}")
+        self.revert_without_majority(
+            f"model recall {self.robot_id} --confirm --endpoint https://127.0.0.1:{BALANCER_PORT}"
+        )
 
         node.kill()
         node.wait()

@@ -206,9 +206,14 @@ public final class SeedRun {
         gateRollbacks.stream()
                 .filter(decision -> !fleet.isBad(decision.modelDigest()))
                 .forEach(decision -> failures.add("the gate rolled back a good model: " + decision));
-        decisions.stream().filter(decision -> decision.kind() == DecisionKind.WATCH_END && decision.actor().equals(Decision.GATE_ACTOR) && decisions.stream().noneMatch(other -> other.kind() == DecisionKind.PROMOTE && other.stamp().equals(decision.stamp())))
-.forEach(decision -> failures.add("the gate ended a watch within minutes: " + decision));
-long storedCount = totals.values().stream()
+        decisions.stream()
+                .filter(decision -> decision.kind() == DecisionKind.WATCH_END
+                        && decision.actor().equals(Decision.GATE_ACTOR)
+                        && decisions.stream()
+                                .noneMatch(other -> other.kind() == DecisionKind.PROMOTE
+                                        && other.stamp().equals(decision.stamp())))
+                .forEach(decision -> failures.add("the gate ended a watch within minutes: " + decision));
+        long storedCount = totals.values().stream()
                 .mapToLong(ReportTotals.RobotTotals::reportCount)
                 .sum();
         waitUntil("export " + storedCount + " reports", RECOVERY_TIMEOUT, () -> countExportedReports() == storedCount);
