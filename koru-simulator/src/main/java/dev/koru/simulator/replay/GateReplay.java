@@ -55,7 +55,14 @@ public final class GateReplay {
     public ReplayResult runReplay(List<HistoryRow> historyRows) {
         gate.importHistory(
                 FleetHistory.fromRows(historyRows.stream().map(this::convertRow).toList()));
-        feedReports(stage.startMillis() - 1);
+        // The baselines of dense metrics come from the gate's last minutes, so its clock must run through them.
+        while (recording.reports().get(reportIndex).receivedMillis() < stage.startMillis()) {
+            long tickMillis =
+                    Math.min(recording.reports().get(reportIndex).receivedMillis() + TICK_MILLIS, stage.startMillis())
+                            - 1;
+            feedReports(tickMillis);
+            gate.advanceTime(tickMillis);
+        }
         gate.advanceTime(stage.startMillis() - 1);
         BitSet canaries = new BitSet();
         stage.canaryCohortIds().forEach(canaries::set);

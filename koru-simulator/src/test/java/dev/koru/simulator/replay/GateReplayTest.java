@@ -40,6 +40,9 @@ class GateReplayTest {
     private static final MetricSpec COLLISION =
             new MetricSpec("collision", MetricKind.INCIDENTS, null, MetricSpec.Direction.HIGHER, null, null);
 
+    private static final MetricSpec CYCLE_TIME =
+            new MetricSpec("cycle_time", MetricKind.VALUES, null, MetricSpec.Direction.HIGHER, null, null);
+
     @TempDir
     Path directory;
 
@@ -92,7 +95,16 @@ class GateReplayTest {
         ReplayInventory inventory = new ReplayInventory(ROBOTS);
         Recording recording = Recording.readFile(Files.writeString(directory.resolve(name), content), inventory);
         return new GateReplay(
-                        new ReplayPlan(CANDIDATE, null, null, List.of(), false, null, null, null, List.of(COLLISION)),
+                        new ReplayPlan(
+                                CANDIDATE,
+                                null,
+                                null,
+                                List.of(),
+                                false,
+                                null,
+                                null,
+                                null,
+                                List.of(COLLISION, CYCLE_TIME)),
                         inventory,
                         recording)
                 .runReplay(history);
@@ -197,6 +209,24 @@ class GateReplayTest {
 
         assertThat(result.canaryCohortCount()).isEqualTo(1_000);
         assertThat(result.outcome()).isEqualTo(Outcome.HELD);
+    }
+
+    @Test
+    void comparesMeasuredValuesWithTheReportsBeforeTheStage() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        StringBuilder lines = new StringBuilder();
+        for (StoredReport report : createReports(1, false)) {
+            boolean onCandidate = report.modelId().equals(CANDIDATE) && report.sequence() >= 60;
+            ObjectNode line = Json.MAPPER.valueToTree(report);
+            line.put("model_id", onCandidate ? CANDIDATE : OLD_MODEL);
+            line.putObject("values").putArray("cycle_time").add(random.nextDouble(8, 12) * (onCandidate ? 2 : 1));
+            lines.append(line).append('\n');
+        }
+
+        ReplayResult result = replayFile("reports.jsonl", lines.toString());
+
+        assertThat(result.outcome()).isNotEqualTo(Outcome.PASSED);
+        assertThat(result.reasons()).anyMatch(reason -> reason.contains("all canaries: cycle_time is"));
     }
 
     @Test
