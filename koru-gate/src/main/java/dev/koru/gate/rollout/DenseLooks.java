@@ -28,6 +28,7 @@ final class DenseLooks {
     private static final double FIRST_LOOK_MILLIS = 10_000;
     private static final double LOOK_GROWTH = 1.5;
     private static final int LOOK_COUNT = 15;
+    private static final double MAX_LOST_CONTROL_SHARE = 0.1;
 
     /** With fewer canaries, a draw can hardly certify anything, and the estimate decides whether to probe. */
     private static final int MIN_CERTIFIED_CANARY_COUNT = 8;
@@ -112,7 +113,7 @@ final class DenseLooks {
     }
 
     private void testHarm(Experiment experiment, RankSample sample, int metric, RandomGenerator random) {
-        if (!sample.hasEnoughEvents()) {
+        if (!sample.hasEnoughEvents() || hasLostControls(experiment.getPeriod().getDraw())) {
             return;
         }
         Draw draw = experiment.getPeriod().getDraw();
@@ -136,6 +137,16 @@ final class DenseLooks {
                 return;
             }
         }
+    }
+
+    /** Another rollout takes controls but no canaries, so the cohorts that remain reveal the draw. */
+    private boolean hasLostControls(Draw draw) {
+        return IntStream.range(0, draw.getDrawnCount())
+                        .filter(row -> !draw.isCanary(row))
+                        .map(row -> context.assignments.isExcluded(draw.getCohorts()[row]) ? 1 : 0)
+                        .average()
+                        .orElse(0)
+                > MAX_LOST_CONTROL_SHARE;
     }
 
     private double getLevel(int scope, int metric) {

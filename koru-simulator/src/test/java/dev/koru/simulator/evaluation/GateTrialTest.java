@@ -102,6 +102,24 @@ class GateTrialTest {
     }
 
     @Test
+    void keepsAGoodModelWhoseControlsAreTakenWhileOneTaskHasLessDemand() {
+        Scenario scenario = ScenarioLoader.parse("""
+                fleet: {robots: 10000}
+                history: {duration: 1h}
+                rollout: {stages: [{percent: 25}, {percent: 100}]}
+                scripted_nuisance:
+                  - {kind: exclusion, drawn_from: controls, onset: 10s}
+                  - {metrics: [throughput], factor: 0.8, scope: task}
+                evaluation: {stage_timeout: 5m}
+                """);
+
+        assertThat(new TrialRunner(1, 4, 4, () -> {})
+                        .runTrials(List.of(scenario), fleet -> GateTrial::runTrial)
+                        .get(0))
+                .noneMatch(TrialResult::hasFalseRollback);
+    }
+
+    @Test
     void countsHeldHarmAsAnEscapeWithoutADelay() {
         EvaluationSummary summary = evaluateScenario("effects: [{factor: 1.1}]\nevaluation: {stage_timeout: 30s}", 1);
 
