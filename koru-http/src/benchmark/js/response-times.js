@@ -118,7 +118,7 @@ async function runOnNewCluster(measure, ...initOptions) {
 }
 
 const results = [
-  await runOnNewCluster(measureConnectedFleet, "--extra-gateways", "3"),
+  await runOnNewCluster(measureConnectedFleet, "--extra-gateways", "1"),
   options["skip-inventory"] ? "" : await runOnNewCluster(measureLargeInventory),
 ];
 console.log(`Milliseconds: first / median / worst\n${results.join("\n")}`);

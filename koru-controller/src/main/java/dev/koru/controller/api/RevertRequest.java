@@ -20,7 +20,7 @@ record RevertRequest(Replica replica, Command command) {
     /** Returns a state that has saved the command. Once an order is sent, no failure is a refusal. */
     CompletableFuture<ControllerState> execute() {
         try {
-            Policies.checkCommand(replica.getState(), command);
+            
             return replica.getReverter()
                     .issueOrder(command)
                     .map(this::awaitSettlement)

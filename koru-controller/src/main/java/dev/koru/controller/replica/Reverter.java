@@ -1,5 +1,6 @@
 package dev.koru.controller.replica;
 
+import dev.koru.controller.policy.Policies;
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.cluster.NodeContext;
@@ -78,7 +79,8 @@ public final class Reverter {
         if (replica.getLogStatus().leaderName().isEmpty()) {
             state = applyLogTail(state, (previous, entry) -> {});
         }
-        if (!command.getOrigin().getIdempotencyKey().isEmpty()) {
+        Policies.checkCommand(state, command);
+if (!command.getOrigin().getIdempotencyKey().isEmpty()) {
             // An earlier order may have taken the fallback that this one relies on.
             for (RevertOrder earlier : listOrders()) {
                 state = tryApply(state, OrderControl.createCommand(state, earlier))

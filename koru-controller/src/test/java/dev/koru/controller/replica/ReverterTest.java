@@ -1,5 +1,6 @@
 package dev.koru.controller.replica;
 
+import dev.koru.api.fleet.Selector;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -92,6 +93,18 @@ class ReverterTest {
     }
 
     @Test
+void restartedReplicaWithoutAMajorityAppliesTheSelectorOfAToken() {
+    Selector selector = new Selector(List.of("site-0"), List.of(), List.of());
+    cluster.mutate((api, context) -> api.access().createToken(context, new TokenRequest("local", Role.OPERATOR, "2".repeat(64), null, selector)));
+    cluster.runSeconds(1);
+    ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+    cluster.startController(follower);
+    cluster.runSeconds(5);
+
+    assertFails(ErrorCode.FORBIDDEN, "limited by a selector", () -> cluster.await(requestRollback(follower, new MutationContext("local", "key"))));
+}
+
+@Test
     void orderOfARevokedTokenIsSettledWithoutARollback() {
         ScriptedGateway gateway = new ScriptedGateway();
         cluster.mutate((api, context) ->
