@@ -30,3 +30,16 @@ outcome, where a failed direct connection is a provable refusal. The client asks
 the leader is not among its endpoints.
 
 With the first endpoint stopped by SIGSTOP, `rollout rollback` took 2.1 s in one run on three busy cores, with 2.1 s of CPU time.
+
+## Dashboard
+
+The first version repeated every request on the next controller after 1 s. With 60,000 cohorts, the cohort list takes longer than
+that on a busy machine, so each page fetched it three times, and the browser test timed out. A read now fails over only if its
+node has answered nothing else for 1.5 s. That test went from 85 s, failing, to 36 s (one run each, on a shared machine).
+
+## Side load
+
+docs/api.md has the figures at 15,000 robots. We did not measure what the lanes gain by themselves. Putting 42,000 robots, four
+servers and the clients on one machine with 8 cores and 32 GiB was a mistake: it had no idle time before the side load began.
+Freshness p99 then rose to 10 s, with the load generator itself 5 s behind, and the kernel killed a robot process for lack of
+memory. That size needs separate machines.

@@ -3,7 +3,7 @@ import { formatConstant, formatTime, formatTimeOfDay } from "./format.js";
 import { COLOR_CLASSES } from "./rollout-view.js";
 
 const HEIGHT = 190;
-const [LEFT, TOP, BOTTOM] = [44, 34, HEIGHT - 20];
+const [LEFT, TOP, BOTTOM] = [56, 34, HEIGHT - 20];
 const LABEL_WIDTH = 100;
 
 /** @typedef {{time: number, label: string, className: string}} Marker */
@@ -19,9 +19,8 @@ export function createChart(test, decisions, width) {
   const start = Date.parse(series[0].start_at);
   // The margin shows a decision that directly follows the last interval.
   const end = start + 1.05 * Math.max(1000, Date.parse(series[series.length - 1].end_at) - start);
-  const maxRatio = Math.ceil(
-    Math.max(2, ...series.flatMap((point) => [point.canary_ratio ?? 0, point.control_ratio ?? 0])),
-  );
+  const ratios = series.flatMap((point) => [point.canary_ratio ?? 0, point.control_ratio ?? 0]);
+  const maxRatio = 2 * Math.ceil(Math.max(2, ...ratios) / 2);
   /** @param {number} time */
   const toX = (time) => LEFT + ((width - LEFT - 1) * (time - start)) / (end - start);
   /** @param {number} ratio */

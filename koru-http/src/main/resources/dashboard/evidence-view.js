@@ -107,7 +107,10 @@ function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_up
     createSegment("range", computePosition(lower), computePosition(upper)),
     createSegment("marker muted", 0.5, 0.5),
   );
-  const interval = `(${formatRatio(lower)} to ${rate_ratio_upper === null ? "∞" : formatRatio(upper)})`;
+  const interval = `(${formatRatio(lower)}–${rate_ratio_upper === null ? "∞" : formatRatio(upper)})`.replaceAll(
+    "×",
+    "",
+  );
   if (ratio === null) {
     return createElement("span", "", track, interval);
   }

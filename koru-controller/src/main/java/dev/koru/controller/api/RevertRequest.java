@@ -2,7 +2,6 @@ package dev.koru.controller.api;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
-import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
@@ -20,7 +19,7 @@ record RevertRequest(Replica replica, Command command) {
     /** Returns a state that has saved the command. Once an order is sent, no failure is a refusal. */
     CompletableFuture<ControllerState> execute() {
         try {
-            
+
             return replica.getReverter()
                     .issueOrder(command)
                     .map(this::awaitSettlement)

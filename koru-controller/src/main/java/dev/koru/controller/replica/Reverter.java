@@ -1,11 +1,11 @@
 package dev.koru.controller.replica;
 
-import dev.koru.controller.policy.Policies;
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.UnreadableDataException;
+import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Commands;
@@ -80,7 +80,7 @@ public final class Reverter {
             state = applyLogTail(state, (previous, entry) -> {});
         }
         Policies.checkCommand(state, command);
-if (!command.getOrigin().getIdempotencyKey().isEmpty()) {
+        if (!command.getOrigin().getIdempotencyKey().isEmpty()) {
             // An earlier order may have taken the fallback that this one relies on.
             for (RevertOrder earlier : listOrders()) {
                 state = tryApply(state, OrderControl.createCommand(state, earlier))

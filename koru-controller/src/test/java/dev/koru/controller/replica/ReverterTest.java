@@ -1,6 +1,5 @@
 package dev.koru.controller.replica;
 
-import dev.koru.api.fleet.Selector;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -9,6 +8,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenRequest;
+import dev.koru.api.fleet.Selector;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RollbackRequest;
@@ -93,18 +93,22 @@ class ReverterTest {
     }
 
     @Test
-void restartedReplicaWithoutAMajorityAppliesTheSelectorOfAToken() {
-    Selector selector = new Selector(List.of("site-0"), List.of(), List.of());
-    cluster.mutate((api, context) -> api.access().createToken(context, new TokenRequest("local", Role.OPERATOR, "2".repeat(64), null, selector)));
-    cluster.runSeconds(1);
-    ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
-    cluster.startController(follower);
-    cluster.runSeconds(5);
+    void restartedReplicaWithoutAMajorityAppliesTheSelectorOfAToken() {
+        Selector selector = new Selector(List.of("site-0"), List.of(), List.of());
+        cluster.mutate((api, context) -> api.access()
+                .createToken(context, new TokenRequest("local", Role.OPERATOR, "2".repeat(64), null, selector)));
+        cluster.runSeconds(1);
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+        cluster.startController(follower);
+        cluster.runSeconds(5);
 
-    assertFails(ErrorCode.FORBIDDEN, "limited by a selector", () -> cluster.await(requestRollback(follower, new MutationContext("local", "key"))));
-}
+        assertFails(
+                ErrorCode.FORBIDDEN,
+                "limited by a selector",
+                () -> cluster.await(requestRollback(follower, new MutationContext("local", "key"))));
+    }
 
-@Test
+    @Test
     void orderOfARevokedTokenIsSettledWithoutARollback() {
         ScriptedGateway gateway = new ScriptedGateway();
         cluster.mutate((api, context) ->
