@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ public final class ModelStore {
     private static final String IMPORT_SUFFIX = ".import";
 
     private final Disk disk;
+    private final Map<String, Object> verificationLocks = new ConcurrentHashMap<>();
     private final FileVerifier verifier = new FileVerifier();
     private final AtomicLong importCount = new AtomicLong();
 
@@ -104,6 +107,13 @@ public final class ModelStore {
 
     /** Returns true if the model is present and intact. Deletes it if it is corrupt. */
     public boolean verifyModel(String digest) throws IOException {
+        // A second check of a damaged file could otherwise delete the replacement that the first one caused.
+        synchronized (verificationLocks.computeIfAbsent(checkDigest(digest), key -> new Object())) {
+            return verifyLockedModel(digest);
+        }
+    }
+
+    private boolean verifyLockedModel(String digest) throws IOException {
         if (!contains(digest)) {
             return false;
         }
@@ -126,6 +136,7 @@ public final class ModelStore {
     /** Deletes every model and partial download whose digest is not in {@code digests}. */
     public void retainModels(Collection<String> digests) throws IOException {
         verifier.retainChecksums(digests);
+        verificationLocks.keySet().retainAll(digests);
         for (String name : disk.listNames()) {
             String digest = name.replace(DOWNLOAD_SUFFIX, "");
             if (ModelDigests.isValid(digest) && !digests.contains(digest)) {

@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -387,5 +388,22 @@ class ModelTransferTest {
 
         maxServedBytes = content.length;
         assertStored(robot, download);
+    }
+
+    @Test
+    void concurrentCheckOfADamagedModelDoesNotDeleteItsReplacement(@TempDir Path directory) throws Exception {
+        ModelStore store = ModelStore.open(LocalDisk.open(directory));
+        String smallDigest = ModelDigests.computeDigest(new byte[1]);
+        for (int trialIndex = 0; trialIndex < 100; trialIndex++) {
+            Files.write(directory.resolve(smallDigest), new byte[] {1});
+            FutureTask<Boolean> otherCheck = new FutureTask<>(() -> store.verifyModel(smallDigest));
+            new Thread(otherCheck).start();
+            if (!store.verifyModel(smallDigest)) {
+                store.importModel(smallDigest, new ByteArrayInputStream(new byte[1]));
+            }
+            otherCheck.get();
+
+            assertThat(store.verifyModel(smallDigest)).isTrue();
+        }
     }
 }
