@@ -8,6 +8,7 @@ import dev.koru.simulator.wire.RobotEvent;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** P1: a saved decision is never lost or contradicted, and robots are told saved decisions only. */
 record DurableDecisions(History history, DecisionLog log) implements Invariant {
@@ -122,14 +123,14 @@ record DurableDecisions(History history, DecisionLog log) implements Invariant {
                             .formatted(
                                     robot.getName(), directive.getCandidateModelId(), stamp, directive.getCohortId()));
         }
-        long knownGoodId = directive.getKnownGoodModelId();
-        if (knownGoodId != 0
-                && knownGoodId != robot.getHistory().getInstalledModelId()
-                && !assignment.isPromoted(knownGoodId)) {
-            violations.add(
-                    Rule.DIRECTIVE_NOT_SAVED,
-                    "%s got known-good model %016x at %s, where it is not promoted"
-                            .formatted(robot.getName(), knownGoodId, stamp));
-        }
+        // A robot enters a fallback without a grant, so nothing else checks that a decision allows it.
+        Stream.concat(Stream.of(directive.getKnownGoodModelId()), directive.getFallbackModelIdsList().stream())
+                .filter(modelId -> modelId != 0
+                        && modelId != robot.getHistory().getInstalledModelId()
+                        && !assignment.isPromoted(modelId))
+                .forEach(modelId -> violations.add(
+                        Rule.DIRECTIVE_NOT_SAVED,
+                        "%s got known-good or fallback model %016x at %s, where it is not promoted"
+                                .formatted(robot.getName(), modelId, stamp)));
     }
 }

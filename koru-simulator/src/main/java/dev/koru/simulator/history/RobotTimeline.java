@@ -90,7 +90,7 @@ public final class RobotTimeline {
                 runningModelId = event.getSwitchCompletedModelId();
             } else if (nextModelId != 0 && nextModelId != history.getInstalledModelId()) {
                 ReceivedGrant grant = grantsByModel.get(nextModelId);
-                boolean resumed = fallbackModelIds.contains(nextModelId)
+                boolean resumed = (fallbackModelIds.contains(nextModelId) && nextModelId != directive.getCandidateModelId())
                         || (acceptedModelIds.contains(nextModelId) && isKnownGoodGrant(grant));
                 activations.add(createActivation(index, grant, resumed));
             }

@@ -91,6 +91,19 @@ class DecidedModelsTest {
     }
 
     @Test
+    void rejectsAFallbackThatWasNeverPromoted() {
+        history.activateCandidate(100);
+        history.saveDecision(1_000, DecisionKind.PAUSE, 1, 11);
+        history.addEvent(1_000).setDirective(createDirective(1, 11, CANDIDATE).addFallbackModelIds(CANDIDATE));
+        history.switchModel(2_000, OLD_MODEL);
+        history.switchModel(5_000, CANDIDATE);
+        history.switchModel(6_000, OLD_MODEL);
+
+        assertThat(history.findBrokenRules())
+                .containsExactlyInAnyOrder(Rule.DIRECTIVE_NOT_SAVED, Rule.STALE_ACTIVATION);
+    }
+
+    @Test
     void rejectsAFallbackToARecalledModel() {
         history.activateCandidate(100);
         history.saveDecision(1_000, DecisionKind.PROMOTE, 1, 11);
