@@ -14,6 +14,7 @@ import random
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -75,12 +76,12 @@ class PromiseCheck:
         self.run_koru("cluster init nodes.yaml")
         self.client = Client(directory / ".koru")
 
-    def run_koru(self, arguments: str) -> None:
+    def run_koru(self, arguments: str) -> str:
         connection_variables = ("KORU_CLUSTER", "KORU_ENDPOINTS", "KORU_TOKEN", "KORU_CA")
         environment = {key: value for key, value in os.environ.items() if not key.startswith(connection_variables)}
         environment["KORU_JAVA_OPTIONS"] = self.java_options
         command = [str(self.launcher), *arguments.split()]
-        subprocess.run(command, cwd=self.directory, env=environment, check=True, stdout=subprocess.DEVNULL)
+        return subprocess.check_output(command, cwd=self.directory, env=environment, text=True)
 
     def start_fleet(self) -> None:
         self.run_koru("cluster start")
@@ -176,6 +177,21 @@ class PromiseCheck:
     def signal_nodes(self, names: list[str], signal_number: int) -> None:
         for name in names:
             os.kill(int((self.directory / ".koru/nodes" / name / "server.pid").read_text()), signal_number)
+
+    def restart_node(self, name: str) -> None:
+        """Kill one node, start it without the other stopped nodes, and wait until its API port is open."""
+        directory = self.directory / ".koru/nodes" / name
+        self.signal_nodes([name], signal.SIGKILL)
+        require_condition(f"exit of {name}", lambda: not self.is_listening(name))
+        with (directory / "server.log").open("a") as log:
+            server = subprocess.Popen([self.launcher, "server", "--node-directory", directory], stdout=log, stderr=log)
+        (directory / "server.pid").write_text(str(server.pid))
+        require_condition(f"start of {name}", lambda: self.is_listening(name))
+
+    def is_listening(self, name: str) -> bool:
+        node = json.loads((self.directory / "nodes.yaml").read_text())["nodes"][NODE_NAMES.index(name)]
+        with socket.socket() as connection:
+            return connection.connect_ex((node["host"], node["base_port"])) == 0
 
     def recover_cluster(self) -> str:
         """Start the stopped nodes, wait for full replication, and return the leader's name."""

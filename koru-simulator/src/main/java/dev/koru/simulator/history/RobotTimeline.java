@@ -90,8 +90,9 @@ public final class RobotTimeline {
                 runningModelId = event.getSwitchCompletedModelId();
             } else if (nextModelId != 0 && nextModelId != history.getInstalledModelId()) {
                 ReceivedGrant grant = grantsByModel.get(nextModelId);
-                boolean resumed = (fallbackModelIds.contains(nextModelId) && nextModelId != directive.getCandidateModelId())
-                        || (acceptedModelIds.contains(nextModelId) && isKnownGoodGrant(grant));
+                boolean resumed =
+                        (fallbackModelIds.contains(nextModelId) && nextModelId != directive.getCandidateModelId())
+                                || (acceptedModelIds.contains(nextModelId) && isKnownGoodGrant(grant));
                 activations.add(createActivation(index, grant, resumed));
             }
             if (isKnownGoodGrant(grantsByModel.get(runningModelId))) {
