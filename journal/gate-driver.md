@@ -29,14 +29,16 @@ None of the rejected options was built, so they have no figures.
   and on current evidence. The randomization gate has no such measurement.
 - **The gate pauses for up to 1 s after it prepares an operator's advance.** Many steps carry only records, and any of them
   would make the operator's step outdated.
-- **The clock only moves forward.** Saved washouts and periods are times. With a plain wall clock, a new leader that is an
-  hour behind would wait an hour for a washout to end. A monotonic clock anchored at start has the same fault on a machine
-  that boots in 1970. The cost: one wall clock that is far ahead moves all replicas forward. That shifts the times in
-  evidence, and can end a watch early.
+- **The clock follows the saved steps.** Saved washouts and periods are times. With a plain wall clock, a new leader that is
+  an hour behind would wait an hour for a washout to end. A replica that disagrees with a saved step sets its clock to it and
+  rebuilds its gates. A restart trusts the wall clock for at most an hour, so a longer outage lengthens the watch.
 - **An exception in a gate does not halt the process**, unlike elsewhere. All replicas have the same input, so they would
   all halt, and halt again after each restart.
 
 ## Wrong guesses
+
+- The first clock only moved forward, to the wall clock or a saved time. In two seeded clusters, a short jump of one wall
+  clock then ended the 7-day watch 3 s and 3 min after the promotion.
 
 - The controller's tests paused a rollout to keep a passed stage from advancing. Under 100 cohorts a stage is certified by
   swapping arms, which a pause stops, so the stage never passed. They now hold it with a required approval.

@@ -59,8 +59,8 @@ public final class GateRunner {
         Set<Long> endedIds = new HashSet<>(drivers.keySet());
         rollouts.forEach(rollout -> endedIds.remove(rollout.getId()));
         endedIds.stream().map(drivers::remove).forEach(RolloutDriver::close);
+        synchronizeClock(rollouts);
         for (RolloutRecord rollout : rollouts) {
-            inputs.clock().advanceTo(rollout.getGateTimeMillis());
             drivers.computeIfAbsent(
                             rollout.getId(), id -> new RolloutDriver(inputs, new RolloutGate(inputs, state, rollout)))
                     .onState(state, rollout);
@@ -86,8 +86,9 @@ public final class GateRunner {
         }
     }
 
-    /** Returns the command that starts the planned {@code rollout} with its first draw. Changes nothing. */
+    /** Returns the command that starts the planned {@code rollout} with its first draw. Saves nothing. */
     public StartRollout.Builder prepareStart(ControllerState state, RolloutRecord rollout) {
+        onState(inputs.replica().publishState());
         try (RolloutGate gate = new RolloutGate(inputs, state, rollout)) {
             return StartRollout.newBuilder()
                     .setFirstStep(gate.drawFirstStage())
@@ -115,6 +116,19 @@ public final class GateRunner {
             }
         }
         return explanations;
+    }
+
+    private void synchronizeClock(List<RolloutRecord> rollouts) {
+        long correctionMillis = inputs.clock()
+                .synchronizeTime(rollouts.stream()
+                        .mapToLong(RolloutRecord::getGateTimeMillis)
+                        .max()
+                        .orElse(0));
+        if (correctionMillis != 0) {
+            inputs.counts().shiftClock(correctionMillis);
+            drivers.values().forEach(RolloutDriver::close);
+            drivers.clear();
+        }
     }
 
     private void reviewRollouts() {

@@ -75,6 +75,7 @@ final class RolloutDriver implements AutoCloseable {
             gate.callGate(open -> open.decide(
                             nowMillis, gate.getConditions(), inputs.random().nextLong()))
                     .orElseGet(() -> createFailurePage(nowMillis))
+                    .map(inputs.clock()::toWallTime)
                     .ifPresent(this::saveStep);
             saveTimeoutNotice();
             return;
@@ -85,6 +86,10 @@ final class RolloutDriver implements AutoCloseable {
                             ? open.listRollbacks(nowMillis - MAX_ALARM_AGE_MILLIS)
                             : List.<GateStep.Rollback>of();
                 })
+                .filter(rollbacks -> !rollbacks.isEmpty())
+                .map(rollbacks -> inputs.clock()
+                        .toWallTime(
+                                GateStep.newBuilder().addAllRollbacks(rollbacks).build()))
                 .ifPresent(this::sendOrders);
     }
 
@@ -98,8 +103,9 @@ final class RolloutDriver implements AutoCloseable {
                     ? Optional.empty()
                     : gate.callGate(open -> open.forceAdvance(
                             nowMillis, gate.getConditions(), inputs.random().nextLong()));
-            return createStepCommand(step.orElseThrow(() -> ApiException.conflict("the gate of rollout '"
-                    + gate.getRollout().getName() + "' is not running; see 'koru rollout explain'")));
+            return createStepCommand(step.map(inputs.clock()::toWallTime)
+                    .orElseThrow(() -> ApiException.conflict("the gate of rollout '"
+                            + gate.getRollout().getName() + "' is not running; see 'koru rollout explain'")));
         });
     }
 
@@ -118,7 +124,7 @@ final class RolloutDriver implements AutoCloseable {
 
     /** The step repeats the rollbacks of its orders, so that the gate's records are never saved without them. */
     private void saveStep(GateStep step) {
-        sendOrders(step.getRollbacksList());
+        sendOrders(step);
         StepRollout.Builder stepCommand = createStepCommand(step);
         step.getRollbacksList().forEach(rollback -> stepCommand.addRollbackReasons(describeRollback(rollback)));
         Command.Builder command = Commands.createCommand(Decision.GATE_ACTOR);
@@ -142,8 +148,8 @@ final class RolloutDriver implements AutoCloseable {
                 });
     }
 
-    private void sendOrders(List<GateStep.Rollback> rollbacks) {
-        for (GateStep.Rollback rollback : rollbacks) {
+    private void sendOrders(GateStep step) {
+        for (GateStep.Rollback rollback : step.getRollbacksList()) {
             if (!rollback.getUndecided() && orderedCohortLists.add(rollback.getCohortIdsList())) {
                 replica.revert(createDecision("rollout.rollback", describeRollback(rollback))
                         .addGateEvidence(rollback.getEvidence())

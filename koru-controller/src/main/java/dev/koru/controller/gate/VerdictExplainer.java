@@ -79,7 +79,9 @@ final class VerdictExplainer {
         List<Explanation.Probe> probes = new ArrayList<>();
         if (withEvidence) {
             gate.callGate(open -> open.explain(nowMillis, gate.getConditions())).ifPresent(details -> {
-                details.evidence().forEach(row -> evidence.add(describer.describeEvidence(row)));
+                details.evidence()
+                        .forEach(row -> evidence.add(
+                                describer.describeEvidence(inputs.clock().toWallTime(row))));
                 details.probes().forEach(probe -> probes.add(describeProbe(probe, describer)));
             });
         }
@@ -112,10 +114,10 @@ final class VerdictExplainer {
         BitSet onOldModel =
                 Cohorts.subtract(Cohorts.toSet(probe.cohortIds()), Rollouts.getCandidateCohorts(gate.getRollout()));
         return new Explanation.Probe(
-                Instant.ofEpochMilli(probe.startMillis()),
+                Instant.ofEpochMilli(probe.startMillis() + inputs.clock().getWallLeadMillis()),
                 probe.cohortIds().size(),
                 onOldModel.cardinality(),
-                describer.describeEvidence(probe.evidence()));
+                describer.describeEvidence(inputs.clock().toWallTime(probe.evidence())));
     }
 
     /** Lists what can keep the rollout from advancing by itself even if the gate passes. */

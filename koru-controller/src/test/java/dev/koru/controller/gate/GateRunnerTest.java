@@ -130,6 +130,27 @@ class GateRunnerTest {
     }
 
     @Test
+    void wallClocksThatJumpAheadDoNotEndTheWatch() {
+        promoteRelease();
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).setWallClockOffset(Duration.ofDays(365)));
+        cluster.runSeconds(30);
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).losePower());
+        ControllerCluster.NAMES.forEach(cluster::startController);
+        cluster.runSeconds(120);
+        assertThat(cluster.listDecisions()).extracting(Decision::kind).doesNotContain(DecisionKind.WATCH_END);
+
+        edge.setTakeoverFactors(id -> runsNewModel(id) ? 30 : 1);
+        awaitDecision(DecisionKind.ROLLBACK);
+
+        assertThat(cluster.listDecisions())
+                .filteredOn(decision -> decision.kind() == DecisionKind.ROLLBACK)
+                .singleElement()
+                .satisfies(rollback -> assertThat(
+                                rollback.evidence().get(0).series().get(0).endAt())
+                        .isBetween(rollback.savedAt().minusSeconds(3600), rollback.savedAt()));
+    }
+
+    @Test
     void wallClocksThatAreBehindAfterRestartDoNotSuspendTheTests() {
         cluster.startRelease();
         for (String name : ControllerCluster.NAMES) {

@@ -199,6 +199,14 @@ public final class CohortCounts {
         update.addCohorts(row);
     }
 
+    void shiftClock(long shiftMillis) {
+        for (ModelCounts model : models) {
+            model.shiftClock(shiftMillis);
+        }
+        sums.shiftClock(shiftMillis);
+        recentTotals.shiftClock(shiftMillis);
+    }
+
     /** Copies {@code row}, and announces what it adds. The first row is history, and announces no event. */
     void applyRow(CountUpdate.Cohort row, long clockOffsetMillis) {
         if (row.getListsAllModels()) {

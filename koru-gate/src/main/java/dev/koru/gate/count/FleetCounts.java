@@ -82,6 +82,13 @@ public final class FleetCounts {
         }
     }
 
+    /** Sets the clock forward or back without any time passing. Close all gates first. */
+    public void shiftClock(long shiftMillis) {
+        timeMillis += shiftMillis;
+        partitions.values().forEach(partition -> partition.arrivalMillis += shiftMillis);
+        cohorts.values().forEach(cohort -> cohort.shiftClock(shiftMillis));
+    }
+
     public long getTimeMillis() {
         return timeMillis;
     }

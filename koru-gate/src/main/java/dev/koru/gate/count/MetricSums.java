@@ -85,6 +85,14 @@ public final class MetricSums {
         }
     }
 
+    void shiftClock(long shiftMillis) {
+        for (int metricId = 0; metricId < table.getMetricIdLimit(); metricId++) {
+            if (getValue(metricId, UPDATED_MILLIS) != 0) {
+                table.reserveColumn(metricId)[offset + UPDATED_MILLIS] += (double) shiftMillis;
+            }
+        }
+    }
+
     private double getValue(int metricId, int field) {
         return table.getValue(metricId, offset + field);
     }

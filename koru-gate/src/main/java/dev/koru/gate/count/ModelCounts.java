@@ -191,6 +191,13 @@ public final class ModelCounts {
         values[offset + VERSION] = version;
     }
 
+    void shiftClock(long shiftMillis) {
+        updatedMillis += shiftMillis;
+        for (int index = LAST_EVENT_MILLIS; index < values.length; index += FIELD_COUNT) {
+            values[index] += shiftMillis;
+        }
+    }
+
     private long getValue(int metricId, int field) {
         int index = metricId * FIELD_COUNT + field;
         return index < values.length ? values[index] : 0;

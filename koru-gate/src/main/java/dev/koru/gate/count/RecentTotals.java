@@ -39,6 +39,10 @@ public final class RecentTotals {
         discardShare(DECAY_SHARE, nowMillis);
     }
 
+    void shiftClock(long shiftMillis) {
+        laggingMillis += (double) shiftMillis;
+    }
+
     private void discardShare(double share, long nowMillis) {
         if (laggingEventCounts.length < cohort.getMetricIdLimit()) {
             laggingEventCounts = Arrays.copyOf(laggingEventCounts, cohort.getMetricIdLimit());
