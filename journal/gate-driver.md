@@ -37,9 +37,10 @@ None of the rejected options was built, so they have no figures.
 
 ## Wrong guesses
 
+- The gates first shared the replica's event loop. With 250,000 robots in 60,000 cohorts they kept it 27% busy and stalled it
+  for 0.5 to 1 s at each draw, and the first rollout had four controller elections. They now have their own loop.
 - The first clock only moved forward, to the wall clock or a saved time. In two seeded clusters, a short jump of one wall
   clock then ended the 7-day watch 3 s and 3 min after the promotion.
-
 - The controller's tests paused a rollout to keep a passed stage from advancing. Under 100 cohorts a stage is certified by
   swapping arms, which a pause stops, so the stage never passed. They now hold it with a required approval.
 - The earlier "cause is probably local" notice is gone. A probe answers that question before the rollback.

@@ -75,7 +75,7 @@ final class RolloutQueries {
     /** Needs no second confirmation, whose failure would report a saved mutation as refused. */
     CompletableFuture<RolloutStatus> describeResult(String rollout, CompletableFuture<ControllerState> mutation) {
         return mutation.thenCompose(
-                        saved -> requests.callOnReplica(() -> observeRollouts(matchRollout(rollout), false)))
+                        saved -> requests.startOnReplica(() -> observeRollouts(matchRollout(rollout), false)))
                 .thenApply(describer -> describer.describeStatus(rollout));
     }
 
@@ -90,12 +90,13 @@ final class RolloutQueries {
 
     private CompletableFuture<RolloutDescriber> readRollouts(Predicate<RolloutRecord> filter, boolean withEvidence) {
         return requests.startOnReplica(() ->
-                requests.getReplica().confirmState().thenApply(confirmed -> observeRollouts(filter, withEvidence)));
+                requests.getReplica().confirmState().thenCompose(confirmed -> observeRollouts(filter, withEvidence)));
     }
 
-    private RolloutDescriber observeRollouts(Predicate<RolloutRecord> filter, boolean withEvidence) {
+    private CompletableFuture<RolloutDescriber> observeRollouts(Predicate<RolloutRecord> filter, boolean withEvidence) {
         ControllerState state = requests.getReplica().publishState();
-        return new RolloutDescriber(
-                state, gateRunner.explainRollouts(state, filter, withEvidence), requests.getWallTime());
+        return gateRunner
+                .explainRollouts(state, filter, withEvidence)
+                .thenApply(explanations -> new RolloutDescriber(state, explanations, requests.getWallTime()));
     }
 }

@@ -115,7 +115,7 @@ final class RolloutStarter {
                             GatePlan plan = planner.createPlan(history, seed);
                             RolloutRecord rollout =
                                     planner.createRollout(plan, requests.generateNumber(Long.MAX_VALUE));
-                            return requests.callOnReplica(() -> gateRunner.prepareStart(state, rollout))
+                            return requests.startOnReplica(() -> gateRunner.prepareStart(rollout))
                                     .thenApplyAsync(start -> addDescription(start, plan), worker);
                         },
                         worker);

@@ -3,6 +3,7 @@ package dev.koru.controller.gate;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
 import dev.koru.api.rollout.Explanation;
+import dev.koru.controller.peer.Futures;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StartRollout;
@@ -13,21 +14,25 @@ import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a gate for each active or watched rollout. Followers run the tests too, so a new leader already has the evidence.
- * Call it on the replica's event loop, which runs no planning.
+ * Call it on the replica's event loop. The gates have their own, because a draw over 60,000 cohorts outlasts an election
+ * timeout. Futures complete there.
  */
 public final class GateRunner {
     private static final Logger LOG = LoggerFactory.getLogger(GateRunner.class);
@@ -37,24 +42,88 @@ public final class GateRunner {
 
     private final GateInputs inputs;
     private final Map<Long, RolloutDriver> drivers = new LinkedHashMap<>();
-    private boolean reviewScheduled;
+    private final AtomicBoolean reviewScheduled = new AtomicBoolean();
+    private final Replica replica;
+    private final PartitionTracker partitions;
+    private final EventLoop gateLoop;
 
     public GateRunner(Environment environment, Replica replica, PartitionTracker partitions) {
+        this.replica = replica;
+        this.partitions = partitions;
+        gateLoop = environment.createEventLoop("controller-gate");
         inputs = new GateInputs(
                 environment,
-                replica,
-                new GateClock(environment, replica.getEventLoop()),
+                new ReplicaAccess(replica, gateLoop),
+                new GateClock(environment, gateLoop),
                 environment.createRandom(),
                 new FleetCounts(),
-                partitions);
+                new PartitionTracker(gateLoop));
     }
 
     /** Thread-safe. */
     public void start() {
-        inputs.replica().getEventLoop().scheduleRepeating(REVIEW_PERIOD, this::reviewRollouts);
+        replica.getEventLoop().scheduleRepeating(REVIEW_PERIOD, () -> {
+            inputs.replica().captureRole();
+            scheduleReview();
+        });
     }
 
     public void onState(ControllerState state) {
+        gateLoop.execute(() -> adoptState(state));
+    }
+
+    /** Applies {@code update}, which was sent at {@code sentTimeMillis} on this process's clock. */
+    public void acceptUpdate(PartitionUpdate update, long sentTimeMillis) {
+        long dataTimeMillis = sentTimeMillis - Integer.toUnsignedLong(update.getDataAgeMillis());
+        partitions.recordUpdate(update, dataTimeMillis);
+        inputs.replica().captureRole();
+        gateLoop.execute(() -> applyCounts(update, dataTimeMillis));
+    }
+
+    /** Returns the command that starts the planned {@code rollout} with its first draw. Saves nothing. */
+    public CompletableFuture<StartRollout.Builder> prepareStart(RolloutRecord rollout) {
+        ControllerState state = replica.publishState();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    adoptState(state);
+                    try (RolloutGate gate = new RolloutGate(inputs, state, rollout)) {
+                        return StartRollout.newBuilder()
+                                .setFirstStep(gate.drawFirstStage())
+                                .setRollout(rollout.toBuilder()
+                                        .setGateTimeMillis(inputs.clock().getTimeMillis()));
+                    }
+                },
+                gateLoop);
+    }
+
+    /** Returns the step of an operator's advance, whatever the holds. The caller must propose it at once. */
+    public CompletableFuture<StepRollout.Builder> prepareAdvance(RolloutRecord rollout) {
+        return Futures.startOn(
+                gateLoop,
+                () -> Optional.ofNullable(drivers.get(rollout.getId()))
+                        .orElseThrow(() -> ApiException.conflict("rollout '" + rollout.getName() + "' has ended"))
+                        .prepareAdvance());
+    }
+
+    /** Returns the current verdict of each active or watched rollout that matches {@code filter}, by id. */
+    public CompletableFuture<Map<Long, Explanation>> explainRollouts(
+            ControllerState state, Predicate<RolloutRecord> filter, boolean withEvidence) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Map<Long, Explanation> explanations = new HashMap<>();
+                    for (RolloutRecord rollout : state.getRolloutsList()) {
+                        RolloutDriver driver = drivers.get(rollout.getId());
+                        if (driver != null && filter.test(rollout)) {
+                            explanations.put(
+                                    rollout.getId(), driver.getExplainer().explainVerdict(withEvidence));
+                        }
+                    }
+                    return explanations;
+                },
+                gateLoop);
+    }
+
+    private void adoptState(ControllerState state) {
         List<RolloutRecord> rollouts = Rollouts.listMonitored(state);
         Set<Long> endedIds = new HashSet<>(drivers.keySet());
         rollouts.forEach(rollout -> endedIds.remove(rollout.getId()));
@@ -67,55 +136,18 @@ public final class GateRunner {
         }
     }
 
-    /** Applies {@code update}, which was sent at {@code sentTimeMillis} on this process's clock. */
-    public void acceptUpdate(PartitionUpdate update, long sentTimeMillis) {
+    private void applyCounts(PartitionUpdate update, long dataTimeMillis) {
         try {
             inputs.counts()
                     .applyUpdate(
                             update.getPartitionId(),
                             CountUpdate.parseFrom(update.getCounts()),
                             inputs.clock().getTimeMillis());
+            inputs.partitions().recordUpdate(update, dataTimeMillis);
+            scheduleReview();
         } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
             LOG.warn("Ignoring malformed counts of partition {}: {}", update.getPartitionId(), e.getMessage());
-            return;
         }
-        inputs.partitions().recordUpdate(update, sentTimeMillis - Integer.toUnsignedLong(update.getDataAgeMillis()));
-        if (!reviewScheduled) {
-            reviewScheduled = true;
-            inputs.replica().getEventLoop().execute(this::reviewRollouts);
-        }
-    }
-
-    /** Returns the command that starts the planned {@code rollout} with its first draw. Saves nothing. */
-    public StartRollout.Builder prepareStart(ControllerState state, RolloutRecord rollout) {
-        onState(inputs.replica().publishState());
-        try (RolloutGate gate = new RolloutGate(inputs, state, rollout)) {
-            return StartRollout.newBuilder()
-                    .setFirstStep(gate.drawFirstStage())
-                    .setRollout(
-                            rollout.toBuilder().setGateTimeMillis(inputs.clock().getTimeMillis()));
-        }
-    }
-
-    /** Returns the step of an operator's advance, whatever the holds. The caller must propose it at once. */
-    public CompletableFuture<StepRollout.Builder> prepareAdvance(RolloutRecord rollout) {
-        RolloutDriver driver = drivers.get(rollout.getId());
-        return driver == null
-                ? CompletableFuture.failedFuture(ApiException.conflict("rollout '" + rollout.getName() + "' has ended"))
-                : driver.prepareAdvance();
-    }
-
-    /** Returns the current verdict of each active or watched rollout that matches {@code filter}, by id. */
-    public Map<Long, Explanation> explainRollouts(
-            ControllerState state, Predicate<RolloutRecord> filter, boolean withEvidence) {
-        Map<Long, Explanation> explanations = new HashMap<>();
-        for (RolloutRecord rollout : state.getRolloutsList()) {
-            RolloutDriver driver = drivers.get(rollout.getId());
-            if (driver != null && filter.test(rollout)) {
-                explanations.put(rollout.getId(), driver.getExplainer().explainVerdict(record -> withEvidence));
-            }
-        }
-        return explanations;
     }
 
     private void synchronizeClock(List<RolloutRecord> rollouts) {
@@ -131,8 +163,12 @@ public final class GateRunner {
         }
     }
 
-    private void reviewRollouts() {
-        reviewScheduled = false;
-        List.copyOf(drivers.values()).forEach(RolloutDriver::reviewRollout);
+    private void scheduleReview() {
+        if (!reviewScheduled.getAndSet(true)) {
+            gateLoop.execute(() -> {
+                reviewScheduled.set(false);
+                drivers.values().forEach(RolloutDriver::reviewRollout);
+            });
+        }
     }
 }

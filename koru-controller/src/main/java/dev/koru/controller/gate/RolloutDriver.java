@@ -8,7 +8,6 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StepRollout;
-import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.GateStep;
@@ -23,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Acts on one rollout's gate. The leader saves its steps, one at a time. A rollback does not wait for that: it goes out as
- * a revert order, also while a step is pending or the replica has no leader. Runs on the replica's event loop.
+ * a revert order, also while a step is pending or the replica has no leader. Runs on the gates' event loop.
  */
 final class RolloutDriver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RolloutDriver.class);
@@ -40,7 +39,7 @@ final class RolloutDriver implements AutoCloseable {
     private static final Duration FAILURE_PAGE_PERIOD = Duration.ofHours(1);
 
     private final GateInputs inputs;
-    private final Replica replica;
+    private final ReplicaAccess replica;
     private final RolloutGate gate;
     private final VerdictExplainer explainer;
     private final Set<List<Integer>> orderedCohortLists = new HashSet<>();
@@ -115,7 +114,6 @@ final class RolloutDriver implements AutoCloseable {
         gate.close();
     }
 
-    /** A step is never held for the takeover wait, so an advance rests on current data. */
     private boolean canSaveStep(long nowMillis) {
         boolean awaitsOperator =
                 gate.getRollout().getGateStepCount() == operatorStepCount && nowMillis < operatorStepDeadlineMillis;

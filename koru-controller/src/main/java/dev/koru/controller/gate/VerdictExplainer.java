@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /** Explains the current verdict of one rollout's gate. Not thread-safe. */
 final class VerdictExplainer {
@@ -35,11 +34,11 @@ final class VerdictExplainer {
         this.gate = gate;
     }
 
-    Explanation explainVerdict(Predicate<RolloutRecord> needsEvidence) {
+    Explanation explainVerdict(boolean needsEvidence) {
         RolloutRecord rollout = gate.getRollout();
         long nowMillis = inputs.clock().getTimeMillis();
         return cache.compute(
-                        needsEvidence.test(rollout),
+                        needsEvidence,
                         (withEvidence, cached) -> cached != null
                                         && cached.revision == rollout.getRevision()
                                         && cached.stepCount == rollout.getGateStepCount()
