@@ -64,8 +64,22 @@ final class Probes {
                                 probe instanceof IncidentProbe && layout.isMember(cohort, probe.state.getScope()));
     }
 
-    /** Adds a cohort that is about to become a canary to the probe of its scope, if any, on the old model. */
-    void joinProbe(int cohort) {
+    /** Adds cohorts that are about to become canaries to the probes of their scopes, if any, on the old model. */
+    void joinProbes(int[] cohorts, Decision decision) {
+        int[] joining = Arrays.stream(cohorts)
+                .filter(cohort -> !assignments.isProbed(cohort) && isInProbedScope(cohort))
+                .toArray();
+        if (joining.length > 0) {
+            Arrays.stream(joining).forEach(this::joinProbe);
+            decision.addNotice(
+                    GateStep.Notice.Kind.KIND_PROBE_STARTED,
+                    Arrays.stream(joining),
+                    Evidence.getDefaultInstance(),
+                    "The new stage's cohorts join an open probe, on the old model.");
+        }
+    }
+
+    private void joinProbe(int cohort) {
         probes.values().stream()
                 .filter(probe -> !assignments.isProbed(cohort)
                         && probe instanceof IncidentProbe

@@ -67,12 +67,11 @@ final class Stages {
     int[] beginStage(int stageIndex, Decision decision) {
         StageSchedule schedule = new StageSchedule(layout, stageIndex);
         int[] controls = streamControls().toArray();
-        Arrays.stream(controls)
+        int[] undrawn = Arrays.stream(controls)
                 .filter(cohort -> isAddedWithoutDraw(schedule, cohort))
-                .forEach(cohort -> {
-                    probes.joinProbe(cohort);
-                    assignments.addCanary(cohort);
-                });
+                .toArray();
+        probes.joinProbes(undrawn, decision);
+        Arrays.stream(undrawn).forEach(assignments::addCanary);
         Optional<Draw> draw = drawCanaries(schedule, stageIndex, decision);
         startStage(stageIndex, draw);
         draw.ifPresent(drawn -> drawn.streamCanaryCohorts().forEach(assignments::addCanary));

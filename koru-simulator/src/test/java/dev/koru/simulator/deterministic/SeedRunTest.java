@@ -21,6 +21,12 @@ class SeedRunTest {
         assertThat(results.stream().mapToInt(SeedResult::probeCount).sum()).isGreaterThan(10);
     }
 
+    /** An operator advances to the last stage during a probe of the whole fleet. */
+    @Test
+    void recordsCohortsThatJoinAnOpenProbe() {
+        assertThat(SeedRun.runSeed(73001527).failures()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {101, 102, 103, 104, 105})
     void replaysASeedExactly(long seed) {
