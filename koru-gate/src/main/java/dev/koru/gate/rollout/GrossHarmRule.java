@@ -92,10 +92,7 @@ final class GrossHarmRule {
             detector.runRate = Math.max(detector.runRate, detector.rate);
             int siteCount =
                     detector.siteCounts[siteIndex] == detector.runNumber ? detector.siteCounts[siteIndex + 1] : 0;
-            // In a very busy fleet, five events from every site would not even cover a second's drain.
-            if (siteCount < MIN_SITE_EVENT_LIMIT
-                    || (layout.getSiteCount() >= MANY_SITE_COUNT
-                            && siteCount * layout.getSiteCount() < 6 * detector.cusum.getDrainRate())) {
+            if (siteCount < MIN_SITE_EVENT_LIMIT || siteCount < computeSiteEventLimit(detector.cusum)) {
                 detector.siteCounts[siteIndex] = detector.runNumber;
                 detector.siteCounts[siteIndex + 1] = siteCount + 1;
                 detector.cusum.addEvent(context.getTimeSeconds());
@@ -104,6 +101,16 @@ final class GrossHarmRule {
                 }
             }
         }
+    }
+
+    /** At a high rate, five events from every site would not even cover the drain. */
+    private double computeSiteEventLimit(Cusum cusum) {
+        if (layout.getSiteCount() >= MANY_SITE_COUNT) {
+            return 6 * cusum.getDrainRate() / layout.getSiteCount();
+        }
+        // While controls can excuse a rise, each site may also offset its share of the drain. Three sites never suffice.
+        double drainedCount = cusum.getDrainRate() * cusum.getDurationSeconds() / Cusum.EVENT_SCORE;
+        return MIN_SITE_EVENT_LIMIT + (context.stage.getSchedule().isLast() ? 0 : Math.floor(drainedCount / 3));
     }
 
     void addBacklog(int cohort, int metric, double expectedCount) {

@@ -47,6 +47,11 @@ final class IncidentProbe extends Probe {
     private static final double CANDIDATE_ARM_EVENT_COUNT = 30;
     private static final double MIN_CANDIDATE_ARM_SIZE = 25;
 
+    private static final double SATURATED_RECOUNT_SHARE = 0.3;
+
+    /** Whether the period that is being scored counts the recounts of the probe's metric. */
+    private boolean usesRecounts;
+
     IncidentProbe(RolloutContext context, int number, ProbeRecord.Builder state) {
         super(context, number, state);
     }
@@ -114,7 +119,8 @@ final class IncidentProbe extends Probe {
     boolean scorePeriod(RandomGenerator random) {
         Origin origin = Objects.requireNonNull(experiment.findOrigin());
         Period period = experiment.getPeriod();
-        IntStream.range(0, context.layout.getIncidentMetricCount()).forEach(metric -> addTotals(origin, metric));
+        usesRecounts = !context.layout.isPooled(state.getScope()) || isSaturated(origin);
+IntStream.range(0, context.layout.getIncidentMetricCount()).forEach(metric -> addTotals(origin, metric));
         int metric = state.getMetric();
         double referenceLevel = computeReferenceLevel(origin, metric);
         CountSample sample = new CountSample(
@@ -230,11 +236,14 @@ final class IncidentProbe extends Probe {
                 Math.min((double) StageSchedule.MAX_PERIOD_MILLIS, 1000 * eventCount / computeSuspectedRate()));
     }
 
-    /** Recounts count only in a probe of their own cohort or site, and in its metric. */
     private double countRecounts(Origin origin, int metric, int row) {
-        return !context.layout.isPooled(state.getScope()) && metric == state.getMetric()
-                ? origin.getIncrease(Field.RECOUNTED, metric, row)
-                : 0;
+        return usesRecounts && metric == state.getMetric() ? origin.getIncrease(Field.RECOUNTED, metric, row) : 0;
+    }
+
+    /** Returns whether, over both arms, so many bursts never pause that the debounce makes a high rate look low. */
+    private boolean isSaturated(Origin origin) {
+        int metric = state.getMetric();
+        return IntStream.range(0, experiment.getPeriod().getDraw().getDrawnCount()).mapToDouble(row -> origin.getIncrease(Field.RECOUNTED, metric, row) - SATURATED_RECOUNT_SHARE * origin.getIncrease(Field.DEBOUNCED, metric, row)).sum() > 0;
     }
 
     /** Returns the level of the rest of a lone cohort's site. */

@@ -83,7 +83,8 @@ final class Monitors implements CountListener {
 
     @Override
     public void onRobotChange(int cohort) {
-        context.assignments.extendWashout(cohort);
+        context.workLog.startCohort(cohort);
+context.assignments.extendWashout(cohort);
         detectors.checkWorkingCount(cohort);
         availability.markChanged(cohort);
         denseDetectors.markChanged(cohort);

@@ -112,7 +112,7 @@ final class PooledSuspicions {
         long delayMillis = 3 * (context.getTimeMillis() - run.startMillis + 1000);
         Experiment experiment = context.stage.getExperiment();
         boolean looksCanDecide = !context.stage.isSwapping()
-                && experiment.findOrigin() != null
+                && experiment.isDrawn()
                 && experiment
                                 .getPeriod()
                                 .getDraw()

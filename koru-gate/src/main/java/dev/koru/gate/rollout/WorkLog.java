@@ -68,6 +68,14 @@ final class WorkLog {
         samples.add(readSample());
     }
 
+    /** Starts a cohort's log when it is first published, which after a restart is later than the first sample. */
+    void startCohort(int cohort) {
+        if (Double.isNaN(firstSeconds[2 * cohort + 1])) {
+            readSeconds(2 * cohort);
+            readSeconds(2 * cohort + 1);
+        }
+    }
+
     /** Adds a sample unless the last one is younger than {@code intervalMillis}. */
     void recordSample(long intervalMillis) {
         long nowMillis = observations.getTimeMillis();

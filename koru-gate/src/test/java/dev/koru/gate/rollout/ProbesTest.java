@@ -1,5 +1,10 @@
 package dev.koru.gate.rollout;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+import dev.koru.gate.count.FleetCounts;
+
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,6 +47,25 @@ class ProbesTest {
                 .allMatch(site -> site.getScope().getId() < 8);
         assertThat(evidence.getSeries(evidence.getSeriesCount() - 1).getCanaryRatio())
                 .isGreaterThan(10);
+    }
+
+    @Test
+    void measuresWorkFromTheFirstUpdateAfterARestart() {
+        fleet.startWatch(createSpec());
+        FleetCounts counts = new FleetCounts();
+        Gate restarted = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis);
+        restarted.restore(fleet.gate.getSaved(), fleet.nowMillis);
+        long onsetMillis = fleet.nowMillis + 120_000;
+        fleet.setBehavior(multiplyTakeovers(40, robot -> fleet.nowMillis > onsetMillis));
+        while (fleet.nowMillis < onsetMillis + 2000) {
+            fleet.runFor(Duration.ofSeconds(1));
+            counts.applyUpdate(0, fleet.gate.getSummaries().createUpdate(0), fleet.nowMillis);
+            restarted.observe(fleet.nowMillis);
+        }
+        assertThat(restarted.listRollbacks(onsetMillis)).isNotEmpty();
+        Evidence evidence = restarted.listRollbacks(onsetMillis).get(0).getEvidence();
+        assertThat(evidence.getOnsetMillis()).isCloseTo(onsetMillis, within(1000L));
+        assertThat(evidence.getWorstSitesList()).hasSize(5);
     }
 
     @Test
@@ -106,6 +130,19 @@ class ProbesTest {
         fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of()));
         assertThat(fleet.awaitRollback(Duration.ofMinutes(30)).getCohortIdsList())
                 .isEqualTo(SITE_COHORT_IDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 1})
+    void rollsBackHarmThatSaturatesTheDebounce(double fraction) {
+        SimulatedFleet busy = new SimulatedFleet(4, 1);
+        busy.hourlyTakeoverCount = 20;
+        busy.importHistory(age -> 1);
+        busy.start(createSpec(fraction));
+        busy.runFor(Duration.ofMinutes(2));
+        busy.setBehavior(multiplyTakeovers(30));
+        assertThat(busy.awaitRollback(Duration.ofSeconds(fraction < 1 ? 5 : 600)).getCohortIdsList()).isEmpty();
+        assertThat(busy.listNotices(Kind.KIND_PROBE_CLEARED)).isEmpty();
     }
 
     @Test

@@ -1,5 +1,5 @@
 description: A replay, agent restarts and a storm on a small fleet, with the leader killed as the evidence crosses.
-fleet: {robots: 200, sites: 25, cohorts: 50}
+fleet: {robots: 200, sites: 4, cohorts: 16}
 rates: {per_robot_hour: 20}
 nuisance: {enabled: false}
 history: {duration: 2d}
