@@ -149,9 +149,14 @@ final class Assignments {
     }
 
     void setProbeArm(int cohort, Arm arm) {
+        setProbeArm(cohort, arm, true);
+    }
+
+    /** Without {@code probeWashout}, only the declared warm-up follows a switch. */
+    void setProbeArm(int cohort, Arm arm, boolean probeWashout) {
         if (states[cohort].probeArm != arm) {
             states[cohort].probeArm = arm;
-            applyChange(cohort, true);
+            applyChange(cohort, probeWashout);
         }
     }
 

@@ -108,7 +108,8 @@ final class GrossHarmRule {
         if (layout.getSiteCount() >= MANY_SITE_COUNT) {
             return 6 * cusum.getDrainRate() / layout.getSiteCount();
         }
-        // While controls can excuse a rise, each site may also offset its share of the drain. Three sites never suffice.
+        // While controls can excuse a rise, each site may also offset its share of the drain. Three sites never
+        // suffice.
         double drainedCount = cusum.getDrainRate() * cusum.getDurationSeconds() / Cusum.EVENT_SCORE;
         return MIN_SITE_EVENT_LIMIT + (context.stage.getSchedule().isLast() ? 0 : Math.floor(drainedCount / 3));
     }

@@ -120,7 +120,7 @@ final class IncidentProbe extends Probe {
         Origin origin = Objects.requireNonNull(experiment.findOrigin());
         Period period = experiment.getPeriod();
         usesRecounts = !context.layout.isPooled(state.getScope()) || isSaturated(origin);
-IntStream.range(0, context.layout.getIncidentMetricCount()).forEach(metric -> addTotals(origin, metric));
+        IntStream.range(0, context.layout.getIncidentMetricCount()).forEach(metric -> addTotals(origin, metric));
         int metric = state.getMetric();
         double referenceLevel = computeReferenceLevel(origin, metric);
         CountSample sample = new CountSample(
@@ -243,7 +243,11 @@ IntStream.range(0, context.layout.getIncidentMetricCount()).forEach(metric -> ad
     /** Returns whether, over both arms, so many bursts never pause that the debounce makes a high rate look low. */
     private boolean isSaturated(Origin origin) {
         int metric = state.getMetric();
-        return IntStream.range(0, experiment.getPeriod().getDraw().getDrawnCount()).mapToDouble(row -> origin.getIncrease(Field.RECOUNTED, metric, row) - SATURATED_RECOUNT_SHARE * origin.getIncrease(Field.DEBOUNCED, metric, row)).sum() > 0;
+        return IntStream.range(0, experiment.getPeriod().getDraw().getDrawnCount())
+                        .mapToDouble(row -> origin.getIncrease(Field.RECOUNTED, metric, row)
+                                - SATURATED_RECOUNT_SHARE * origin.getIncrease(Field.DEBOUNCED, metric, row))
+                        .sum()
+                > 0;
     }
 
     /** Returns the level of the rest of a lone cohort's site. */

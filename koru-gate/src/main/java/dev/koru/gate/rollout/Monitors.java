@@ -84,7 +84,7 @@ final class Monitors implements CountListener {
     @Override
     public void onRobotChange(int cohort) {
         context.workLog.startCohort(cohort);
-context.assignments.extendWashout(cohort);
+        context.assignments.extendWashout(cohort);
         detectors.checkWorkingCount(cohort);
         availability.markChanged(cohort);
         denseDetectors.markChanged(cohort);

@@ -100,7 +100,11 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
         experiment.startPeriod(drawPeriod(cohorts, decision.getRandom()));
         Draw draw = experiment.getPeriod().getDraw();
         for (int row = 0; row < draw.getDrawnCount(); row++) {
-            context.assignments.setProbeArm(draw.getCohorts()[row], Assignments.Arm.ofModel(draw.isCanary(row)));
+            // A dense probe's periods are shorter than the probe washout, which would hide all of its incidents.
+            context.assignments.setProbeArm(
+                    draw.getCohorts()[row],
+                    Assignments.Arm.ofModel(draw.isCanary(row)),
+                    !context.layout.isDense(state.getMetric()));
         }
         saveState();
     }

@@ -1,15 +1,11 @@
 package dev.koru.gate.rollout;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
-import dev.koru.gate.count.FleetCounts;
-
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
@@ -19,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProbesTest {
     private static final int SITE_ID = 3;
@@ -141,7 +139,9 @@ class ProbesTest {
         busy.start(createSpec(fraction));
         busy.runFor(Duration.ofMinutes(2));
         busy.setBehavior(multiplyTakeovers(30));
-        assertThat(busy.awaitRollback(Duration.ofSeconds(fraction < 1 ? 5 : 600)).getCohortIdsList()).isEmpty();
+        assertThat(busy.awaitRollback(Duration.ofSeconds(fraction < 1 ? 5 : 600))
+                        .getCohortIdsList())
+                .isEmpty();
         assertThat(busy.listNotices(Kind.KIND_PROBE_CLEARED)).isEmpty();
     }
 
