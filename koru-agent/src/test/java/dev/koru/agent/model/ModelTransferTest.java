@@ -134,6 +134,8 @@ class ModelTransferTest {
     @Test
     void skipsFrozenServerAndTamperedCopy() throws IOException {
         startOrigin("frozen").pause();
+        byte[] altered = content.clone();
+        altered[altered.length / 2] ^= 1;
         ModelDownloader.Context tampered = createContext(simulation.addMachine("tampered"));
         tampered.network()
                 .listen(
@@ -142,10 +144,15 @@ class ModelTransferTest {
                         connection -> new ConnectionListener<ModelChunkRequest>() {
                             @Override
                             public void onMessage(ModelChunkRequest request) {
+                                int offset = (int) request.getOffset();
                                 connection.send(ModelChunk.newBuilder()
                                         .setDigest(digest)
-                                        .setSizeBytes(1)
-                                        .setData(ByteString.copyFromUtf8("x"))
+                                        .setOffset(offset)
+                                        .setSizeBytes(altered.length)
+                                        .setData(ByteString.copyFrom(
+                                                altered,
+                                                offset,
+                                                Math.min(request.getMaxBytes(), altered.length - offset)))
                                         .build());
                             }
 
