@@ -57,13 +57,16 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
         }
     }
 
-    /** Returns whether the robot had a grant of the model as known-good by {@code timeMillis} that was far from expired. */
+    /** Returns whether the robot's last request for the model got a timely grant as known-good before {@code timeMillis}. */
     private boolean hasAccepted(RobotTimeline robot, long modelId, long timeMillis) {
         return robot.getEvents().stream()
-                .anyMatch(event -> event.getTimeMillis() < timeMillis
-                        && event.getGrant().getModelId() == modelId
+                .filter(event -> event.getTimeMillis() < timeMillis
+                        && (event.getGrant().getModelId() == modelId || event.getGrantRequestedModelId() == modelId))
+                .reduce((earlier, later) -> later)
+                .filter(event -> event.hasGrant()
                         && RobotTimeline.isKnownGoodGrant(event.getGrant())
-                        && event.getTimeMillis() - event.getGrant().getNonceSentMillis() < bounds.grantTtlMillis() / 2);
+                        && event.getTimeMillis() - event.getGrant().getNonceSentMillis() < bounds.grantTtlMillis() / 2)
+                .isPresent();
     }
 
     /** A robot must leave a model that its directive no longer names, unless a later one names it again. */
