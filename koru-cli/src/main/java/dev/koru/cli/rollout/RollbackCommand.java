@@ -29,10 +29,10 @@ final class RollbackCommand extends DecisionCommand {
 
     @Override
     protected void execute(KoruClient client) throws InterruptedException {
-        List<Integer> cohortIds =
-                cohorts.stream().map(new FleetNames(client)::parseCohort).toList();
+        // The controller resolves the names, because listing the cohorts needs a majority.
+RollbackRequest body = new RollbackRequest(cohorts.stream().filter(FleetNames::isCohortId).map(Integer::valueOf).toList(), reason.getText(), cohorts.stream().filter(cohort -> !FleetNames.isCohortId(cohort)).toList());
         Supplier<RolloutStatus> request =
-                () -> client.rollouts().rollBack(rollout, new RollbackRequest(cohortIds, reason.getText()));
+                () -> client.rollouts().rollBack(rollout, body);
         if (!wait.isEnabled()) {
             UnsavedRevert.sendRequest(request, unsaved -> output.printResult(unsaved, UnsavedRevert::message))
                     .ifPresent(status -> {
