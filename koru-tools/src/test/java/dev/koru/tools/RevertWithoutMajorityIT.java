@@ -37,9 +37,11 @@ class RevertWithoutMajorityIT {
         survivor.start();
 
         cluster.runCommand("rollout rollback bonn --cohort bonn/rev-a/tote", 0);
-assertThat(fetchDesiredState(survivor, "bonn-tote").getRevokedDigestsList()).hasSize(1);
-assertThat(fetchDesiredState(survivor, "bonn-pick").getRevokedDigestsList()).isEmpty();
-assertThat(cluster.runCommand("rollout rollback bonn", 0).output()).contains("reverting, not yet saved");
+        assertThat(fetchDesiredState(survivor, "bonn-tote").getRevokedDigestsList())
+                .hasSize(1);
+        assertThat(fetchDesiredState(survivor, "bonn-pick").getRevokedDigestsList())
+                .isEmpty();
+        assertThat(cluster.runCommand("rollout rollback bonn", 0).output()).contains("reverting, not yet saved");
         assertThat(cluster.runCommand("model recall lyon --confirm --json", 0)
                         .parseJson()
                         .get("saved")

@@ -16,5 +16,7 @@ public record RollbackRequest(
         Validation.requireReason(reason);
     }
 
-public RollbackRequest(List<Integer> cohortIds, @Nullable String reason) { this(cohortIds, reason, List.of()); }
+    public RollbackRequest(List<Integer> cohortIds, @Nullable String reason) {
+        this(cohortIds, reason, List.of());
+    }
 }

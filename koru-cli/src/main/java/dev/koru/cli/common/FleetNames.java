@@ -38,9 +38,11 @@ public final class FleetNames {
         return getCohortNames().getOrDefault(cohortId, Integer.toString(cohortId));
     }
 
-    public static boolean isCohortId(String nameOrId) { return nameOrId.matches("-?\\d{1,9}"); }
+    public static boolean isCohortId(String nameOrId) {
+        return nameOrId.matches("-?\\d{1,9}");
+    }
 
-/** Returns the id of {@code SITE/HARDWARE/TASK}. An id needs no request. */
+    /** Returns the id of {@code SITE/HARDWARE/TASK}. An id needs no request. */
     public int parseCohort(String nameOrId) {
         if (isCohortId(nameOrId)) {
             return Integer.parseInt(nameOrId);

@@ -30,9 +30,16 @@ final class RollbackCommand extends DecisionCommand {
     @Override
     protected void execute(KoruClient client) throws InterruptedException {
         // The controller resolves the names, because listing the cohorts needs a majority.
-RollbackRequest body = new RollbackRequest(cohorts.stream().filter(FleetNames::isCohortId).map(Integer::valueOf).toList(), reason.getText(), cohorts.stream().filter(cohort -> !FleetNames.isCohortId(cohort)).toList());
-        Supplier<RolloutStatus> request =
-                () -> client.rollouts().rollBack(rollout, body);
+        RollbackRequest body = new RollbackRequest(
+                cohorts.stream()
+                        .filter(FleetNames::isCohortId)
+                        .map(Integer::valueOf)
+                        .toList(),
+                reason.getText(),
+                cohorts.stream()
+                        .filter(cohort -> !FleetNames.isCohortId(cohort))
+                        .toList());
+        Supplier<RolloutStatus> request = () -> client.rollouts().rollBack(rollout, body);
         if (!wait.isEnabled()) {
             UnsavedRevert.sendRequest(request, unsaved -> output.printResult(unsaved, UnsavedRevert::message))
                     .ifPresent(status -> {

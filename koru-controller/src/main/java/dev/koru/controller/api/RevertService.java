@@ -1,20 +1,20 @@
 package dev.koru.controller.api;
 
-import java.util.List;
-import java.util.Map;
 import dev.koru.api.ApiException;
-import dev.koru.api.Validation;
-import dev.koru.protocol.wire.FleetTable;
-import java.util.ArrayList;
-import dev.koru.controller.proto.ControllerState;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import dev.koru.controller.state.Cohorts;
 import dev.koru.api.MutationContext;
+import dev.koru.api.Validation;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutStatus;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.protocol.wire.FleetTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The rollout operations that take a model off robots. */
 final class RevertService {
@@ -28,31 +28,39 @@ final class RevertService {
 
     CompletableFuture<RolloutStatus> rollBack(MutationContext context, String rollout, RollbackRequest request) {
         return queries.describeResult(rollout, resolveCohorts(request).thenCompose(cohortIds -> {
-String target = cohortIds.isEmpty() ? rollout : rollout + " cohorts " + cohortIds;
-return requests.revertAndSave(requests.createDecision(context, "rollout.rollback", target, request.reason())
-.setRollBack(RollBack.newBuilder().setRollout(rollout).addAllCohortIds(cohortIds)));
-}));
-}
+            String target = cohortIds.isEmpty() ? rollout : rollout + " cohorts " + cohortIds;
+            return requests.revertAndSave(requests.createDecision(context, "rollout.rollback", target, request.reason())
+                    .setRollBack(RollBack.newBuilder().setRollout(rollout).addAllCohortIds(cohortIds)));
+        }));
+    }
 
-/** Only a name that this replica does not know needs the leader. */
-private CompletableFuture<List<Integer>> resolveCohorts(RollbackRequest request) {
-try {
-return CompletableFuture.completedFuture(listCohortIds(requests.getReplica().getState(), request));
-} catch (ApiException unknownName) {
-return requests.readState().thenApply(state -> listCohortIds(state, request));
-}
-}
+    /** Only a name that this replica does not know needs the leader. */
+    private CompletableFuture<List<Integer>> resolveCohorts(RollbackRequest request) {
+        try {
+            return CompletableFuture.completedFuture(
+                    listCohortIds(requests.getReplica().getState(), request));
+        } catch (ApiException unknownName) {
+            return requests.readState().thenApply(state -> listCohortIds(state, request));
+        }
+    }
 
-private static List<Integer> listCohortIds(ControllerState state, RollbackRequest request) {
-if (request.cohortNames().isEmpty()) { return request.cohortIds(); }
-FleetTable table = state.getInventory().getTable();
-Map<String, List<Integer>> idsByName = IntStream.range(0, table.getCohortsCount()).boxed().collect(Collectors.groupingBy(cohortId -> Cohorts.formatName(table, cohortId)));
-List<Integer> cohortIds = new ArrayList<>(request.cohortIds());
-for (String name : request.cohortNames()) {
-List<Integer> matches = idsByName.getOrDefault(name, List.of());
-Validation.require(matches.size() == 1, matches.size() + " cohorts are named " + Validation.quote(name) + ", expected 1; 'koru fleet cohorts' lists them");
-cohortIds.addAll(matches);
-}
-return cohortIds;
-}
+    private static List<Integer> listCohortIds(ControllerState state, RollbackRequest request) {
+        if (request.cohortNames().isEmpty()) {
+            return request.cohortIds();
+        }
+        FleetTable table = state.getInventory().getTable();
+        Map<String, List<Integer>> idsByName = IntStream.range(0, table.getCohortsCount())
+                .boxed()
+                .collect(Collectors.groupingBy(cohortId -> Cohorts.formatName(table, cohortId)));
+        List<Integer> cohortIds = new ArrayList<>(request.cohortIds());
+        for (String name : request.cohortNames()) {
+            List<Integer> matches = idsByName.getOrDefault(name, List.of());
+            Validation.require(
+                    matches.size() == 1,
+                    matches.size() + " cohorts are named " + Validation.quote(name)
+                            + ", expected 1; 'koru fleet cohorts' lists them");
+            cohortIds.addAll(matches);
+        }
+        return cohortIds;
+    }
 }
