@@ -2,7 +2,7 @@
 
 The targets at 1,000,000 robots were an `evidence_to_revert` of 2 s, 5 s with a node killed, and at most 1.3 times the
 CPU per report of 42,000 robots. The one run that the budget allowed gave 3.2 s, 9.6 s with two nodes killed, and 0.9
-times. [docs/scaling.md](../docs/scaling.md) has the figures and the machines. No comparison here was repeated or
+times. [first-release-scaling.md](first-release-scaling.md) has the figures and the machines. No comparison here was repeated or
 alternated, so small differences mean nothing.
 
 ## 250,000 robots: from 9 s to 1.3 s
