@@ -110,7 +110,7 @@ public final class RobotTimeline {
         }
         long revertStartMillis = Activation.NEVER;
         long endMillis = Activation.NEVER;
-        long promotedMillis = isKnownGoodGrant(grant) ? start.getTimeMillis() : Activation.NEVER;
+        long promotedMillis = resumed || isKnownGoodGrant(grant) ? start.getTimeMillis() : Activation.NEVER;
         for (RobotEvent event : getEvents().subList(startIndex + 1, history.getEventsCount())) {
             findDirective(event).ifPresent(directive -> cohortIds.add(directive.getCohortId()));
             if (isKnownGoodGrant(event.getGrant()) && event.getGrant().getModelId() == modelId) {
