@@ -12,8 +12,9 @@ wrong answers, and missed the targets for local harm. All figures here are from 
 | A model that is 2% slower was rolled back in at least 4 of 8 watches | A probe of one task put a quarter of a site's cohorts on the old model, where they took over the lost work of the whole site | Dense probes always take whole sites: 0 of 80 (10,000 robots, 2 days) |
 | Stage 2 of a good model took 69 h | Any probe held a narrow stage, and among 250 canaries one is always open | Only an early probe with a ratio of 6 or more holds it |
 | 65 switches per robot at 500 robots | Each dip in a site's demand started a dense probe of the whole fleet | Few sites need a gross change, controls excuse one, and the backoff follows the probe's share of the fleet |
-| Fleet x10 with late reports took 175 s | The probe's assignment hid the events of robots that still ran the candidate | The gross harm rule follows what robots run: 21 s |
+| Fleet x10 with late reports took 175 s | The probe's assignment hid the events of robots that still ran the candidate | The gross harm rule follows what robots run: 21 s. Most of the gain was given up later, when old events were kept out of the rule because a replayed backlog could trigger it |
 | A flood at one site ran for 10 h | Site probes ignored continuing bursts | They count them: 68 min |
+| When another rollout took the controls, 6 of 48 good models were rolled back. The final run found this one, so it is not from a tuning seed | With only canaries left, a task's lower demand looked like harm | The dense looks end with their controls: 0 of 48 on the same seed |
 
 ## Local detectors
 
