@@ -34,7 +34,7 @@ cluster, for two minutes at 42,000 robots, except the second, which ran on all.
 
 G1 enlarges the heap when pauses are close together, and when a marking cycle ends with too little free. So the heap now starts at its
 steady size, tolerates closer pauses, and marks below the occupancy that would enlarge it. Those three were measured only together, in the
-soak of [docs/performance.md](../docs/performance.md#soak). Its peak was 1.55 GB. It had 16 vCPUs where the earlier one had 10, which may be
+soak of [first-release-performance.md](first-release-performance.md#soak). Its peak was 1.55 GB. It had 16 vCPUs where the earlier one had 10, which may be
 part of the gain. The price is a gateway of 1.0 GB instead of 0.7.
 
 One series of restarts with 144,000 files took 26 s, on cores that a fault test saturated. On other cores it took 12 s, as without the files.
