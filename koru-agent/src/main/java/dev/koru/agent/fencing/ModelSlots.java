@@ -19,6 +19,10 @@ final class ModelSlots {
 
     static void applyDirective(AgentState.Builder state, Directive directive) {
         DesiredState desired = directive.getDesired();
+        // After a move, a stored fallback remains usable if the new cohort has it too.
+        state.getFallbacksBuilderList().stream()
+                .filter(slot -> listFallbackDigests(desired).contains(slot.getDigest()))
+                .forEach(slot -> slot.setCohortId(directive.getCohortId()));
         List<String> revokedDigests = desired.getRevokedDigestsList();
         if (revokedDigests.contains(state.getPrevious().getDigest())) {
             state.clearPrevious();

@@ -60,6 +60,23 @@ class FallbackTest extends SingleRobotFixture {
     }
 
     @Test
+    void entersAFallbackOfBothCohortsIfItWasMovedWhileItsModelWasRevoked() {
+        promoteCandidate();
+        cluster.publishState(
+                createStableState(MODEL_B).toBuilder().addFallbacks(MODEL_A).build());
+        cluster.runSeconds(2);
+        cluster.granting = false;
+        cluster.directive = cluster.directive.toBuilder().setCohortId(5).build();
+
+        cluster.publishState(createStableState(MODEL_C, MODEL_B).toBuilder()
+                .addFallbacks(MODEL_A)
+                .build());
+        cluster.runSeconds(1);
+
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+    }
+
+    @Test
     void retriedModelRunsUnderALeaseOnARobotThatMissedItsRollback() {
         promoteCandidate();
         cluster.publishState(createCanaryState(MODEL_A, MODEL_B, ROLLOUT_ID + 1).toBuilder()
