@@ -71,3 +71,10 @@ The smaller pool would nearly meet the targets of 6 s and 55 s. It saves no inci
 adds events instead of multiplying them, so it was not chosen.
 
 The count test looked redundant beside the looks. It made 234 of the 249 rollbacks of a x1.5 model at 50 robots, so it stays.
+
+## A probe's wait for the gross harm rule
+
+A pooled probe waits while the gross score is at least 4. Once sites in small fleets could offset the drain, that score could
+stay between 4 and the threshold. In one trial of `GateTrialTest` the probe waited 82 s, and the exposure was cut after 128 s
+against a bound of 120 s. The first guess, a run with fewer than four sites, was wrong: it had nine. Only runs of at most 60 s,
+the length of a probe's washout, now delay a probe. No other limit was tried.

@@ -20,6 +20,10 @@ final class GrossHarmRule {
     private static final int MIN_SITE_EVENT_LIMIT = 5;
     private static final int MANY_SITE_COUNT = 20;
     private static final double CLOSE_SCORE = 4;
+
+    /** A longer run can stay below the threshold indefinitely, and must not keep a probe from cutting the exposure. */
+    private static final double MAX_CLOSE_SECONDS = 60;
+
     private static final long PRECEDING_SECONDS = 30;
     private static final double MAX_PRECEDING_RISE = 2;
 
@@ -137,7 +141,8 @@ final class GrossHarmRule {
     boolean isClose(int scope, int metric) {
         return IntStream.of(scope, layout.getFleetScope())
                         .mapToObj(tested -> detectors[getIndex(tested, metric)].cusum)
-                        .anyMatch(cusum -> cusum.getScore() >= CLOSE_SCORE)
+                        .anyMatch(cusum ->
+                                cusum.getScore() >= CLOSE_SCORE && cusum.getDurationSeconds() <= MAX_CLOSE_SECONDS)
                 && layout.getSiteCount() >= 4;
     }
 
