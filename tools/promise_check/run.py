@@ -52,10 +52,24 @@ def remove_values(violation: str) -> str:
     return re.sub(r"\S*\d\S*", "", violation)
 
 
+def reserve_ports(base_port: int) -> bool:
+    """Reserve a free block of 10 ports until this process exits, with a UDP socket on base_port as FreePorts does."""
+    try:
+        for port in range(base_port, base_port + 10):
+            socket.create_server(("127.0.0.1", port)).close()
+        with socket.socket(type=socket.SOCK_DGRAM) as reservation:
+            reservation.bind(("127.0.0.1", base_port))
+            reservation.detach()
+        return True
+    except OSError:
+        return False
+
+
 def write_nodes_file(nodes_file: Path) -> None:
     """By default the ports are above those that `cluster init` selects, and below the ephemeral range."""
     first_port, last_port = map(int, os.environ.get("KORU_PORT_RANGE", "16000-31999").split("-"))
-    base_ports = random.SystemRandom().sample(range(first_port, last_port, 10), len(NODE_NAMES))
+    blocks = range(first_port, last_port, 10)
+    base_ports = filter(reserve_ports, random.SystemRandom().sample(blocks, len(blocks)))
     nodes = [
         {"name": name, "host": "127.0.0.1", "base_port": base_port, "roles": ["controller", "ingest", "gateway"]}
         for name, base_port in zip(NODE_NAMES, base_ports)
