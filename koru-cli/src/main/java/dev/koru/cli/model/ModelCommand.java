@@ -5,6 +5,7 @@ import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.RequestBody;
 import dev.koru.api.endpoint.ModelEndpoints;
+import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelInfo;
@@ -15,6 +16,7 @@ import dev.koru.cli.common.PageOptions;
 import dev.koru.cli.common.PreviewOptions;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.ReasonOption;
+import dev.koru.cli.common.SelectorOptions;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import dev.koru.cli.common.UnsavedRevert;
@@ -165,25 +167,22 @@ public final class ModelCommand {
     @Command(name = "baseline", description = "Make a model the known-good model of selected cohorts that have none.")
     static final class Baseline extends ModelTargetCommand {
 
-        @Option(names = "--site", paramLabel = "SITE", description = "Only this site. Repeatable.")
-        List<String> sites = new ArrayList<>();
-
-        @Option(names = "--hardware", paramLabel = "REVISION", description = "Only this hardware revision. Repeatable.")
-        List<String> hardwareRevisions = new ArrayList<>();
-
-        @Option(names = "--task", paramLabel = "TASK", description = "Only this task. Repeatable.")
-        List<String> tasks = new ArrayList<>();
-
-        @Option(names = "--label", paramLabel = "KEY=VALUE", description = "Only cohorts with this label. Repeatable.")
-        List<String> labels = new ArrayList<>();
+        @Mixin
+        SelectorOptions cohorts;
 
         @Mixin
         PreviewOptions preview;
 
         @Override
         protected void execute(KoruClient client) {
-            BaselineRequest request =
-                    new BaselineRequest(sites, hardwareRevisions, tasks, labels, List.of(), preview.isConfirmed());
+            Selector selector = cohorts.toSelector();
+            BaselineRequest request = new BaselineRequest(
+                    selector.sites(),
+                    selector.hardwareRevisions(),
+                    selector.tasks(),
+                    selector.labels(),
+                    selector.exclude(),
+                    preview.isConfirmed());
             if (preview.isDryRun()) {
                 output.printResult(
                         client.call(ModelEndpoints.PREVIEW_BASELINE.forName(model), request),
