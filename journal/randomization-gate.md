@@ -76,5 +76,6 @@ The count test looked redundant beside the looks. It made 234 of the 249 rollbac
 
 A pooled probe waits while the gross score is at least 4. Once sites in small fleets could offset the drain, that score could
 stay between 4 and the threshold. In one trial of `GateTrialTest` the probe waited 82 s, and the exposure was cut after 128 s
-against a bound of 120 s. The first guess, a run with fewer than four sites, was wrong: it had nine. Only runs of at most 60 s,
-the length of a probe's washout, now delay a probe. No other limit was tried.
+against a bound of 120 s. The first guess, a run with fewer than four sites, was wrong: it had nine. Ending every wait at 60 s
+also preempted slow runs that would have decided: `FastPathAgreementTest` then rolled back 8 of 9. After 60 s, the length of a
+probe's washout, the wait now ignores only the events beyond five per site.

@@ -21,8 +21,8 @@ final class GrossHarmRule {
     private static final int MANY_SITE_COUNT = 20;
     private static final double CLOSE_SCORE = 4;
 
-    /** A longer run can stay below the threshold indefinitely, and must not keep a probe from cutting the exposure. */
-    private static final double MAX_CLOSE_SECONDS = 60;
+    /** Events beyond MIN_SITE_EVENT_LIMIT can sustain a score below the threshold, so they delay a probe only this long. */
+    private static final double MAX_SUSTAINED_SECONDS = 60;
 
     private static final long PRECEDING_SECONDS = 30;
     private static final double MAX_PRECEDING_RISE = 2;
@@ -37,6 +37,10 @@ final class GrossHarmRule {
         final int[] siteCounts = new int[2 * layout.getSiteCount()];
 
         int runNumber;
+
+        /** The events of the run beyond MIN_SITE_EVENT_LIMIT at their sites. */
+        int extraEventCount;
+
         double rate;
 
         /** The highest rate of the run. Robots that have left the candidate since were no controls. */
@@ -46,6 +50,11 @@ final class GrossHarmRule {
         double level = 1;
 
         int windowCount;
+
+        boolean isClose() {
+            int ignoredCount = cusum.getDurationSeconds() > MAX_SUSTAINED_SECONDS ? extraEventCount : 0;
+            return cusum.getScore() - ignoredCount * Cusum.EVENT_SCORE >= CLOSE_SCORE;
+        }
 
         void updateDrainRate() {
             cusum.setDrainRate(NULL_RATIO * level * Math.max(0, rate), context.getTimeSeconds());
@@ -92,6 +101,7 @@ final class GrossHarmRule {
             if (detector.cusum.advanceTime(context.getTimeSeconds())) {
                 detector.runNumber++;
                 detector.runRate = 0;
+                detector.extraEventCount = 0;
             }
             detector.runRate = Math.max(detector.runRate, detector.rate);
             int siteCount =
@@ -99,6 +109,7 @@ final class GrossHarmRule {
             if (siteCount < MIN_SITE_EVENT_LIMIT || siteCount < computeSiteEventLimit(detector.cusum)) {
                 detector.siteCounts[siteIndex] = detector.runNumber;
                 detector.siteCounts[siteIndex + 1] = siteCount + 1;
+                detector.extraEventCount += siteCount < MIN_SITE_EVENT_LIMIT ? 0 : 1;
                 detector.cusum.addEvent(context.getTimeSeconds());
                 if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
                     alarms.add(getIndex(scopes[position], metric));
@@ -140,9 +151,8 @@ final class GrossHarmRule {
 
     boolean isClose(int scope, int metric) {
         return IntStream.of(scope, layout.getFleetScope())
-                        .mapToObj(tested -> detectors[getIndex(tested, metric)].cusum)
-                        .anyMatch(cusum ->
-                                cusum.getScore() >= CLOSE_SCORE && cusum.getDurationSeconds() <= MAX_CLOSE_SECONDS)
+                        .mapToObj(tested -> detectors[getIndex(tested, metric)])
+                        .anyMatch(Detector::isClose)
                 && layout.getSiteCount() >= 4;
     }
 
