@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Measures the tables of docs/gate-results.md. Each job writes NAME.json, and NAME.log with its trials' decisions.
-# Jobs that have a result file, even an empty one, are skipped, so several instances can share a directory.
+# Jobs that have a result file are skipped, so an interrupted run can be resumed.
 # The parts NAME.1, NAME.2, ... of a long job are independent samples of one row.
 #
 # JOB_PATTERN      a regular expression that selects jobs by name
 # SHARD            I/N runs every N-th selected job, starting with the I-th (from 0), for N machines
 # TRACE_DIRECTORY  adds a job for each recorded trace in this directory (docs/scenarios.md)
 # TRIAL_PERCENT    scales all trial counts
-# KORU_COMMAND     the absolute path of an installed koru
+# KORU_LIBRARY_DIRECTORY  the lib directory of an installed koru; by default, this checkout is built
 set -euo pipefail
 
 if (($# != 2)) || [[ ! $2 =~ ^[1-9][0-9]*$ ]]; then
@@ -20,19 +20,22 @@ trace_directory=${TRACE_DIRECTORY:+$(cd "$TRACE_DIRECTORY" && pwd)}
 seed=$2
 IFS=/ read -r shard_index shard_count <<<"${SHARD:-0/1}"
 job_count=0
-exit_code=0
+jobs=()
 cd "$(dirname "${BASH_SOURCE[0]}")/../scenarios/gate"
 
-export KORU_JAVA_OPTIONS=${KORU_JAVA_OPTIONS:--XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms1g -Xmn200m}
+if [[ -z ${KORU_LIBRARY_DIRECTORY:-} ]]; then
+  ../../koru --version >&2
+fi
+library_directory=${KORU_LIBRARY_DIRECTORY:-../../koru-cli/target/lib}
 
 # Arguments: NAME, then those of `koru gate`.
-run_job() {
-  local name=$1 result=$output_directory/$1.json checksum
+add_job() {
+  local name=$1 result=$output_directory/$1.json checksum IFS=$'\t'
   shift
-  if [[ $name =~ ${JOB_PATTERN:-.} ]] && ((job_count++ % shard_count == shard_index)) && (set -o noclobber && : >"$result") 2>/dev/null; then
-    echo "Running $name at ${SECONDS}s" >&2
-    read -r checksum _ < <(cksum <<<"$name")
-    "${KORU_COMMAND:-../../koru}" gate "$@" --seed $((seed + checksum)) --json >"$result" || exit_code=1
+  if [[ $name =~ ${JOB_PATTERN:-.} ]] && ((job_count++ % shard_count == shard_index)) && [[ ! -s $result ]]; then
+    IFS=' ' read -r checksum _ < <(cksum <<<"$name")
+    set -- "$result" gate "$@" --seed $((seed + checksum)) --json
+    jobs+=("$*")
   fi
 }
 
@@ -44,7 +47,7 @@ scale_count() {
 evaluate_scenario() {
   local name=$1 file=$2 trial_count=$3 trials_per_fleet=$4
   shift 4
-  run_job "$name" evaluate "$file" --trials "$(scale_count "$trial_count")" --trials-per-fleet "$trials_per_fleet" \
+  add_job "$name" evaluate "$file" --trials "$(scale_count "$trial_count")" --trials-per-fleet "$trials_per_fleet" \
     --decision-log "$output_directory/$name.log" "${@/#/--set=}"
 }
 
@@ -108,8 +111,11 @@ if [[ -n $trace_directory ]]; then
   done
 fi
 
-run_job peers compare stage-1-held.yaml delay/*-x{3,10}.yaml --good-trials "$(scale_count 800)" \
+add_job peers compare stage-1-held.yaml delay/*-x{3,10}.yaml --good-trials "$(scale_count 800)" \
   --trials "$(scale_count 60)" --trials-per-fleet 10 --set fleet.drawn=true --set history.duration=1d \
   --set nuisance.lasting_changes.per_week=2 --set 'evaluation.stage_holds=[4h]'
-echo "Finished at ${SECONDS}s" >&2
-exit "$exit_code"
+
+# Each job uses all cores. Three at a time keep them busy while one waits for its last trials.
+((${#jobs[@]} == 0)) || printf '%s\n' "${jobs[@]}" |
+  "${JAVA_HOME:+$JAVA_HOME/bin/}java" -XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms2g \
+    -cp "$library_directory/*:$library_directory/tools/*" ../../benchmarks/RunGateJobs.java 3

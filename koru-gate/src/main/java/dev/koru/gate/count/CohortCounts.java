@@ -41,9 +41,9 @@ public final class CohortCounts {
 
     /** Returns the counts on one model. The result is valid until the counts next change. */
     public ModelCounts getModel(long modelId) {
-        for (ModelCounts model : models) {
-            if (model.modelId == modelId) {
-                return model;
+        for (int index = models.length - 1; index >= 0; index--) {
+            if (models[index].modelId == modelId) {
+                return models[index];
             }
         }
         return fleet.emptyModel;
@@ -127,6 +127,11 @@ public final class CohortCounts {
         affectedRobotCounter = newAffectedRobotCounter;
         known = true;
         evictionVersion = ++fleet.version;
+    }
+
+    long prefetchReferences() {
+        return (models.length == 0 ? 0 : models[models.length - 1].modelId)
+                + (subscriptions.length == 0 ? 0 : subscriptions[0].index());
     }
 
     ModelCounts reserveModel(long modelId) {

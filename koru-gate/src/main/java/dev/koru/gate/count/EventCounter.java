@@ -40,7 +40,9 @@ public final class EventCounter {
     private final Set<TrackedRobot> crashedRobots = new LinkedHashSet<>();
     private final PostedIncidentQueue postedIncidents = new PostedIncidentQueue();
     private @Nullable TrackedRobot[] robotsById = new TrackedRobot[0];
-    private @Nullable MetricSums[] sumsByCohortId = new MetricSums[0];
+
+    /** Negative for an id that is not in use. */
+    private int[] sumOffsetsByCohortId = new int[0];
 
     /** Creates a counter that writes to {@code counts}, where working robots add working time as its clock advances. */
     public EventCounter(FleetCounts counts) {
@@ -65,10 +67,11 @@ public final class EventCounter {
             }
         }
         robotsById = Arrays.copyOf(robotsById, robotIds.length());
-        sumsByCohortId = new MetricSums[cohortIds.length()];
+        sumOffsetsByCohortId = new int[cohortIds.length()];
+        Arrays.fill(sumOffsetsByCohortId, -1);
         for (CountedCohort spec : specs) {
             TrackedCohort cohort = cohorts.computeIfAbsent(spec.id(), id -> new TrackedCohort(id, counts));
-            sumsByCohortId[spec.id()] = cohort.counts.getSums();
+            sumOffsetsByCohortId[spec.id()] = cohort.counts.getSums().getOffset();
             cohort.history.setModelId(spec.knownGoodModelId());
             cohort.robots.clear();
             spec.robotIds().forEach(robotId -> attachRobot(robotId, cohort));
@@ -182,23 +185,30 @@ public final class EventCounter {
 
     /** Adds to a cohort's {@link MetricSums}. The attempts of a failure metric are its {@code denominator}. */
     public void addSums(int cohortId, int metricId, double numerator, double denominator) {
-        MetricSums sums = cohortId < sumsByCohortId.length ? sumsByCohortId[cohortId] : null;
-        if (sums != null) {
-            sums.addSums(metricId, numerator, denominator, counts.getTimeMillis());
+        if (cohortId < sumOffsetsByCohortId.length && sumOffsetsByCohortId[cohortId] >= 0) {
+            counts.getSums(sumOffsetsByCohortId[cohortId])
+                    .addSums(metricId, numerator, denominator, counts.getTimeMillis());
         }
     }
 
-    /** Loads the state that a robot's event changes into the CPU cache. The result has no meaning. */
-    public long touchRobot(int robotId, int metricId, long modelId) {
-        TrackedRobot robot = findRobot(robotId);
-        if (robot == null) {
-            return 0;
+    /**
+     * Loads the state of the first {@code count} robots into the CPU cache. Each loop follows one more reference, so that
+     * the cache misses of different robots overlap. All ids must be in use. The result has no meaning.
+     */
+    public long prefetchRobots(int[] robotIds, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += getRobot(robotIds[index]).cohort.id;
         }
-        ModelCounts model = robot.cohort.counts.getModel(modelId);
-        return robot.touchEvents()
-                + robot.cohort.touchFilter()
-                + model.getRawCount(metricId)
-                + model.getRobotCount(RobotGauge.WORKING);
+        for (int index = 0; index < count; index++) {
+            TrackedRobot robot = getRobot(robotIds[index]);
+            sum += robot.prefetchEvents() + robot.cohort.prefetchFilter() + robot.cohort.counts.prefetchReferences();
+        }
+        for (int index = 0; index < count; index++) {
+            TrackedRobot robot = getRobot(robotIds[index]);
+            sum += robot.cohort.counts.getModel(robot.getModelId()).prefetchCounts();
+        }
+        return sum;
     }
 
     /** Captures the history cheaply. The result builds it on any thread. */
@@ -306,6 +316,10 @@ public final class EventCounter {
             seenIds.set(id);
         });
         return seenIds;
+    }
+
+    private TrackedRobot getRobot(int robotId) {
+        return Objects.requireNonNull(robotsById[robotId]);
     }
 
     private void attachRobot(int robotId, TrackedCohort cohort) {

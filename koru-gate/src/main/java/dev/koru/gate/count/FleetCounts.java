@@ -73,6 +73,11 @@ public final class FleetCounts {
         return cohorts.computeIfAbsent(cohortId, id -> new CohortCounts(id, this));
     }
 
+    /** Returns the sums whose {@link MetricSums#getOffset} is {@code offset}. */
+    public MetricSums getSums(int offset) {
+        return new MetricSums(sums, offset);
+    }
+
     /** Moves the clock forward. An earlier {@code nowMillis} has no effect. */
     public void advanceTime(long nowMillis) {
         long previousMillis = timeMillis;

@@ -20,8 +20,17 @@ public final class MetricSums {
     private final int offset;
 
     MetricSums(SumTable table) {
+        this(table, table.addRow(FIELD_COUNT));
+    }
+
+    MetricSums(SumTable table, int offset) {
         this.table = table;
-        offset = table.addRow(FIELD_COUNT);
+        this.offset = offset;
+    }
+
+    /** Returns the key for {@link FleetCounts#getSums}, which spares a pass over the fleet one cache miss per cohort. */
+    public int getOffset() {
+        return offset;
     }
 
     public double getNumerator(int metricId) {

@@ -1,6 +1,7 @@
 package dev.koru.gate.count;
 
 import dev.koru.gate.proto.CountUpdate;
+import dev.koru.protocol.BuiltInMetrics;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -114,6 +115,14 @@ public final class ModelCounts {
         announcedWorkingCount = workingCount;
         markChanged();
         return true;
+    }
+
+    long prefetchCounts() {
+        long sum = robotCounts[0] + updatedMillis;
+        for (int metricId = 0; metricId <= BuiltInMetrics.SILENCE; metricId++) {
+            sum += getRawCount(metricId);
+        }
+        return sum;
     }
 
     int getMetricIdLimit() {

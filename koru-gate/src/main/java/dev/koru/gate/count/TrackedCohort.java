@@ -52,7 +52,7 @@ final class TrackedCohort {
         return true;
     }
 
-    int touchFilter() {
+    int prefetchFilter() {
         return recentRobotNumbers[recentRobotNumbers.length - 1] + robots.size();
     }
 

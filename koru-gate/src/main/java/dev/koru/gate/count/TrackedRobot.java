@@ -128,8 +128,8 @@ final class TrackedRobot {
         return startsBurst ? IncidentKind.REPEAT : IncidentKind.RECOUNT;
     }
 
-    long touchEvents() {
-        return eventMillis[eventMillis.length - 1];
+    long prefetchEvents() {
+        return eventMillis[eventMillis.length - 1] + lastCrashMillis;
     }
 
     boolean isAffected(int metricId, long nowMillis) {

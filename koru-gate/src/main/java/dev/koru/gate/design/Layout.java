@@ -41,6 +41,7 @@ public final class Layout {
     private final int[] metricIds;
     private final int[] cohortIds;
     private final int[] robotCounts;
+    private final int[] pooledScopes;
     private final int firstPooledScope;
     private final int incidentMetricCount;
 
@@ -70,6 +71,11 @@ public final class Layout {
         }
         membersByScope = members.toArray(int[][]::new);
         firstPooledScope = scopesByCohort[0][FIRST_POOLED_POSITION];
+        pooledScopes = IntStream.concat(
+                        IntStream.of(getFleetScope()),
+                        IntStream.range(firstPooledScope, getFleetScope())
+                                .filter(scope -> membersByScope[scope].length < getCohortCount()))
+                .toArray();
         List<MetricDefinition> metrics = plan.getSpec().getMetricsList();
         metricsById =
                 new int[metrics.stream().mapToInt(MetricDefinition::getId).max().orElse(0) + 1];
@@ -166,11 +172,7 @@ public final class Layout {
 
     /** Returns the fleet, then the classes that are smaller than it. */
     public int[] listPooledScopes() {
-        return IntStream.concat(
-                        IntStream.of(getFleetScope()),
-                        IntStream.range(firstPooledScope, getFleetScope())
-                                .filter(scope -> membersByScope[scope].length < getCohortCount()))
-                .toArray();
+        return pooledScopes;
     }
 
     public int getMetricCount() {

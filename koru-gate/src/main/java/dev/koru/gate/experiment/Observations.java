@@ -3,10 +3,12 @@ package dev.koru.gate.experiment;
 import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.count.IncidentKind;
+import dev.koru.gate.count.MetricSums;
 import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.count.RecentTotals;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
+import java.util.Arrays;
 
 /** The current counts of a rollout's cohorts, by the indexes of its {@link Layout}. */
 public final class Observations {
@@ -26,6 +28,7 @@ public final class Observations {
     private final Layout layout;
     private final FleetCounts counts;
     private final CohortCounts[] cohorts;
+    private final int[] sumOffsets;
     private final long candidateModelId;
 
     public Observations(Layout layout, FleetCounts counts) {
@@ -34,6 +37,9 @@ public final class Observations {
         cohorts = layout.streamCohorts()
                 .mapToObj(cohort -> counts.getCohort(layout.getCohortId(cohort)))
                 .toArray(CohortCounts[]::new);
+        sumOffsets = Arrays.stream(cohorts)
+                .mapToInt(cohort -> cohort.getSums().getOffset())
+                .toArray();
         candidateModelId = layout.getSpec().getCandidateModelId();
     }
 
@@ -47,6 +53,10 @@ public final class Observations {
 
     public CohortCounts getCohort(int cohort) {
         return cohorts[cohort];
+    }
+
+    public MetricSums getSums(int cohort) {
+        return counts.getSums(sumOffsets[cohort]);
     }
 
     public ModelCounts getCandidate(int cohort) {
@@ -86,8 +96,8 @@ public final class Observations {
             case RECOUNTED -> (double) cohorts[cohort].getCount(metricId, IncidentKind.RECOUNT);
             case RAW -> (double) cohorts[cohort].getRawCount(metricId);
             case CANDIDATE_RAW -> (double) getCandidate(cohort).getRawCount(metricId);
-            case NUMERATOR -> cohorts[cohort].getSums().getNumerator(metricId);
-            case DENOMINATOR -> cohorts[cohort].getSums().getDenominator(metricId);
+            case NUMERATOR -> getSums(cohort).getNumerator(metricId);
+            case DENOMINATOR -> getSums(cohort).getDenominator(metricId);
         };
     }
 }

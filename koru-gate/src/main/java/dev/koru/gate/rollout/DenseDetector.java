@@ -32,6 +32,10 @@ final class DenseDetector {
         double score;
         final ArmSums candidate = new ArmSums();
         final ArmSums control = new ArmSums();
+
+        ArmSums getSums(Arm arm) {
+            return arm == Arm.CANDIDATE ? candidate : control;
+        }
     }
 
     /** The sums of one arm in the current interval, and in the run of intervals since the score was last 0. */
@@ -41,15 +45,11 @@ final class DenseDetector {
         double earlierObserved;
         double earlierExpected;
         int cohortCount;
-        int siteCount;
-        int lastSite;
 
-        /** Cohorts must come in the order of their sites. */
-        void addCohort(double observed, double expected, int site) {
+        void addCohort(double observed, double expected) {
             intervalObserved += observed;
             intervalExpected += expected;
-            siteCount += cohortCount++ == 0 || site != lastSite ? 1 : 0;
-            lastSite = site;
+            cohortCount++;
         }
 
         double getRunRatio() {
@@ -62,7 +62,6 @@ final class DenseDetector {
             intervalObserved = 0;
             intervalExpected = 0;
             cohortCount = 0;
-            siteCount = 0;
         }
     }
 
@@ -73,6 +72,9 @@ final class DenseDetector {
     private final double priorCount;
     private final MetricDefinition definition;
     private final State[] states;
+
+    /** By cohort, the indexes in {@link #states} of its hardware revision and its task. */
+    private final int[] classIndexes;
 
     // By cohort, at the start of the interval. The baseline is NaN if the cohort was not wholly on the candidate.
     private final double[] numerators;
@@ -89,35 +91,24 @@ final class DenseDetector {
         states = IntStream.range(layout.getFirstPooledScope(), layout.getScopeCount())
                 .mapToObj(scope -> new State())
                 .toArray(State[]::new);
+        classIndexes = layout.streamCohorts()
+                .flatMap(cohort -> IntStream.of(0, 1)
+                        .map(offset -> layout.getScopes(cohort)[Layout.FIRST_POOLED_POSITION + offset]
+                                - layout.getFirstPooledScope()))
+                .toArray();
         numerators = new double[layout.getCohortCount()];
         denominators = new double[numerators.length];
         baselines = new double[numerators.length];
         Arrays.fill(baselines, Double.NaN);
     }
 
-    /** Adds the interval that ends now for one cohort. */
-    void addCohort(int cohort, MetricSums sums, Arm arm) {
-        double observed = sums.getNumerator(metricId) - numerators[cohort];
-        double expected = (sums.getDenominator(metricId) - denominators[cohort]) * baselines[cohort];
-        numerators[cohort] = sums.getNumerator(metricId);
-        denominators[cohort] = sums.getDenominator(metricId);
-        boolean watched = arm != Arm.NONE && sums.getRecentDenominator(metricId) > 0;
-        baselines[cohort] = watched
-                ? (sums.getRecentNumerator(metricId) + priorCount) / sums.getRecentDenominator(metricId)
-                : Double.NaN;
-        int[] scopes = layout.getScopes(cohort);
-        for (int position = Layout.FIRST_POOLED_POSITION;
-                position < scopes.length && watched && expected > 0;
-                position++) {
-            State state = states[scopes[position] - layout.getFirstPooledScope()];
-            (arm == Arm.CANDIDATE ? state.candidate : state.control)
-                    .addCohort(observed, expected, scopes[Layout.SITE_POSITION]);
+    /** Scores the interval that ends now. {@code arms} has the model of each cohort, or {@link Arm#NONE} to skip it. */
+    void finishInterval(Arm[] arms) {
+        for (int cohort = 0; cohort < arms.length; cohort++) {
+            addCohort(cohort, arms[cohort]);
         }
-    }
-
-    void finishInterval() {
         for (int scope : layout.listPooledScopes()) {
-            updateScore(scope, states[scope - layout.getFirstPooledScope()]);
+            updateScore(scope, states[scope - layout.getFirstPooledScope()], arms);
         }
         for (State state : states) {
             state.candidate.startInterval(state.score > 0);
@@ -125,7 +116,25 @@ final class DenseDetector {
         }
     }
 
-    private void updateScore(int scope, State state) {
+    private void addCohort(int cohort, Arm arm) {
+        MetricSums sums = context.observations.getSums(cohort);
+        double numerator = sums.getNumerator(metricId);
+        double denominator = sums.getDenominator(metricId);
+        double recentDenominator = sums.getRecentDenominator(metricId);
+        double observed = numerator - numerators[cohort];
+        double expected = (denominator - denominators[cohort]) * baselines[cohort];
+        numerators[cohort] = numerator;
+        denominators[cohort] = denominator;
+        boolean watched = arm != Arm.NONE && recentDenominator > 0;
+        baselines[cohort] = watched ? (sums.getRecentNumerator(metricId) + priorCount) / recentDenominator : Double.NaN;
+        if (watched && expected > 0) {
+            states[classIndexes[2 * cohort]].getSums(arm).addCohort(observed, expected);
+            states[classIndexes[2 * cohort + 1]].getSums(arm).addCohort(observed, expected);
+            states[states.length - 1].getSums(arm).addCohort(observed, expected);
+        }
+    }
+
+    private void updateScore(int scope, State state, Arm[] arms) {
         if (state.candidate.cohortCount == 0) {
             return;
         }
@@ -137,13 +146,13 @@ final class DenseDetector {
         state.score = state.sampleCount < MIN_SAMPLE_COUNT ? 0 : Math.max(0, state.score + worsening - allowance);
         state.sampleCount = Math.min(NOISE_SAMPLE_COUNT, state.sampleCount + 1);
         state.noise += (Math.abs(worsening) * Math.sqrt(state.candidate.cohortCount) - state.noise) / state.sampleCount;
-        if (state.score > THRESHOLD_DEVIATIONS * deviation && isWorthProbing(scope, state)) {
+        if (state.score > THRESHOLD_DEVIATIONS * deviation && isWorthProbing(scope, state, arms)) {
             context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, state.candidate.getRunRatio(), 1));
             state.score = 0;
         }
     }
 
-    private boolean isWorthProbing(int scope, State state) {
+    private boolean isWorthProbing(int scope, State state, Arm[] arms) {
         int sign = Tolerances.getHarmSign(definition);
         double ratio = state.candidate.getRunRatio();
         // A change in demand reaches the controls too.
@@ -152,7 +161,12 @@ final class DenseDetector {
             return false;
         }
         // The demand at a few sites often dips, and a probe of a class or a small fleet switches most of its cohorts.
-        if (state.candidate.siteCount < MIN_STEADY_SITE_COUNT) {
+        long siteCount = Arrays.stream(layout.getMembers(scope))
+                .filter(cohort -> arms[cohort] == Arm.CANDIDATE && baselines[cohort] > 0)
+                .map(layout::getSite)
+                .distinct()
+                .count();
+        if (siteCount < MIN_STEADY_SITE_COUNT) {
             return isGrossChange(definition, ratio);
         }
         return (scope == layout.getFleetScope() && state.candidate.cohortCount >= 2 * DenseProbe.COHORT_COUNT)

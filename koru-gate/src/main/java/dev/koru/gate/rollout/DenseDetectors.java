@@ -1,20 +1,18 @@
 package dev.koru.gate.rollout;
 
 import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.MetricSums;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.rollout.Assignments.Arm;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Feeds the {@link DenseDetector} of each dense metric, in one pass over the cohorts per interval. */
+/** Feeds the {@link DenseDetector} of each dense metric, once per interval. */
 final class DenseDetectors {
     private static final long INTERVAL_MILLIS = 10_000;
     private static final double MIN_SWITCHED_SHARE = 0.8;
 
     private final RolloutContext context;
     private final DenseDetector[] detectors;
-    private final MetricSums[] sums;
     /** The model that each cohort has settled on; {@link Arm#NONE} during a probe, a switch or a washout. */
     private final Arm[] arms;
 
@@ -26,13 +24,9 @@ final class DenseDetectors {
         detectors = Arrays.stream(context.layout.listDenseMetrics())
                 .mapToObj(metric -> new DenseDetector(context, metric))
                 .toArray(DenseDetector[]::new);
-        sums = context.layout
-                .streamCohorts()
-                .mapToObj(cohort -> context.observations.getCohort(cohort).getSums())
-                .toArray(MetricSums[]::new);
-        arms = new Arm[sums.length];
+        arms = new Arm[context.layout.getCohortCount()];
         Arrays.fill(arms, Arm.NONE);
-        changedCohorts.set(0, sums.length);
+        changedCohorts.set(0, arms.length);
     }
 
     /** Must be called when a cohort's assignment or its reporting robots change. */
@@ -49,13 +43,8 @@ final class DenseDetectors {
             arms[cohort] = findSettledArm(cohort);
             changedCohorts.set(cohort, context.assignments.isInWashout(cohort));
         }
-        for (int cohort = 0; cohort < sums.length; cohort++) {
-            for (DenseDetector detector : detectors) {
-                detector.addCohort(cohort, sums[cohort], arms[cohort]);
-            }
-        }
         for (DenseDetector detector : detectors) {
-            detector.finishInterval();
+            detector.finishInterval(arms);
         }
     }
 

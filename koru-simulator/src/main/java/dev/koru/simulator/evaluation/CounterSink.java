@@ -7,20 +7,22 @@ import dev.koru.simulator.fleet.ReportFeed;
 import dev.koru.simulator.scenario.MetricTable;
 import java.util.stream.IntStream;
 
-/** Feeds the gate's event-driven entry point. A large fleet's counters exceed a core's cache, so the timely incidents of a second are added in one batch, whose cache misses overlap. */
+/**
+ * Feeds the gate's event-driven entry point. A large fleet's counters exceed a core's cache, so the signals of robots are
+ * queued, and their state is prefetched in batches.
+ */
 final class CounterSink implements HealthSink {
     private static final int BATCH_SIZE = 128;
 
     private final EventCounter counter;
     private final int[] metricIds;
     private final int[] batchRobots = new int[BATCH_SIZE];
-    private final int[] batchMetricIds = new int[BATCH_SIZE];
-    private final long[] batchModelIds = new long[BATCH_SIZE];
+    private final Runnable[] batchSignals = new Runnable[BATCH_SIZE];
     private int batchCount;
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
-    private long touchedSum;
+    private long prefetchedSum;
 
     CounterSink(EventCounter counter, MetricTable metrics) {
         this.counter = counter;
@@ -35,65 +37,49 @@ final class CounterSink implements HealthSink {
 
     @Override
     public void advanceTime(long timeMillis) {
+        sendBatch();
         counter.advanceTime(timeMillis);
     }
 
     @Override
     public void setRobotState(int robotIndex, boolean working, boolean onCandidate) {
-        counter.setRobotState(robotIndex, working, getModelId(onCandidate));
+        queueSignal(robotIndex, () -> counter.setRobotState(robotIndex, working, getModelId(onCandidate)));
     }
 
     @Override
     public void markSilent(int robotIndex, boolean orderly) {
         if (orderly) {
-            counter.markOffline(robotIndex);
+            queueSignal(robotIndex, () -> counter.markOffline(robotIndex));
         } else {
-            counter.markSilent(robotIndex);
+            queueSignal(robotIndex, () -> counter.markSilent(robotIndex));
         }
     }
 
     @Override
     public void addIncident(int robotIndex, int metric, boolean onCandidate, int ageSeconds) {
-        if (ageSeconds > 0) {
-            counter.addIncident(robotIndex, metricIds[metric], getModelId(onCandidate), ageSeconds * 1_000L);
-            return;
-        }
-        batchRobots[batchCount] = robotIndex;
-        batchMetricIds[batchCount] = metricIds[metric];
-        batchModelIds[batchCount] = getModelId(onCandidate);
-        if (++batchCount == BATCH_SIZE) {
-            addBatch();
-        }
+        queueSignal(
+                robotIndex,
+                () -> counter.addIncident(robotIndex, metricIds[metric], getModelId(onCandidate), ageSeconds * 1_000L));
     }
 
     @Override
     public void finishSecond(ReportFeed feed) {
-        addBatch();
-    }
-
-    private void addBatch() {
-        for (int index = 0; index < batchCount; index++) {
-            touchedSum += counter.touchRobot(batchRobots[index], batchMetricIds[index], batchModelIds[index]);
-        }
-        for (int index = 0; index < batchCount; index++) {
-            counter.addIncident(batchRobots[index], batchMetricIds[index], batchModelIds[index], 0);
-        }
-        batchCount = 0;
+        sendBatch();
     }
 
     @Override
     public void addCrash(int robotIndex, boolean onCandidate) {
-        counter.addCrash(robotIndex, getModelId(onCandidate));
+        queueSignal(robotIndex, () -> counter.addCrash(robotIndex, getModelId(onCandidate)));
     }
 
     @Override
     public void addRestart(int robotIndex, boolean onCandidate) {
-        counter.addRestart(robotIndex, getModelId(onCandidate));
+        queueSignal(robotIndex, () -> counter.addRestart(robotIndex, getModelId(onCandidate)));
     }
 
     @Override
     public void addLateWork(int robotIndex, boolean onCandidate, int workingSeconds) {
-        counter.addLateWork(robotIndex, getModelId(onCandidate), workingSeconds);
+        queueSignal(robotIndex, () -> counter.addLateWork(robotIndex, getModelId(onCandidate), workingSeconds));
     }
 
     @Override
@@ -104,5 +90,21 @@ final class CounterSink implements HealthSink {
     @Override
     public void addWorkingShare(int cohortIndex, double workingSeconds, double reportedSeconds) {
         counter.addSums(cohortIndex, BuiltInMetrics.WORKING_SHARE, workingSeconds, reportedSeconds);
+    }
+
+    private void queueSignal(int robotIndex, Runnable signal) {
+        batchRobots[batchCount] = robotIndex;
+        batchSignals[batchCount] = signal;
+        if (++batchCount == BATCH_SIZE) {
+            sendBatch();
+        }
+    }
+
+    private void sendBatch() {
+        prefetchedSum += counter.prefetchRobots(batchRobots, batchCount);
+        for (int index = 0; index < batchCount; index++) {
+            batchSignals[index].run();
+        }
+        batchCount = 0;
     }
 }

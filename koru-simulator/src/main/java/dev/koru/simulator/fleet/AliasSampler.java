@@ -53,6 +53,10 @@ final class AliasSampler {
         return batch[--remainingCount];
     }
 
+    int prefetchBatch() {
+        return batch[(remainingCount - 1) & (BATCH_SIZE - 1)];
+    }
+
     private void fillBatch(SplittableRandom random) {
         for (int position = 0; position < BATCH_SIZE; position++) {
             long bits = random.nextLong();

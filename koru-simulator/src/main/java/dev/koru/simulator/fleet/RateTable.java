@@ -84,6 +84,10 @@ final class RateTable {
         return cellSampler.drawIndex(random);
     }
 
+    int prefetchSampler() {
+        return cellSampler.prefetchBatch();
+    }
+
     /** Returns the share of a cell's positive rate that the candidate causes. It is negative for an improvement. */
     double computeExcessShare(int cell) {
         return hasEffects ? 1 - ratesWithoutEffects[cell] / currentRates[cell] : 0;

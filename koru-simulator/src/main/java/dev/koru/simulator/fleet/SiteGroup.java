@@ -11,6 +11,11 @@ final class SiteGroup {
     private final SiteSimulation[] simulations;
     private final double[] nextEventSeconds;
     private final int[] offsetBySiteIndex;
+    private final int[] dueOffsets;
+
+    /** Keeps the compiler from removing the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private double prefetchedSum;
 
     SiteGroup(FleetModel model, List<Site> sites, SecondScheduler clock) {
         this.model = model;
@@ -18,6 +23,7 @@ final class SiteGroup {
         this.clock = clock;
         simulations = new SiteSimulation[sites.size()];
         nextEventSeconds = new double[sites.size()];
+        dueOffsets = new int[sites.size()];
         offsetBySiteIndex = new int[model.getLayout().getSites().size()];
     }
 
@@ -35,10 +41,16 @@ final class SiteGroup {
 
     void runDueEvents() {
         double nowSeconds = clock.getNowSeconds();
+        int dueCount = 0;
         for (int offset = 0; offset < simulations.length; offset++) {
-            if (nextEventSeconds[offset] <= nowSeconds) {
-                nextEventSeconds[offset] = simulations[offset].runEvents(nowSeconds);
-            }
+            dueOffsets[dueCount] = offset;
+            dueCount += nextEventSeconds[offset] <= nowSeconds ? 1 : 0;
+        }
+        for (int index = 0; index < dueCount; index++) {
+            prefetchedSum += simulations[dueOffsets[index]].prefetchState();
+        }
+        for (int index = 0; index < dueCount; index++) {
+            nextEventSeconds[dueOffsets[index]] = simulations[dueOffsets[index]].runEvents(nowSeconds);
         }
     }
 

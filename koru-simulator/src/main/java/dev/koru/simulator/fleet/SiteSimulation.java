@@ -92,6 +92,11 @@ public final class SiteSimulation {
         }
     }
 
+    /** Loads what most events read into the CPU cache, so that the misses of many sites overlap. The result has no meaning. */
+    double prefetchState() {
+        return getTotalRate() + timeline.getNextActionSeconds() + rates.prefetchSampler() + disturbances.size();
+    }
+
     /** Schedules the disturbances and the once-per-stage nuisance of a stage that starts now. */
     public void startStage(StageScript script) {
         startStageNuisance(script.getFaultyCanaryRobot());
