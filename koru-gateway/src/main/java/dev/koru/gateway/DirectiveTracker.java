@@ -4,37 +4,40 @@ import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Hello;
-import dev.koru.protocol.wire.RevertOrder;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What one robot connection has been told, and what it has yet to be told. Runs on its shard's event loop. */
+/**
+ * What one robot connection has been told, and what it has yet to be told. Runs on its shard's event loop.
+ *
+ * <p>It uses no lambda for orders: linking one during the first rollback would discard the compiled code of its callers.
+ */
 final class DirectiveTracker {
     private static final int MAX_TRACKED_ORDERS = 256;
 
     private final boolean obeysOrders;
 
-    /** The orders that either side has sent. Every update repeats their settlement, since a robot can reject a stamp. */
+    /** The orders that either side has sent. Every directive repeats their settlement, since a robot can reject a stamp. */
     private final List<Long> orderIds = new ArrayList<>();
 
-    private CohortDirective sent;
-    private boolean hasSentUpdate;
+    private Directive sentDirective = Directive.getDefaultInstance();
+    private CohortState sentState;
     private long addressListId;
     private int settledCount;
 
-    DirectiveTracker(Hello hello, CohortDirective first) {
+    DirectiveTracker(Hello hello, CohortState first) {
         obeysOrders = hello.getObeysRevertOrders();
         addressListId = hello.getAddressListId();
-        sent = first;
+        sentState = first;
     }
 
     long getCanaryRolloutId() {
-        return sent.getCanaryRolloutId();
+        return sentState.getCanaryRolloutId();
     }
 
-    void trackOrder(RevertOrder order) {
-        if (!orderIds.contains(order.getOrderId())) {
-            orderIds.add(order.getOrderId());
+    void trackOrder(Long orderId) {
+        if (!orderIds.contains(orderId)) {
+            orderIds.add(orderId);
             if (orderIds.size() > MAX_TRACKED_ORDERS) {
                 orderIds.remove(0);
                 settledCount = 0;
@@ -42,48 +45,82 @@ final class DirectiveTracker {
         }
     }
 
-    boolean isWithdrawal(CohortDirective current) {
-        return current.withdrawsTarget(sent);
+    boolean isWithdrawal(FleetView view, FleetView.Placement robot) {
+        return compareState(view, robot).withdrawsTarget();
     }
 
     boolean isOutdated(FleetView view, FleetView.Placement robot) {
-        return !sent.hasSameContent(view.getDirective(robot.cohortId()))
-                || (obeysOrders
-                        && (addressListId
-                                        != view.getAddresses()
-                                                .getList(robot.siteId())
-                                                .getListId()
-                                || (!orderIds.isEmpty()
-                                        && orderIds.stream()
-                                                        .filter(view::isSettled)
-                                                        .count()
-                                                > settledCount)));
+        return !compareState(view, robot).sameOrders() || isDirectiveOutdated(view, robot);
     }
 
-    Directive selectDirective(CohortDirective directive) {
-        return obeysOrders ? directive.saved() : directive.masked();
+    /** An agent that ignores orders gets the masked state. That keeps its own stamp, so it cannot stop a later rollout. */
+    Directive createDirective(FleetView view, FleetView.Placement robot) {
+        CohortState state = view.getState(robot.cohortId());
+        return view.createDirective(robot.cohortId(), obeysOrders ? state.getSaved() : state.getMasked());
+    }
+
+    /** Like {@link #takeUpdate}, but without the directive if only the orders have changed. */
+    DirectiveUpdate.Builder takeWithdrawal(FleetView view, FleetView.Placement robot) {
+        if (!obeysOrders || isDirectiveOutdated(view, robot)) {
+            return takeUpdate(view, robot);
+        }
+        sentState = view.getState(robot.cohortId());
+        return addOrders(DirectiveUpdate.newBuilder());
     }
 
     /** Returns the current update, and records it as sent. */
     DirectiveUpdate.Builder takeUpdate(FleetView view, FleetView.Placement robot) {
-        Directive previous = hasSentUpdate ? sent.saved() : Directive.getDefaultInstance();
-        hasSentUpdate = true;
-        sent = view.getDirective(robot.cohortId());
-        DirectiveUpdate.Builder update =
-                DirectiveUpdate.newBuilder().setDirective(SentRevocations.omitSent(selectDirective(sent), previous));
+        Directive previous = sentDirective;
+        sentState = view.getState(robot.cohortId());
+        sentDirective = view.createDirective(robot.cohortId(), sentState.getSaved());
+        DirectiveUpdate.Builder update = DirectiveUpdate.newBuilder()
+                .setDirective(SentRevocations.omitSent(createDirective(view, robot), previous));
         if (!obeysOrders) {
             return update;
         }
-        sent.orders().forEach(this::trackOrder);
-        if (!orderIds.isEmpty()) {
-            orderIds.stream().filter(view::isSettled).forEach(update::addSettledOrderIds);
-            settledCount = update.getSettledOrderIdsCount();
-        }
+        settledCount = update.addAllSettledOrderIds(listSettledOrderIds(view)).getSettledOrderIdsCount();
         ClusterAddresses addresses = view.getAddresses().getList(robot.siteId());
         if (addressListId != addresses.getListId()) {
             addressListId = addresses.getListId();
             update.setAddresses(addresses);
         }
-        return update.addAllRevertOrders(sent.orders());
+        return addOrders(update);
+    }
+
+    private DirectiveUpdate.Builder addOrders(DirectiveUpdate.Builder update) {
+        for (Long orderId : sentState.getOrderIds()) {
+            trackOrder(orderId);
+        }
+        return update.addAllRevertOrders(sentState.getOrders());
+    }
+
+    private CohortState.Change compareState(FleetView view, FleetView.Placement robot) {
+        return view.getState(robot.cohortId()).compareWith(sentState);
+    }
+
+    /** Ignores the stamp. */
+    private boolean isDirectiveOutdated(FleetView view, FleetView.Placement robot) {
+        return !compareState(view, robot).sameDesiredState()
+                || sentDirective.getCohortId() != robot.cohortId()
+                || sentDirective.getGrantTtlMillis()
+                        != view.getClusterView().settings().getGrantTtlMillis()
+                || sentDirective.getLeaseMillis()
+                        != view.getClusterView().settings().getLeaseMillis()
+                || (obeysOrders
+                        && (addressListId
+                                        != view.getAddresses()
+                                                .getList(robot.siteId())
+                                                .getListId()
+                                || listSettledOrderIds(view).size() > settledCount));
+    }
+
+    private List<Long> listSettledOrderIds(FleetView view) {
+        List<Long> settledIds = new ArrayList<>();
+        for (Long orderId : orderIds) {
+            if (view.isSettled(orderId)) {
+                settledIds.add(orderId);
+            }
+        }
+        return settledIds;
     }
 }

@@ -1,9 +1,9 @@
 package dev.koru.gateway;
 
 import dev.koru.cluster.ClusterView;
-import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.ClusterSettings;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.RevertOrder;
@@ -14,16 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** The committed view and the unsettled revert orders, indexed by robot. Immutable, apart from a thread-safe cache. */
+/** The committed view and the unsettled revert orders, indexed by robot. Immutable. */
 final class FleetView {
-    static final FleetView EMPTY = new FleetView(ClusterView.EMPTY, Map.of(), List.of());
-
-    /** Keeps a message within its size limit. Further orders follow as earlier ones are settled. */
-    private static final int MAX_ORDERS_PER_MESSAGE = 128;
+    static final FleetView EMPTY = new FleetView(ClusterView.EMPTY, List.of(), null);
 
     /** A robot's position in the inventory. */
     record Placement(int robotId, int cohortId, int siteId) {}
@@ -34,11 +30,13 @@ final class FleetView {
     private final Set<Long> settledOrderIds;
     private final List<RevertOrder> orders;
     private final AddressLists addresses;
-    private final AtomicReferenceArray<CohortDirective> directives;
+    private final CohortStates states;
 
-    private FleetView(ClusterView clusterView, Map<String, Integer> robotIds, List<RevertOrder> knownOrders) {
+    private FleetView(ClusterView clusterView, List<RevertOrder> knownOrders, @Nullable FleetView previous) {
         this.clusterView = clusterView;
-        this.robotIds = robotIds;
+        robotIds = previous != null && clusterView.fleet().equals(previous.clusterView.fleet())
+                ? previous.robotIds
+                : indexRobots(clusterView.fleet());
         revokedNames = Set.copyOf(clusterView.revocations().getRobotNamesList());
         settledOrderIds = Set.copyOf(clusterView.revocations().getSettledOrderIdsList());
         orders = knownOrders.stream()
@@ -50,13 +48,14 @@ final class FleetView {
                         .collect(Collectors.groupingBy(cache -> findRobot(cache.getRobotName())
                                 .map(Placement::siteId)
                                 .orElse(-1))));
-        directives = new AtomicReferenceArray<>(clusterView.fleet().getCohortsCount());
+        states = previous != null && hasSameStates(previous)
+                ? previous.states
+                : new CohortStates(clusterView.assignments(), orders);
     }
 
     /** Returns a view with those of {@code knownOrders} that {@code next} has not settled. */
     FleetView update(ClusterView next, List<RevertOrder> knownOrders) {
-        return new FleetView(
-                next, next.fleet().equals(clusterView.fleet()) ? robotIds : indexRobots(next.fleet()), knownOrders);
+        return new FleetView(next, knownOrders, this);
     }
 
     ClusterView getClusterView() {
@@ -98,13 +97,9 @@ final class FleetView {
         return isSettled(orderId) || orders.stream().anyMatch(order -> order.getOrderId() == orderId);
     }
 
-    /** Returns the orders for one message to a robot or a gateway. */
-    List<RevertOrder> selectOrders(Predicate<RevertOrder> filter) {
-        return orders.stream()
-                .filter(filter)
-                .limit(MAX_ORDERS_PER_MESSAGE)
-                .map(order -> order.toBuilder().clearCommand().build())
-                .toList();
+    /** Returns the orders for one message to a gateway. */
+    List<RevertOrder> listRelayedOrders() {
+        return states.selectOrders(order -> true);
     }
 
     AddressLists getAddresses() {
@@ -117,26 +112,23 @@ final class FleetView {
 
     /** Returns true if no robot's directive differs in more than its stamp. */
     boolean hasSameDirectives(FleetView other) {
-        return clusterView.assignments().equals(other.clusterView.assignments())
+        return hasSameStates(other)
                 && clusterView.settings().equals(other.clusterView.settings())
                 && clusterView.topology().equals(other.clusterView.topology())
                 && clusterView.revocations().equals(other.clusterView.revocations())
-                && clusterView.fleet().equals(other.clusterView.fleet())
-                && orders.equals(other.orders);
+                && clusterView.fleet().equals(other.clusterView.fleet());
+    }
+
+    private boolean hasSameStates(FleetView other) {
+        return clusterView.assignments().equals(other.clusterView.assignments()) && orders.equals(other.orders);
     }
 
     boolean isOlderThan(Stamp stamp) {
         return Stamps.isOlder(clusterView.stamp(), stamp);
     }
 
-    CohortDirective getDirective(int cohortId) {
-        CohortDirective directive = directives.get(cohortId);
-        if (directive == null) {
-            directive = CohortDirective.create(
-                    createDirective(cohortId), selectOrders(order -> RevertOrders.coversCohort(order, cohortId)));
-            directives.set(cohortId, directive);
-        }
-        return directive;
+    CohortState getState(int cohortId) {
+        return states.getState(cohortId);
     }
 
     /** Returns this gateway's share of a cluster-wide rate. */
@@ -149,13 +141,13 @@ final class FleetView {
                                 .count());
     }
 
-    private Directive createDirective(int cohortId) {
+    Directive createDirective(int cohortId, DesiredState desired) {
         ClusterSettings settings = clusterView.settings();
         FleetTable.Cohort cohort = clusterView.fleet().getCohorts(cohortId);
         return Directive.newBuilder()
                 .setClusterId(settings.getClusterId())
                 .setStamp(clusterView.stamp())
-                .setDesired(clusterView.getDesiredState(cohortId))
+                .setDesired(desired)
                 .setSiteId(cohort.getSiteId())
                 .setCohortId(cohortId)
                 .setHardwareRevision(cohort.getHardwareRevision())

@@ -3,6 +3,7 @@ package dev.koru.gateway;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
+import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.RevertOrder;
@@ -81,6 +82,7 @@ public final class Gateway {
     }
 
     private void startServices() {
+        RevertOrders.loadClasses();
         publishView(keeper.getView());
         controllers.start();
         confirmer.start();
@@ -105,7 +107,7 @@ public final class Gateway {
     private void publishView(FleetView published) {
         hasView = published.getGeneration() != 0;
         services.partitions().applyTopology(context.directory().getTopology(), published.getGeneration());
-        shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.applyView(published)));
+        shards.forEach(shard -> shard.getEventLoop().executeUrgently(() -> shard.applyView(published)));
         modelCache.applyView(published);
         confirmer.applyView(published);
     }

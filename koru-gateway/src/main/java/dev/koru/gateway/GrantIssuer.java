@@ -1,6 +1,6 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRefusal;
@@ -52,15 +52,13 @@ final class GrantIssuer {
     }
 
     private GatewayMessage createAnswer(RobotSession session, GrantRequest request, FleetView view) {
-        CohortDirective current = view.getDirective(session.getPlacement().cohortId());
-        Directive directive = current.masked();
+        DesiredState desired = view.getState(session.getPlacement().cohortId()).getMasked();
         String digest = request.getDigest();
-        boolean isCandidate =
-                digest.equals(directive.getDesired().getCandidate().getDigest());
-        if (!isCandidate && !digest.equals(directive.getDesired().getKnownGood().getDigest())) {
+        boolean isCandidate = digest.equals(desired.getCandidate().getDigest());
+        if (!isCandidate && !digest.equals(desired.getKnownGood().getDigest())) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
         }
-        if (directive.getDesired().getFrozen() && !request.getRunning() && !session.isOutOfService()) {
+        if (desired.getFrozen() && !request.getRunning() && !session.isOutOfService()) {
             return createRefusal(request, GrantRefusal.Reason.REASON_NOT_DESIRED);
         }
         if (isCandidate && !session.isMonitored()) {
@@ -69,7 +67,7 @@ final class GrantIssuer {
         double rate = view.getGatewayShare(view.getClusterView().settings().getSiteActivationsPerSecond());
         if (!request.getRunning()
                 && !services.activationLimiter()
-                        .tryAcquire(directive.getSiteId(), 1, rate, 1, eventLoop.getTimeMillis())) {
+                        .tryAcquire(session.getPlacement().siteId(), 1, rate, 1, eventLoop.getTimeMillis())) {
             return createRefusal(request, GrantRefusal.Reason.REASON_RATE_LIMITED);
         }
         services.metrics().grants().increment();
@@ -77,7 +75,7 @@ final class GrantIssuer {
                 .setGrant(Grant.newBuilder()
                         .setNonce(request.getNonce())
                         .setDigest(digest)
-                        .setDirective(session.selectDirective(current)))
+                        .setDirective(session.createDirective()))
                 .build();
     }
 

@@ -89,7 +89,7 @@ final class OrderRelay {
             return;
         }
         SuspendRequest request = SuspendRequest.newBuilder()
-                .addAllOrders(keeper.getView().selectOrders(order -> true))
+                .addAllOrders(keeper.getView().listRelayedOrders())
                 .build();
         List<String> peerNames = new ArrayList<>(context.directory()
                 .getNodeNames(node -> node.getGateway() && !node.getName().equals(context.nodeName())));

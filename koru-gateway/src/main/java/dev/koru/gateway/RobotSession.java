@@ -6,6 +6,7 @@ import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.ReportFrame;
@@ -62,7 +63,7 @@ final class RobotSession {
         this.shard = shard;
         this.placement = placement;
         this.standby = hello.getStandby();
-        this.directives = new DirectiveTracker(hello, shard.getView().getDirective(placement.cohortId()));
+        this.directives = new DirectiveTracker(hello, shard.getView().getState(placement.cohortId()));
         this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
         this.decoder = new FrameDecoder(pauseCutoffMillis);
@@ -178,8 +179,10 @@ final class RobotSession {
 
     /** Sends the directive at once if it takes the robot off its model. */
     void sendWithdrawal() {
-        if (directives.isWithdrawal(shard.getView().getDirective(placement.cohortId()))) {
-            sendDirective();
+        if (directives.isWithdrawal(shard.getView(), placement)) {
+            sendUpdate(directives.takeWithdrawal(shard.getView(), placement));
+            // The first robots revert while the shard still writes to the others.
+            connection.flush();
         }
     }
 
@@ -195,19 +198,20 @@ final class RobotSession {
         }
     }
 
-    Directive selectDirective(CohortDirective directive) {
-        return directives.selectDirective(directive);
+    Directive createDirective() {
+        return directives.createDirective(shard.getView(), placement);
     }
 
     private void sendDirective() {
+        sendUpdate(directives.takeUpdate(shard.getView(), placement));
+    }
+
+    private void sendUpdate(DirectiveUpdate.Builder update) {
         directiveOutdated = false;
         if (isOpen()) {
             sentDegraded = isDegraded(getEventLoop().getTimeMillis());
             send(GatewayMessage.newBuilder()
-                    .setDirectiveUpdate(directives
-                            .takeUpdate(shard.getView(), placement)
-                            .setDegraded(sentDegraded)
-                            .setQuiet(shard.isQuiet()))
+                    .setDirectiveUpdate(update.setDegraded(sentDegraded).setQuiet(shard.isQuiet()))
                     .build());
         }
     }
@@ -298,7 +302,7 @@ final class RobotSession {
             if (!shard.getView().knowsOrder(order.getOrderId())) {
                 shard.getServices().relay().acceptCarriedOrder(order);
             }
-            directives.trackOrder(order);
+            directives.trackOrder(order.getOrderId());
         }
     }
 }

@@ -112,11 +112,8 @@ final class Shard {
         long startNanos = eventLoop.getNanoTime();
         sendWithdrawals(false);
         sendWithdrawals(true);
-        // This task runs after the connections have flushed the withdrawals.
-        eventLoop.execute(() -> {
-            services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
-            sendOtherChanges();
-        });
+        services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        sendOtherChanges();
     }
 
     private void sendWithdrawals(boolean standby) {

@@ -60,7 +60,7 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
         view.assignments()
                 .getStatesList()
                 .forEach(desired ->
-                        digestsByRolloutId.put(desired.getRolloutId(), CohortDirective.getTargetDigest(desired)));
+                        digestsByRolloutId.put(desired.getRolloutId(), CohortState.getTargetDigest(desired)));
         SuspendResponse.Builder response = SuspendResponse.newBuilder();
         for (MonitoredRollout rollout : view.rollouts().getRolloutsList()) {
             String digest = digestsByRolloutId.get(rollout.getRolloutId());

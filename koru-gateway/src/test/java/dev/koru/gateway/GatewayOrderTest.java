@@ -1,11 +1,13 @@
 package dev.koru.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Revocations;
@@ -36,6 +38,30 @@ class GatewayOrderTest {
 
         assertThat(robot.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
         assertThat(fixture.controllerRequests).noneMatch(ControllerRequest::hasStoredOrderId);
+    }
+
+    @Test
+    void omitsAnUnchangedDirectiveFromAnOrder() {
+        GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder());
+
+        fixture.sendFromController(ORDER);
+
+        assertThat(robot.getDirectiveUpdates())
+                .extracting(DirectiveUpdate::hasDirective, DirectiveUpdate::getRevertOrdersCount)
+                .containsExactly(tuple(true, 0), tuple(false, 1));
+    }
+
+    @Test
+    void sendsAnOrderOnlyToTheCohortsThatItNames() {
+        GatewayFixture.Robot canary = fixture.connectAgent("canary", Hello.newBuilder());
+        GatewayFixture.Robot control = fixture.connectAgent("control", Hello.newBuilder());
+        RevertOrder order = ORDER.toBuilder().addCohortIds(0).addCohortIds(99).build();
+
+        fixture.sendFromController(order);
+        control.sendEverySecond(1, 1);
+
+        assertThat(canary.getLastUpdate().getRevertOrdersList()).containsExactly(order);
+        assertThat(control.getDirectiveUpdates()).hasSize(1);
     }
 
     @Test

@@ -83,6 +83,13 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
     }
 
     @Override
+    public void flush() {
+        if (channelContext != null) {
+            channelContext.flush();
+        }
+    }
+
+    @Override
     public boolean isOpen() {
         return open;
     }

@@ -19,12 +19,16 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A Netty thread, with epoll on Linux and NIO elsewhere. */
 final class NettyEventLoop implements EventLoop {
     private final EventLoopGroup group;
     private final UnaryOperator<Runnable> guard;
+
+    private volatile @Nullable Thread thread;
 
     NettyEventLoop(String name, SelectStrategyFactory selectStrategy, UnaryOperator<Runnable> guard) {
         this.group = new MultiThreadIoEventLoopGroup(
@@ -34,6 +38,7 @@ final class NettyEventLoop implements EventLoop {
                         ? EpollIoHandler.newFactory(0, selectStrategy)
                         : NioIoHandler.newFactory(SelectorProvider.provider(), selectStrategy));
         this.guard = guard;
+        group.execute(() -> thread = Thread.currentThread());
     }
 
     static Class<? extends Channel> getClientChannelType() {
@@ -59,6 +64,12 @@ final class NettyEventLoop implements EventLoop {
         } catch (RejectedExecutionException shutDown) {
             // The environment is closed, so the task has no observer.
         }
+    }
+
+    @Override
+    public void executeUrgently(Runnable task) {
+        execute(task);
+        LockSupport.unpark(thread);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.koru.protocol;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RevertOrderOrBuilder;
 import java.util.Collections;
@@ -10,6 +11,19 @@ public final class RevertOrders {
     public static final int MAX_ORDER_BYTES = 6 * 1024;
 
     private RevertOrders() {}
+
+    /** Loading the classes of an order during the first rollback would delay it, and discard the compiled code that parses frames. */
+    public static void loadClasses() {
+        try {
+            RevertOrder unused = RevertOrder.parseFrom(RevertOrder.newBuilder()
+                    .setDigest("digest")
+                    .addCohortIds(1)
+                    .build()
+                    .toByteArray());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("cannot parse a serialized order", e);
+        }
+    }
 
     public static boolean coversCohort(RevertOrder order, int cohortId) {
         return order.getCohortIdsCount() == 0 || Collections.binarySearch(order.getCohortIdsList(), cohortId) >= 0;

@@ -13,6 +13,9 @@ public interface Connection<M> {
      */
     void send(M message);
 
+    /** Flushes the queued messages now. */
+    default void flush() {}
+
     /** Returns true between {@link ConnectionListener#onOpen} and the close. */
     boolean isOpen();
 

@@ -12,6 +12,11 @@ public interface EventLoop extends Executor {
         return Math.floorDiv(getNanoTime(), 1_000_000L);
     }
 
+    /** Like {@link #execute}, but also ends the sleep of a batching event loop. */
+    default void executeUrgently(Runnable task) {
+        execute(task);
+    }
+
     Cancellable schedule(Duration delay, Runnable task);
 
     /** Runs {@code task} repeatedly, with {@code period} before each run. */

@@ -88,8 +88,13 @@ final class ModelSlots {
     }
 
     static boolean isForbidden(AgentStateOrBuilder state, String digest, long rolloutId) {
-        return state.getHeldOrdersCount() > 0
-                && streamOrders(state).anyMatch(order -> RevertOrders.matchesModel(order, digest, rolloutId));
+        for (RevertOrder order : state.getHeldOrdersList()) {
+            if (RevertOrders.matchesModel(order, digest, rolloutId)
+                    && RevertOrders.coversCohort(order, state.getCohortId())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the model that the robot would enter if it lost its known-good one. */

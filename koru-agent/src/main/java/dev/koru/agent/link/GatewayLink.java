@@ -2,6 +2,7 @@ package dev.koru.agent.link;
 
 import static dev.koru.protocol.report.RobotLimits.SILENCE_TIMEOUT_MILLIS;
 
+import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
 import dev.koru.protocol.wire.GrantRequest;
@@ -62,6 +63,10 @@ public final class GatewayLink {
 
         /** {@code current} is false if the gateway is behind a stamp that the robot had when it connected. */
         void onMessage(GatewayMessage message, boolean current);
+    }
+
+    static {
+        RevertOrders.loadClasses();
     }
 
     private final EventLoop eventLoop;
@@ -352,7 +357,10 @@ public final class GatewayLink {
         }
 
         private void acceptUpdate(DirectiveUpdate update) {
-            listener.onDirectiveUpdate(update);
+            // Both connections deliver each order.
+            if (update.hasDirective() || !listener.listHeldOrders().containsAll(update.getRevertOrdersList())) {
+                listener.onDirectiveUpdate(update);
+            }
             if (update.hasAddresses()) {
                 addressListId = update.getAddresses().getListId();
                 source.acceptAddresses(update.getAddresses());

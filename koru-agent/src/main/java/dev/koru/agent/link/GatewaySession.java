@@ -175,9 +175,11 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
             degraded = message.getAcknowledgement().getDegraded();
         } else if (message.hasDirectiveUpdate()) {
             DirectiveUpdate update = message.getDirectiveUpdate();
-            awaitingDirective = false;
             degraded = update.getDegraded();
-            current = !Stamps.isOlder(update.getDirective().getStamp(), hello.getHighestStamp());
+            if (update.hasDirective()) {
+                awaitingDirective = false;
+                current = !Stamps.isOlder(update.getDirective().getStamp(), hello.getHighestStamp());
+            }
             update.getRevertOrdersList().forEach(order -> exchangedOrderIds.add(order.getOrderId()));
             update.getSettledOrderIdsList().forEach(exchangedOrderIds::remove);
         }

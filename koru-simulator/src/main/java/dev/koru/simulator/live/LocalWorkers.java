@@ -14,9 +14,14 @@ final class LocalWorkers {
 
     private static final int MIN_ROBOTS_PER_THREAD = 1_500;
 
-    /** Real robots do not pause together for garbage collection or recompilation. */
-    private static final String LOW_PAUSE_OPTIONS =
-            "-XX:+UseZGC -XX:+AlwaysPreTouch -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0";
+    /**
+     * Real robots do not pause together for garbage collection or recompilation, and do not share cores with the compilers
+     * of other robots.
+     */
+    private static final String LOW_PAUSE_OPTIONS = "-XX:+UseZGC -XX:+AlwaysPreTouch -XX:ZAllocationSpikeTolerance=4"
+            + " -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
+            + " -XX:MaxInlineLevel=4 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000"
+            + " -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=10";
 
     /** A robot keeps several models in memory, in arrays that grow by doubling. */
     private static final long HEAP_PER_MODEL_BYTE = 6;

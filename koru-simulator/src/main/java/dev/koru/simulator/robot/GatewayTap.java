@@ -111,7 +111,7 @@ final class GatewayTap implements Network {
 
         @Override
         public void onMessage(GatewayMessage message) {
-            if (message.hasDirectiveUpdate()) {
+            if (message.getDirectiveUpdate().hasDirective()) {
                 newestDirective = message;
             }
             if (acknowledgementLoss > 0

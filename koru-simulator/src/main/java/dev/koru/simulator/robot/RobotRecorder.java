@@ -118,7 +118,7 @@ final class RobotRecorder {
     }
 
     void recordReceived(GatewayMessage message, boolean firstOnConnection) {
-        if (firstOnConnection && !message.hasDirectiveUpdate() && !message.hasRejection()) {
+        if (firstOnConnection && !message.getDirectiveUpdate().hasDirective() && !message.hasRejection()) {
             history.addEvents(createEvent()
                     .setUnexpectedFirstMessage(message.getBodyCase().name()));
         }
@@ -127,14 +127,18 @@ final class RobotRecorder {
         } else if (message.hasGrant()) {
             recordGrant(message.getGrant());
         } else if (message.hasDirectiveUpdate()) {
-            ReceivedDirective directive =
-                    summarizeDirective(message.getDirectiveUpdate().getDirective());
-            if (!Objects.equals(directive, lastDirective)) {
-                lastDirective = directive;
-                lastRequestedModelId = 0;
-                history.addEvents(createEvent().setDirective(directive));
+            if (message.getDirectiveUpdate().hasDirective()) {
+                recordDirective(summarizeDirective(message.getDirectiveUpdate().getDirective()));
             }
             recordOrders(message.getDirectiveUpdate().getRevertOrdersList());
+        }
+    }
+
+    private void recordDirective(ReceivedDirective directive) {
+        if (!Objects.equals(directive, lastDirective)) {
+            lastDirective = directive;
+            lastRequestedModelId = 0;
+            history.addEvents(createEvent().setDirective(directive));
         }
     }
 

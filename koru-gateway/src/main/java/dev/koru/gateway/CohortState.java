@@ -1,0 +1,120 @@
+package dev.koru.gateway;
+
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.RevertOrder;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A desired state with the unsettled revert orders that cover it. Cohorts share instances, and comparisons are cached, so a
+ * rollback evaluates these rules a few times instead of once per connection. Thread-safe.
+ */
+final class CohortState {
+    /** How a state differs from an earlier one. */
+    record Change(boolean sameDesiredState, boolean sameOrders, boolean withdrawsTarget) {}
+
+    private final DesiredState saved;
+    private final List<RevertOrder> orders;
+    private final List<Long> orderIds;
+    private final DesiredState masked;
+
+    /** Identifies this state in the caches of later ones, without keeping it reachable. */
+    private final Object cacheKey = new Object();
+
+    private final Map<Object, Change> changes = new ConcurrentHashMap<>();
+
+    CohortState(DesiredState saved, List<RevertOrder> orders) {
+        this.saved = saved;
+        this.orders = orders;
+        orderIds = orders.stream().map(RevertOrder::getOrderId).toList();
+        DesiredState remaining = saved;
+        for (RevertOrder order : orders) {
+            boolean isCandidate = order.getDigest().equals(saved.getCandidate().getDigest());
+            if (RevertOrders.matchesModel(
+                    order, order.getDigest(), isCandidate ? saved.getRolloutId() : saved.getKnownGoodRolloutId())) {
+                remaining = revokeModel(remaining, order.getDigest());
+            }
+        }
+        masked = remaining;
+    }
+
+    /** Returns the digest of the model that should run, or an empty string. */
+    static String getTargetDigest(DesiredState desired) {
+        return (desired.hasCandidate() ? desired.getCandidate() : desired.getKnownGood()).getDigest();
+    }
+
+    DesiredState getSaved() {
+        return saved;
+    }
+
+    List<RevertOrder> getOrders() {
+        return orders;
+    }
+
+    List<Long> getOrderIds() {
+        return orderIds;
+    }
+
+    /** Returns the saved state with the models of the orders removed and revoked. Grants and leases follow it. */
+    DesiredState getMasked() {
+        return masked;
+    }
+
+    /** Returns the rollout whose candidate the cohort may run, or 0. */
+    long getCanaryRolloutId() {
+        return masked.hasCandidate() ? masked.getRolloutId() : 0;
+    }
+
+    Change compareWith(CohortState earlier) {
+        Change change = changes.get(earlier.cacheKey);
+        if (change == null) {
+            change = new Change(
+                    saved.equals(earlier.saved), orderIds.equals(earlier.orderIds), withdrawsTarget(earlier));
+            changes.put(earlier.cacheKey, change);
+        }
+        return change;
+    }
+
+    /** Returns whether a robot that follows {@code earlier} must now leave its model. */
+    private boolean withdrawsTarget(CohortState earlier) {
+        DesiredState before = earlier.masked;
+        String digest = getTargetDigest(before);
+        if (digest.isEmpty()) {
+            // The robots run a model that the view does not name.
+            return !earlier.orderIds.containsAll(orderIds)
+                    || !before.getRevokedDigestsList().equals(masked.getRevokedDigestsList());
+        }
+        if (before.hasKnownGood()
+                && masked.getRevokedDigestsList().contains(before.getKnownGood().getDigest())) {
+            return true;
+        }
+        if (digest.equals(masked.getCandidate().getDigest())
+                || digest.equals(masked.getKnownGood().getDigest())) {
+            return false;
+        }
+        // A promotion makes the earlier known-good model a fallback. Leaving it is an advance.
+        return before.hasCandidate()
+                || masked.getRevokedDigestsList().contains(digest)
+                || masked.getFallbacksList().stream()
+                        .noneMatch(fallback -> fallback.getDigest().equals(digest));
+    }
+
+    private static DesiredState revokeModel(DesiredState desired, String digest) {
+        DesiredState.Builder masked = desired.toBuilder();
+        if (desired.getCandidate().getDigest().equals(digest)) {
+            masked.clearCandidate();
+        }
+        if (desired.getKnownGood().getDigest().equals(digest)) {
+            masked.clearKnownGood();
+        }
+        if (desired.getPrefetch().getDigest().equals(digest)) {
+            masked.clearPrefetch();
+        }
+        if (!desired.getRevokedDigestsList().contains(digest)) {
+            masked.addRevokedDigests(digest);
+        }
+        return masked.build();
+    }
+}
