@@ -112,9 +112,10 @@ final class Snapshotter {
             }
             ParsedSnapshot snapshot =
                     ParsedSnapshot.readFrom(store, stateMachine).orElseThrow();
+            long snapshotBytes = store.getSnapshotBytes();
             return () -> {
                 applier.installSnapshot(snapshot);
-                compactLog(snapshot.metadata(), chunk.getTotalBytes());
+                compactLog(snapshot.metadata(), snapshotBytes);
                 requestTimeMillis = Long.MIN_VALUE;
             };
         });

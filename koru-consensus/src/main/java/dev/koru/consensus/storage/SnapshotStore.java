@@ -113,15 +113,20 @@ public final class SnapshotStore {
                 .build());
     }
 
-    /** Stores {@code chunk}, and returns whether it completed an intact snapshot that is now the current one. */
+    /**
+     * Stores {@code chunk}, and returns whether the current snapshot is now at least as recent as the chunk's. It can be so
+     * already, if an error followed the last chunk of an earlier download.
+     */
     public boolean writeChunk(SnapshotChunk chunk) throws IOException {
+        if (chunk.getSnapshotIndex() <= current.index()) {
+            return true;
+        }
         Header header =
                 new Header(getSpareSlot(), chunk.getSnapshotIndex(), chunk.getTotalBytes(), chunk.getChecksum());
         try (DiskFile file = openSlot(header.slot())) {
             file.write(BODY_OFFSET + chunk.getOffset(), chunk.getData().asReadOnlyByteBuffer());
-            boolean isComplete = chunk.getOffset() + chunk.getData().size() == header.bodyBytes()
-                    && header.index() > current.index()
-                    && hasValidBody(file, header);
+            boolean isComplete =
+                    chunk.getOffset() + chunk.getData().size() == header.bodyBytes() && hasValidBody(file, header);
             if (isComplete) {
                 activateSlot(file, header);
             }

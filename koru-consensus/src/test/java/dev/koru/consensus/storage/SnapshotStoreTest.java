@@ -3,6 +3,7 @@ package dev.koru.consensus.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.consensus.wire.ChunkRequest;
+import dev.koru.consensus.wire.SnapshotChunk;
 import dev.koru.consensus.wire.SnapshotMetadata;
 import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
@@ -52,6 +53,20 @@ class SnapshotStoreTest {
         }
 
         assertThat(readVerifiedIndex(target)).isEqualTo(isIntact ? 2 : 1);
+    }
+
+    /** A replica repeats a download if it could not read the result, and the leader may have no later snapshot. */
+    @Test
+    void completesRepeatedDownloadOfCurrentSnapshot() throws IOException {
+        SnapshotStore source = new SnapshotStore(disk.getRoot().openDirectory("source"));
+        SnapshotStore target = new SnapshotStore(disk.getRoot().openDirectory("target"));
+        saveSnapshot(source, 2);
+        SnapshotChunk chunk = source.readChunk(ChunkRequest.getDefaultInstance(), 2 * STATE_BYTES)
+                .orElseThrow();
+        assertThat(target.writeChunk(chunk)).isTrue();
+
+        assertThat(target.writeChunk(chunk)).isTrue();
+        assertThat(readVerifiedIndex(target)).isEqualTo(2);
     }
 
     private static void saveSnapshot(SnapshotStore store, long index) throws IOException {
