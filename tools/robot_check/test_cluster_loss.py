@@ -51,7 +51,7 @@ class ClusterLossTest(RobotFixture):
         process = self.start_process(log, KORU, *command.split())
         self.wait_for_gain("2.0")
         print(f"reverted {time.monotonic() - start_time:.2f} s after the start of 'koru {command}'", file=sys.stderr)
-        self.assertEqual(process.wait(), 0, log.read_text())
+        self.assertEqual(process.wait(), 7, log.read_text())
         self.assertIn("reverting, not yet saved", log.read_text())
 
     def wait_for_saved_rollback(self) -> None:

@@ -2,8 +2,6 @@ package dev.koru.api;
 
 /** The cause of a failed request. {@link #isRefusal} tells whether it had no effect. */
 public enum ErrorCode {
-    /** Robots are leaving the model of a rollback or recall that no majority has saved yet. */
-    REVERTING(202),
     INVALID(400),
     UNAUTHENTICATED(401),
     FORBIDDEN(403),
@@ -17,6 +15,8 @@ public enum ErrorCode {
     UNAVAILABLE(503),
     /** The mutation may have been saved, or may yet be. A retry with the same idempotency key is safe. */
     OUTCOME_UNKNOWN(504),
+    /** Robots are leaving the model of a rollback or recall that no majority has saved yet. Only a saved one succeeds. */
+    REVERTING(504),
     INTERNAL(500);
 
     private final int httpStatus;

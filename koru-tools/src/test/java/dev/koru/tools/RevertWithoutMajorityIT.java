@@ -36,17 +36,17 @@ class RevertWithoutMajorityIT {
         LocalNode survivor = cluster.getServers().listNodes().get(1);
         survivor.start();
 
-        cluster.runCommand("rollout rollback bonn --cohort bonn/rev-a/tote", 0);
+        cluster.runCommand("rollout rollback bonn --cohort bonn/rev-a/tote", 7);
         assertThat(fetchDesiredState(survivor, "bonn-tote").getRevokedDigestsList())
                 .hasSize(1);
         assertThat(fetchDesiredState(survivor, "bonn-pick").getRevokedDigestsList())
                 .isEmpty();
-        assertThat(cluster.runCommand("rollout rollback bonn", 0).output()).contains("reverting, not yet saved");
-        assertThat(cluster.runCommand("model recall lyon --confirm --json", 0)
+        assertThat(cluster.runCommand("rollout rollback bonn", 7).errors()).contains("reverting, not yet saved");
+        assertThat(cluster.runCommand("model recall lyon --confirm --json", 7)
                         .parseJson()
-                        .get("saved")
-                        .asBoolean(true))
-                .isFalse();
+                        .get("error")
+                        .asText())
+                .isEqualTo("reverting");
 
         for (String site : List.of("bonn", "lyon", "oslo")) {
             assertThat(fetchDesiredState(survivor, site + "-pick").getRevokedDigestsList())

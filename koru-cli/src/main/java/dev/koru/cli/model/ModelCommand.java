@@ -19,7 +19,6 @@ import dev.koru.cli.common.ReasonOption;
 import dev.koru.cli.common.SelectorOptions;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
-import dev.koru.cli.common.UnsavedRevert;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.security.Credentials;
 import dev.koru.security.Pem;
@@ -240,12 +239,10 @@ public final class ModelCommand {
 
         @Override
         protected void execute(KoruClient client) {
-            UnsavedRevert.sendRequest(
-                            () -> client.call(
-                                    ModelEndpoints.RECALL_MODEL.forName(model),
-                                    new RecallRequest(reason.getText(), confirm)),
-                            unsaved -> output.printResult(unsaved, UnsavedRevert::message))
-                    .ifPresent(info -> output.printResult(info, recalled -> "Recalled model " + recalled.name()));
+            output.printResult(
+                    client.call(
+                            ModelEndpoints.RECALL_MODEL.forName(model), new RecallRequest(reason.getText(), confirm)),
+                    recalled -> "Recalled model " + recalled.name());
         }
     }
 }

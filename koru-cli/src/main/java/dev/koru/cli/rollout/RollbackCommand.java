@@ -1,16 +1,16 @@
 package dev.koru.cli.rollout;
 
+import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.FleetNames;
-import dev.koru.cli.common.UnsavedRevert;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,24 +39,34 @@ final class RollbackCommand extends DecisionCommand {
                 cohorts.stream()
                         .filter(cohort -> !FleetNames.isCohortId(cohort))
                         .toList());
-        Supplier<RolloutStatus> request = () -> client.rollouts().rollBack(rollout, body);
         if (!wait.isEnabled()) {
-            UnsavedRevert.sendRequest(request, unsaved -> output.printResult(unsaved, UnsavedRevert::message))
-                    .ifPresent(status -> {
-                        output.printResult(status, RolloutText::formatStatus);
-                        checkCoverage(status);
-                    });
+            RolloutStatus status = client.rollouts().rollBack(rollout, body);
+            output.printResult(status, RolloutText::formatStatus);
+            checkCoverage(status);
             return;
         }
         Optional<RolloutStatus> saved;
         do {
-            saved = UnsavedRevert.sendRequest(request, unsaved -> output.printProgress(unsaved.message()));
+            saved = trySaveRollback(client, body);
         } while (saved.isEmpty() && wait.watcher.awaitMajority(client, output));
         setExitCode(
                 saved.isEmpty()
                         ? ExitCodes.WAIT_TIMEOUT
                         : wait.reportRollout(client, saved.get(), RolloutWatcher.Goal.REVERTED, output));
         saved.ifPresent(this::checkCoverage);
+    }
+
+    /** Returns empty if robots are reverting, but no majority has saved the rollback yet. */
+    private Optional<RolloutStatus> trySaveRollback(KoruClient client, RollbackRequest body) {
+        try {
+            return Optional.of(client.rollouts().rollBack(rollout, body));
+        } catch (ApiException e) {
+            if (e.code() != ErrorCode.REVERTING) {
+                throw e;
+            }
+            output.printProgress(String.valueOf(e.getMessage()));
+            return Optional.empty();
+        }
     }
 
     /** A rollback omits the cohorts that it would leave without a model. */
