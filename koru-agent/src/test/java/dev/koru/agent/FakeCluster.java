@@ -11,6 +11,7 @@ import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.security.ClusterAuthority;
+import dev.koru.security.OrderSignatures;
 import dev.koru.security.Signatures;
 import dev.koru.testkit.Simulation;
 import java.time.Duration;
@@ -65,6 +66,10 @@ public final class FakeCluster {
                 .setSizeBytes(content.length)
                 .setSignature(Signatures.signModel(digest, AUTHORITY.operator()))
                 .build();
+    }
+
+    public static RevertOrder signOrder(RevertOrder.Builder order) {
+        return OrderSignatures.signAsOperator(order, AUTHORITY.operator());
     }
 
     public static DesiredState createStableState(ModelManifest knownGood, ModelManifest... revokedModels) {

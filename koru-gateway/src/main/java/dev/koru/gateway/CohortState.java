@@ -31,9 +31,7 @@ final class CohortState {
         orderIds = orders.stream().map(RevertOrder::getOrderId).toList();
         DesiredState remaining = saved;
         for (RevertOrder order : orders) {
-            boolean isCandidate = order.getDigest().equals(saved.getCandidate().getDigest());
-            if (RevertOrders.matchesModel(
-                    order, order.getDigest(), isCandidate ? saved.getRolloutId() : saved.getKnownGoodRolloutId())) {
+            if (RevertOrders.matchesModel(order, order.getDigest(), getAssigningRolloutId(saved, order.getDigest()))) {
                 remaining = revokeModel(remaining, order.getDigest());
             }
         }
@@ -99,6 +97,15 @@ final class CohortState {
                 || masked.getRevokedDigestsList().contains(digest)
                 || masked.getFallbacksList().stream()
                         .noneMatch(fallback -> fallback.getDigest().equals(digest));
+    }
+
+    private static long getAssigningRolloutId(DesiredState desired, String digest) {
+        if (digest.equals(desired.getCandidate().getDigest())) {
+            return desired.getRolloutId();
+        }
+        return digest.equals(desired.getKnownGood().getDigest())
+                ? desired.getKnownGoodRolloutId()
+                : RevertOrders.getFallbackRolloutId(desired, digest);
     }
 
     private static DesiredState revokeModel(DesiredState desired, String digest) {

@@ -1,6 +1,7 @@
 package dev.koru.protocol;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RevertOrderOrBuilder;
 import java.util.Collections;
@@ -32,6 +33,16 @@ public final class RevertOrders {
     /** Returns whether {@code order} forbids the model {@code digest} that {@code rolloutId} assigned or promoted. */
     public static boolean matchesModel(RevertOrder order, String digest, long rolloutId) {
         return order.getDigest().equals(digest) && (order.getRolloutId() == 0 || order.getRolloutId() == rolloutId);
+    }
+
+    /** Returns the rollout that promoted {@code digest} as a fallback of {@code desired}, or 0. */
+    public static long getFallbackRolloutId(DesiredState desired, String digest) {
+        for (int index = 0; index < desired.getFallbackRolloutIdsCount(); index++) {
+            if (desired.getFallbacks(index).getDigest().equals(digest)) {
+                return desired.getFallbackRolloutIds(index);
+            }
+        }
+        return 0;
     }
 
     /** Returns the id of the request that {@code order} describes. It is the same on every node. */

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +32,18 @@ import org.jspecify.annotations.Nullable;
 final class FencingState {
     private static final int MAX_FAILURES = 32;
     private static final int MAX_HELD_ORDERS = 64;
+    private static final int MAX_SAVED_ORDERS = 16;
 
     private final AgentStorage storage;
+    private final SignatureVerifier verifier;
     private final Runnable onDurable;
     private AgentState state;
     private int pendingSaveCount;
     private int pendingKnownGoodChangeCount;
 
-    FencingState(AgentStorage storage, String installedDigest, Runnable onDurable) {
+    FencingState(AgentStorage storage, SignatureVerifier verifier, String installedDigest, Runnable onDurable) {
         this.storage = storage;
+        this.verifier = verifier;
         this.onDurable = onDurable;
 
         AgentState.Builder initialState = storage.loadState().orElse(AgentState.getDefaultInstance()).toBuilder();
@@ -97,12 +101,22 @@ final class FencingState {
             ModelSlots.applyDirective(next, directive);
         }
         Map<Long, RevertOrder> orders = new LinkedHashMap<>();
+        if (next.getHighestStamp().getGeneration() != state.getHighestStamp().getGeneration()) {
+            // A restore may have lost these decisions, so they are unsettled again.
+            state.getSavedOrdersList().forEach(order -> orders.put(order.getOrderId(), order));
+            next.clearSavedOrders();
+        }
         state.getHeldOrdersList().forEach(order -> orders.put(order.getOrderId(), order));
         update.getRevertOrdersList().stream()
                 .filter(order -> isRelevant(order, next, activations))
+                .filter(verifier::isAuthentic)
                 .forEach(order -> orders.put(order.getOrderId(), order));
         if (accepted) {
-            update.getSettledOrderIdsList().forEach(orders::remove);
+            update.getSettledOrderIdsList().stream()
+                    .map(orders::remove)
+                    .filter(Objects::nonNull)
+                    .forEach(next::addSavedOrders);
+            retainSavedOrders(next);
         }
         next.clearHeldOrders().addAllHeldOrders(keepNewest(orders.values(), MAX_HELD_ORDERS));
         ModelSlots.applyHeldOrders(next);
@@ -168,13 +182,22 @@ final class FencingState {
     }
 
     private static boolean isRelevant(RevertOrder order, AgentStateOrBuilder state, List<Activation> activations) {
-        boolean matches = Stream.concat(Stream.of(state.getKnownGood()), ModelSlots.streamSpareSlots(state))
+        boolean matches = order.getRolloutId() == 0
+                || Stream.concat(Stream.of(state.getKnownGood()), ModelSlots.streamSpareSlots(state))
                         .anyMatch(slot -> slot.getDigest().equals(order.getDigest()))
                 || activations.stream()
                         .anyMatch(activation -> activation.getDigest().equals(order.getDigest()));
         return matches
                 && order.getClusterId().equals(state.getClusterId())
                 && RevertOrders.coversCohort(order, state.getCohortId());
+    }
+
+    /** Drops the orders that the log rejected, and those whose revocation a promotion has ended. */
+    private static void retainSavedOrders(AgentState.Builder state) {
+        List<RevertOrder> orders = state.getSavedOrdersList().stream()
+                .filter(order -> state.getRevokedModelIdsList().contains(ModelDigests.toModelId(order.getDigest())))
+                .toList();
+        state.clearSavedOrders().addAllSavedOrders(keepNewest(orders, MAX_SAVED_ORDERS));
     }
 
     private static void recordRevocations(AgentState.Builder state, DesiredState desired) {

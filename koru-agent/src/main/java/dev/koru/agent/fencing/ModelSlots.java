@@ -8,6 +8,7 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -69,6 +70,7 @@ final class ModelSlots {
                                     .anyMatch(slot -> slot.getDigest().equals(digest)))
                     .map(digest -> ModelSlot.newBuilder()
                             .setDigest(digest)
+                            .setRolloutId(RevertOrders.getFallbackRolloutId(directive.getDesired(), digest))
                             .setCohortId(directive.getCohortId())
                             .build())
                     .toList();
@@ -99,13 +101,13 @@ final class ModelSlots {
 
     /** Returns the model that the robot would enter if it lost its known-good one. */
     static Optional<ModelSlot> findReplacement(AgentStateOrBuilder state) {
-        // The rollout that promoted a fallback is unknown, so any order for its digest excludes it.
-        Stream<ModelSlot> fallbacks = state.getFallbacksList().stream()
-                .filter(slot ->
-                        streamOrders(state).noneMatch(order -> order.getDigest().equals(slot.getDigest())));
+        // A model that another rollout's order names is the last resort, as it is once that order is saved.
+        Stream<ModelSlot> slots = streamSpareSlots(state)
+                .filter(slot -> !isForbidden(state, slot.getDigest(), slot.getRolloutId()))
+                .sorted(Comparator.comparing(slot ->
+                        streamOrders(state).anyMatch(order -> order.getDigest().equals(slot.getDigest()))));
         // Another cohort's known-good model can be newer than anything that this cohort allows.
-        return Stream.concat(fallbacks, streamPrevious(state))
-                .filter(slot -> !slot.hasCohortId() || slot.getCohortId() == state.getCohortId())
+        return slots.filter(slot -> !slot.hasCohortId() || slot.getCohortId() == state.getCohortId())
                 .findFirst();
     }
 
@@ -144,7 +146,9 @@ final class ModelSlots {
         replacement.ifPresentOrElse(state::setKnownGood, state::clearKnownGood);
         retainFallbacks(state, slot -> !slot.getDigest().equals(digest));
         if (replacement.isPresent() && state.getPrevious().getDigest().equals(digest)) {
-            state.getKnownGoodBuilder().setRolloutId(state.getPrevious().getRolloutId());
+            if (state.getKnownGood().getRolloutId() == 0) {
+                state.getKnownGoodBuilder().setRolloutId(state.getPrevious().getRolloutId());
+            }
             state.clearPrevious();
         }
     }

@@ -59,7 +59,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         this.eventLoop = eventLoop;
         this.ports = ports;
         this.listener = listener;
-        state = new FencingState(ports.storage(), config.installedDigest(), this::reconcile);
+        state = new FencingState(ports.storage(), ports.verifier(), config.installedDigest(), this::reconcile);
         retryPolicy = new RetryPolicy(eventLoop, state);
         grantRequester = new GrantRequester(eventLoop, random, listener::onGrantRequest, this::reconcile);
         planner = new ActivationPlanner(eventLoop, state, retryPolicy, ports, this::reconcile);

@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.SingleRobotFixture;
-import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RobotStatus;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,12 +34,7 @@ class FallbackTest extends SingleRobotFixture {
         cluster.runSeconds(2);
 
         if (byOrder) {
-            cluster.revertOrders.add(RevertOrder.newBuilder()
-                    .setOrderId(1)
-                    .setClusterId(FakeCluster.CLUSTER_ID)
-                    .setDigest(MODEL_B.getDigest())
-                    .build());
-            cluster.sendDirective(cluster.directive);
+            sendOrder(MODEL_B, 0);
         } else {
             cluster.publishState(createStableState(MODEL_C, MODEL_A, MODEL_B));
         }
@@ -130,5 +127,45 @@ class FallbackTest extends SingleRobotFixture {
         robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
         cluster.granting = true;
         robot.waitForModel(MODEL_B, 2);
+    }
+
+    @Test
+    void leavesAFallbackThatItNeverRanBeforeOnTheOrderOfItsRollout() {
+        promoteWithTwoFallbacks();
+
+        sendOrder(MODEL_B, ROLLOUT_ID);
+        sendOrder(MODEL_C, ROLLOUT_ID - 1);
+
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_C, MODEL_A);
+    }
+
+    @Test
+    void entersTheModelOfARolledBackDowngradeOnlyIfItHasNoOther() {
+        promoteWithTwoFallbacks();
+
+        sendOrder(MODEL_C, ROLLOUT_ID + 1);
+        sendOrder(MODEL_B, ROLLOUT_ID);
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+
+        sendOrder(MODEL_A, 0);
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A, MODEL_C);
+    }
+
+    private void promoteWithTwoFallbacks() {
+        promoteCandidate();
+        cluster.publishState(createStableState(MODEL_B).toBuilder()
+                .setRolloutId(ROLLOUT_ID)
+                .addAllFallbacks(List.of(MODEL_C, MODEL_A))
+                .addAllFallbackRolloutIds(List.of(ROLLOUT_ID - 1, 0L))
+                .build());
+        cluster.runSeconds(2);
+        cluster.granting = false;
+    }
+
+    private void sendOrder(ModelManifest model, long rolloutId) {
+        cluster.revertOrders.add(FakeCluster.signOrder(
+                RevertOrders.createSuspension(FakeCluster.CLUSTER_ID, model.getDigest(), rolloutId, "")));
+        cluster.sendDirective(cluster.directive);
+        cluster.runSeconds(1);
     }
 }

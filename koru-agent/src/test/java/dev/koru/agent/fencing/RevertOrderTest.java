@@ -13,18 +13,19 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.security.OrderSignatures;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RevertOrderTest extends SingleRobotFixture {
-    private static final RevertOrder ORDER = RevertOrder.newBuilder()
+    private static final RevertOrder ORDER = FakeCluster.signOrder(RevertOrder.newBuilder()
             .setOrderId(1)
             .setClusterId(FakeCluster.CLUSTER_ID)
             .setDigest(MODEL_B.getDigest())
-            .setRolloutId(ROLLOUT_ID)
-            .build();
+            .setRolloutId(ROLLOUT_ID));
     private static final DesiredState PROMOTED =
             createStableState(MODEL_B).toBuilder().setRolloutId(ROLLOUT_ID).build();
 
@@ -62,12 +63,12 @@ class RevertOrderTest extends SingleRobotFixture {
     @Test
     void ignoresOrdersOfOtherRolloutsCohortsAndClusters() {
         activateCandidate();
-        sendOrder(ORDER.toBuilder().setRolloutId(ROLLOUT_ID - 1).build(), cluster.directive);
-        sendOrder(ORDER.toBuilder().setOrderId(2).addCohortIds(5).build(), cluster.directive);
-        sendOrder(ORDER.toBuilder().setOrderId(3).setClusterId("other").build(), cluster.directive);
+        sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setRolloutId(ROLLOUT_ID - 1)), cluster.directive);
+        sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setOrderId(2).addCohortIds(5)), cluster.directive);
+        sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setOrderId(3).setClusterId("other")), cluster.directive);
         robot.assertSwitches(MODEL_A, MODEL_B);
 
-        sendOrder(ORDER.toBuilder().setOrderId(4).clearRolloutId().build(), cluster.directive);
+        sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setOrderId(4).clearRolloutId()), cluster.directive);
         robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
     }
 
@@ -98,6 +99,41 @@ class RevertOrderTest extends SingleRobotFixture {
 
         cluster.runSeconds(10);
         assertThat(active.carriedOrders).containsExactly(ORDER);
+    }
+
+    @Test
+    void ignoresOrdersThatNoNodeOrOperatorSigned() {
+        activateCandidate();
+
+        sendOrder(ORDER.toBuilder().setReason("altered").build(), cluster.directive);
+        sendOrder(
+                OrderSignatures.signAsNode(
+                        ORDER.toBuilder(),
+                        FakeCluster.AUTHORITY.issueRobotCredentials("other").identity()),
+                cluster.directive);
+
+        robot.assertSwitches(MODEL_A, MODEL_B);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsAnOrderAfterARestoreOnlyIfItsModelIsRevoked(boolean saved) {
+        activateCandidate();
+        sendOrder(ORDER, cluster.directive);
+        cluster.settledOrderIds.add(ORDER.getOrderId());
+        cluster.publishState(saved ? createStableState(MODEL_A, MODEL_B) : createStableState(MODEL_A));
+        cluster.runSeconds(5);
+        robot.cyclePower();
+        cluster.runSeconds(20);
+        cluster.settledOrderIds.clear();
+        cluster.gateways.forEach(gateway -> gateway.carriedOrders.clear());
+
+        Directive.Builder restored = cluster.directive.toBuilder().clearDesired();
+        restored.getStampBuilder().setGeneration(2);
+        cluster.publishDirective(restored);
+        cluster.runSeconds(5);
+
+        assertThat(robot.getGateway().carriedOrders).isEqualTo(saved ? List.of(ORDER) : List.of());
     }
 
     private void sendOrder(RevertOrder order, Directive directive) {

@@ -141,9 +141,11 @@ public final class DesiredStates {
                         Models.getModel(state, promotion.getDigest()).getManifest()));
         Lineages.listFallbacks(lineage).stream()
                 .limit(MAX_FALLBACK_COUNT)
-                .forEach(digest ->
-                        desired.addFallbacks(Models.getModel(state, digest).getManifest()));
-        long rolloutId = desired.getFallbacksCount() == 0 ? 0 : Lineages.getPromotingRolloutId(lineage);
+                .forEach(digest -> desired.addFallbacks(
+                                Models.getModel(state, digest).getManifest())
+                        .addFallbackRolloutIds(Lineages.getRevertibleRolloutId(lineage, digest)));
+        long rolloutId =
+                Lineages.getRevertibleRolloutId(lineage, desired.getKnownGood().getDigest());
         return desired.setRolloutId(rolloutId).setKnownGoodRolloutId(rolloutId);
     }
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -51,6 +52,20 @@ public final class Lineages {
     /** Returns the id of the rollout that promoted the known-good model, or 0. */
     public static long getPromotingRolloutId(Lineage lineage) {
         return findKnownGood(lineage).map(Lineage.Promotion::getRolloutId).orElse(0L);
+    }
+
+    /** Returns the rollout whose rollback would take the cohort from {@code digest} to an older model, or 0. */
+    static long getRevertibleRolloutId(Lineage lineage, String digest) {
+        long rolloutId = 0;
+        boolean hasOlderModel = false;
+        for (Lineage.Promotion promotion : lineage.getPromotionsList()) {
+            if (!promotion.getDigest().equals(digest)) {
+                hasOlderModel = true;
+            } else if (hasOlderModel) {
+                rolloutId = promotion.getRolloutId();
+            }
+        }
+        return rolloutId;
     }
 
     static boolean hasModel(Lineage lineage, String digest) {
@@ -112,10 +127,10 @@ public final class Lineages {
     }
 
     /**
-     * Undoes one rollout. Another promotion of the same model is a separate decision, and stays. The model is then revoked
-     * only if robots must leave it now, because an agent may delete a revoked model.
+     * Undoes one rollout, and removes the fallbacks that {@code earlierRolloutIds} made of its model. If the model remains,
+     * it is revoked only if robots must leave it now, because an agent may delete a revoked model.
      */
-    static Lineage withdrawRollout(Lineage lineage, long rolloutId, String digest) {
+    static Lineage withdrawRollout(Lineage lineage, long rolloutId, String digest, Set<Long> earlierRolloutIds) {
         boolean demoted = getPromotingRolloutId(lineage) == rolloutId
                 && !listFallbacks(lineage).isEmpty();
         Lineage.Builder remainder = demoted
@@ -124,7 +139,10 @@ public final class Lineages {
                         lineage,
                         Lists.removeMatches(
                                 lineage.getPromotionsList(), promotion -> promotion.getRolloutId() == rolloutId));
-        Lineage withdrawn = remainder.setWithdrawnRolloutId(rolloutId).build();
+        Lineage withdrawn = removeFallbacks(
+                remainder.setWithdrawnRolloutId(rolloutId).build(),
+                promotion ->
+                        promotion.getDigest().equals(digest) && earlierRolloutIds.contains(promotion.getRolloutId()));
         return demoted || !hasModel(withdrawn, digest) ? addRevocation(withdrawn, digest) : withdrawn;
     }
 
@@ -157,6 +175,22 @@ public final class Lineages {
             changed.addCohortLineageIndexes(indexMapping[key]);
         }
         state.setLineages(changed.addAllLineages(newIndexes.keySet()));
+    }
+
+    /** Keeps the oldest model and the last fallback, because without them a later rollback would be refused. */
+    private static Lineage removeFallbacks(Lineage lineage, Predicate<Lineage.Promotion> filter) {
+        List<Lineage.Promotion> promotions = lineage.getPromotionsList();
+        Lineage remainder = setPromotions(
+                        lineage,
+                        IntStream.range(0, promotions.size())
+                                .filter(index -> index == 0
+                                        || isKnownGood(
+                                                lineage, promotions.get(index).getDigest())
+                                        || !filter.test(promotions.get(index)))
+                                .mapToObj(promotions::get)
+                                .toList())
+                .build();
+        return listFallbacks(remainder).isEmpty() ? lineage : remainder;
     }
 
     /** Lifts the revocation of the resulting known-good model. */

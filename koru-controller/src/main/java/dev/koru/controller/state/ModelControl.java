@@ -42,8 +42,10 @@ final class ModelControl {
         Models.checkUniqueness(state, command.getManifest());
         removeAnnouncement(state, digest);
         if (Models.findIndex(state, digest).isEmpty()) {
-            state.addModels(
-                    ModelRecord.newBuilder().setManifest(command.getManifest()).setOrigin(transaction.getOrigin()));
+            state.addModels(ModelRecord.newBuilder()
+                    .setManifest(command.getManifest())
+                    .setOrigin(transaction.getOrigin())
+                    .setRecalled(state.getRevocations().getRecalledDigestsList().contains(digest)));
         }
         int index = Models.getIndex(state, digest);
         state.setModels(index, state.getModels(index).toBuilder().clearDeleted());

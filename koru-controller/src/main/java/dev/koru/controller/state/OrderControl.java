@@ -99,6 +99,9 @@ public final class OrderControl {
                         : findRollout(state, order).isPresent())) {
             return false;
         }
+        if (order.getRolloutId() == 0) {
+            RecoveryControl.recallUnregisteredModel(state, order.getDigest());
+        }
         revokeUnassignedModel(state, order.getDigest(), cohortId -> RevertOrders.coversCohort(order, cohortId));
         return true;
     }

@@ -63,8 +63,9 @@ public final class RecoveryControl {
             }
         }
         for (String digest : lost.getRecalledDigestsList()) {
-            if (Models.findIndex(state, digest).isPresent()
-                    && !Models.listRecalledDigests(state).contains(digest)) {
+            if (Models.findIndex(state, digest).isEmpty()) {
+                recallUnregisteredModel(state, digest);
+            } else if (!Models.listRecalledDigests(state).contains(digest)) {
                 ModelControl.recallModel(transaction, digest);
             }
         }
@@ -79,6 +80,13 @@ public final class RecoveryControl {
                                 && DesiredStates.getState(assignments, cohortId)
                                         .getRevokedDigestsList()
                                         .contains(digest)));
+    }
+
+    /** Keeps the recall of a model whose registration a restore has lost, for its next registration. */
+    static void recallUnregisteredModel(ControllerState.Builder state, String digest) {
+        if (!state.getRevocations().getRecalledDigestsList().contains(digest)) {
+            state.setRevocations(state.getRevocations().toBuilder().addRecalledDigests(digest));
+        }
     }
 
     /** Returns the cohorts that have no known-good model since a restore, and may run the model of {@code rollout}. */

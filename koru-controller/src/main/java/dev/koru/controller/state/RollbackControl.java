@@ -9,11 +9,13 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Applies rollbacks. They name no revision and are accepted in every state of a rollout; a repeated one has no effect. A
- * rollback undoes its own rollout only, and omits the cohorts that have no other model.
+ * rollback ends its own rollout only, and omits the cohorts that have no other model.
  */
 final class RollbackControl {
     private RollbackControl() {}
@@ -112,10 +114,14 @@ final class RollbackControl {
             DecisionRecord.Kind kind,
             BitSet cohortIds) {
         String digest = rollout.getModel().getDigest();
+        Set<Long> earlierRolloutIds = transaction.getState().getRolloutsList().stream()
+                .limit(index)
+                .map(RolloutRecord::getId)
+                .collect(Collectors.toSet());
         Lineages.changeCohorts(
                 transaction.getState(),
                 cohortIds::get,
-                lineage -> Lineages.withdrawRollout(lineage, rollout.getId(), digest));
+                lineage -> Lineages.withdrawRollout(lineage, rollout.getId(), digest, earlierRolloutIds));
         ModelControl.clearDefault(transaction.getState(), digest);
         transaction.saveDecision(index, rollout, kind, cohortIds);
     }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FallbacksTest {
     private final StateFixture fixture = new StateFixture();
@@ -42,6 +43,8 @@ class FallbacksTest {
     void directiveNamesNextFallbackOnceThePreviousIsRevoked() {
         fixture.promoteModel("third", "v3");
         assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v2, v1]");
+        assertThat(fixture.getDesiredState(0).getFallbackRolloutIdsList())
+                .containsExactly(fixture.getRollout("second").getId(), 0L);
         fixture.rollBack("second");
         assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v1]");
     }
@@ -108,5 +111,23 @@ class FallbacksTest {
                 ErrorCode.CONFLICT,
                 "retry second",
                 () -> fixture.startRollout("again", "v2", false, List.of(List.of(8))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rolledBackDowngradeDoesNotReturnWhileTheCohortHasAnOlderModel(boolean promoted) {
+        fixture.promoteModel("third", "v3");
+        if (promoted) {
+            fixture.promoteModel("downgrade", "v2");
+        } else {
+            fixture.startRollout("downgrade", "v2", false);
+        }
+
+        fixture.rollBack("downgrade");
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v1]");
+        fixture.rollBack("third");
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v1 []");
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2", "v3");
     }
 }

@@ -254,6 +254,14 @@ final class ReferenceFleet {
                 cohort.revoked.add(release.model);
             }
             cohort.history.removeIf(entry -> entry.release == release);
+            List<Entry> remaining = new ArrayList<>(cohort.history);
+            remaining.removeIf(entry -> entry.model.equals(release.model)
+                    && !entry.model.equals(cohort.getKnownGood())
+                    && !entry.equals(cohort.history.get(cohort.history.size() - 1))
+                    && releases.indexOf(entry.release) < releases.indexOf(release));
+            if (remaining.stream().map(Entry::model).distinct().count() > 1) {
+                cohort.history = remaining;
+            }
             if (!cohort.listModels().contains(release.model)) {
                 cohort.revoked.add(release.model);
             }
