@@ -33,7 +33,8 @@ public final class RaftHost {
     /**
      * Starts listening on {@code port}, which blocks, so do not call it on an event loop.
      *
-     * @param inboundLoop reads the incoming connections. A group that runs on it saves two thread wake-ups per message.
+     * @param inboundLoop reads the incoming connections. It also tells the followers while a leader is busy, so no group
+     *     should run on it.
      * @param addressResolver must know the initial nodes of a formatted group, and the desired nodes
      * @param disk a directory that holds one subdirectory per group and nothing else
      */

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -141,12 +142,14 @@ final class ReplicaDriver<R> {
         transport.checkTimeouts();
         node.setReadyToVote(isLearnerReadyToVote());
         node.onTick();
+
         scheduleFlush();
     }
 
     /** Stops all activity. Tasks that are already on a worker still run, and their results are ignored. */
     void close() {
         isClosed = true;
+        transport.armBusyNotice(Optional.empty());
         applier.endLeadership();
         logWriter.close();
     }
@@ -179,6 +182,7 @@ final class ReplicaDriver<R> {
         if (isClosed) {
             return;
         }
+        transport.armBusyNotice(node.createBusyNotice());
         startDueBatch();
         snapshotter.startDueWork();
         node.drainMessages(transport::sendMessage);

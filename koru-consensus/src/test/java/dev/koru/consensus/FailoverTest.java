@@ -29,6 +29,26 @@ class FailoverTest {
     }
 
     @Test
+    void busyLeaderIsKeptButCountsAsSilent() {
+        leader.getMachine().stallThread("group", Duration.ofMillis(1200));
+        group.runForSeconds(1);
+        assertThat(followers.get(0).getLog().getLeaderSilence()).isGreaterThan(Duration.ofMillis(900));
+
+        group.commitCommands(leader, 1);
+
+        assertThat(group.getHistory().getLeaderCount()).isEqualTo(1);
+    }
+
+    @Test
+    void leaderThatStaysBusyIsReplaced() {
+        leader.getMachine().stallThread("group", Duration.ofMinutes(1));
+
+        group.getSimulation().runFor(Duration.ofMillis(2500));
+
+        assertThat(group.findLeader(followers)).isPresent();
+    }
+
+    @Test
     void repeatedStallsStopCausingElections() {
         for (int stall = 0; stall < 10; stall++) {
             SimulatedMachine machine = group.awaitConvergence().getMachine();

@@ -30,12 +30,11 @@ public final class IngestNode {
     private static final String DIRECTORY_NAME = "ingest";
 
     private final NodeServices services;
-    private final EventLoop raftLoop;
+
     private final Map<Integer, PartitionHost> hosts = new ConcurrentSkipListMap<>();
 
-    private IngestNode(NodeServices services, EventLoop raftLoop) {
+    private IngestNode(NodeServices services) {
         this.services = services;
-        this.raftLoop = raftLoop;
     }
 
     /** Creates this node's replicas of a new cluster in {@code dataDisk}. The node must be stopped. */
@@ -80,11 +79,11 @@ public final class IngestNode {
             throws IOException {
         Environment environment = context.environment();
         Disk dataDisk = environment.getDisk();
-        EventLoop raftLoop = environment.createEventLoop("ingest-raft");
+
         RaftHost raftHost = new RaftHost(
                 environment,
                 Port.INGEST_RAFT,
-                raftLoop,
+                environment.createEventLoop("ingest-raft"),
                 context.clusterId(),
                 context.nodeName(),
                 context.directory(),
@@ -96,17 +95,15 @@ public final class IngestNode {
                 options.reservedDiskBytes(),
                 options.archive());
         ControllerLink controllers = new ControllerLink(context);
-        IngestNode node = new IngestNode(
-                new NodeServices(
-                        context,
-                        raftHost,
-                        openLogDirectory(dataDisk),
-                        options.logOptions(),
-                        options.segmentBytes(),
-                        storage,
-                        controllers,
-                        new IngestMetrics(registry)),
-                raftLoop);
+        IngestNode node = new IngestNode(new NodeServices(
+                context,
+                raftHost,
+                openLogDirectory(dataDisk),
+                options.logOptions(),
+                options.segmentBytes(),
+                storage,
+                controllers,
+                new IngestMetrics(registry)));
         listStoredPartitions(dataDisk).forEach(node::addHost);
         listAssignedPartitions(context.directory().getTopology(), context.nodeName())
                 .forEach(node::addHost);
@@ -139,15 +136,7 @@ public final class IngestNode {
     }
 
     private void addHost(int partitionId) {
-        hosts.computeIfAbsent(partitionId, id -> PartitionHost.start(services, id, selectEventLoop(id)));
-    }
-
-    /** A cluster's only partition shares the thread of the Raft sockets. One of several would stall the others' messages. */
-    private EventLoop selectEventLoop(int partitionId) {
-        NodeContext context = services.context();
-        return context.directory().getTopology().getPartitionsCount() == 1 && partitionId == 0
-                ? raftLoop
-                : context.environment().createEventLoop("ingest-" + PartitionHost.toGroupName(partitionId));
+        hosts.computeIfAbsent(partitionId, id -> PartitionHost.start(services, id));
     }
 
     private static List<Integer> listAssignedPartitions(Topology topology, String nodeName) {

@@ -56,6 +56,13 @@ public final class SimulatedMachine {
         }
     }
 
+    /** Delays the next tasks of the event loop or worker {@code threadName}, as one long task would. */
+    public void stallThread(String threadName, Duration duration) {
+        if (process != null) {
+            process.stallThread(threadName, duration);
+        }
+    }
+
     public boolean isRunning() {
         return process != null;
     }

@@ -37,12 +37,12 @@ final class SimulatedProcess implements Environment {
 
     @Override
     public EventLoop createEventLoop(String name) {
-        return addThread(() -> WAKE_UP_DELAY, Integer.MAX_VALUE);
+        return addThread(name, () -> WAKE_UP_DELAY, Integer.MAX_VALUE);
     }
 
     @Override
     public Executor createWorker(String name) {
-        return addThread(machine::getWorkerDelay, 1);
+        return addThread(name, machine::getWorkerDelay, 1);
     }
 
     @Override
@@ -93,8 +93,14 @@ final class SimulatedProcess implements Environment {
         threads.forEach(SimulatedThread::wakeUp);
     }
 
-    private SimulatedThread addThread(Supplier<Duration> delay, int tasksPerWakeUp) {
-        SimulatedThread thread = new SimulatedThread(delay, tasksPerWakeUp);
+    void stallThread(String name, Duration duration) {
+        threads.stream()
+                .filter(thread -> thread.name.equals(name))
+                .forEach(thread -> thread.stallEndNanos = simulation.getNanoTime() + duration.toNanos());
+    }
+
+    private SimulatedThread addThread(String name, Supplier<Duration> delay, int tasksPerWakeUp) {
+        SimulatedThread thread = new SimulatedThread(name, delay, tasksPerWakeUp);
         threads.add(thread);
         return thread;
     }
@@ -102,11 +108,14 @@ final class SimulatedProcess implements Environment {
     /** A task queue. The random wake-up delay varies the interleaving of threads. */
     private final class SimulatedThread implements EventLoop {
         private final Queue<Runnable> tasks = new ArrayDeque<>();
+        private final String name;
         private final Supplier<Duration> delay;
         private final int tasksPerWakeUp;
         private boolean wakeUpScheduled;
+        private long stallEndNanos;
 
-        SimulatedThread(Supplier<Duration> delay, int tasksPerWakeUp) {
+        SimulatedThread(String name, Supplier<Duration> delay, int tasksPerWakeUp) {
+            this.name = name;
             this.delay = delay;
             this.tasksPerWakeUp = tasksPerWakeUp;
         }
@@ -138,7 +147,8 @@ final class SimulatedProcess implements Environment {
             if (!wakeUpScheduled && !paused && !ended && !tasks.isEmpty()) {
                 wakeUpScheduled = true;
                 simulation.scheduleAt(
-                        simulation.getNanoTime() + simulation.drawDelayNanos(delay.get()), this::runTasks);
+                        Math.max(stallEndNanos, simulation.getNanoTime()) + simulation.drawDelayNanos(delay.get()),
+                        this::runTasks);
             }
         }
 

@@ -1,6 +1,7 @@
 package dev.koru.consensus.core;
 
 import dev.koru.consensus.wire.AppendRequest;
+import dev.koru.consensus.wire.BusyNotice;
 import dev.koru.consensus.wire.ChunkRequest;
 import dev.koru.consensus.wire.Configuration;
 import dev.koru.consensus.wire.Entry;
@@ -142,6 +143,10 @@ public final class RaftNode {
 
     /** Processes {@code message}, and returns false if it is for another disk, boot, generation or an earlier term. */
     public boolean onMessage(RaftMessage message) {
+        if (message.hasBusyNotice()) {
+            onBusyNotice(message);
+            return false;
+        }
         boolean isRequest = message.getRecipientBootId() == 0;
         if (!isAcceptable(message, isRequest)) {
             if (isRequest) {
@@ -159,6 +164,18 @@ public final class RaftNode {
         }
         dispatchMessage(message);
         return true;
+    }
+
+    /** Returns the message that postpones the followers' election timeouts, or empty unless this replica leads. */
+    public Optional<RaftMessage> createBusyNotice() {
+        return leader == null
+                ? Optional.empty()
+                : Optional.of(RaftMessage.newBuilder()
+                        .setSender(state.self)
+                        .setGeneration(state.generation)
+                        .setTerm(state.term)
+                        .setBusyNotice(BusyNotice.getDefaultInstance())
+                        .build());
     }
 
     /** Passes all outgoing messages to {@code sender}. They may be lost, duplicated or reordered. */
@@ -229,6 +246,15 @@ public final class RaftNode {
                         || message.getGeneration() == 0
                         || state.generation == 0)
                 && (message.getTerm() >= state.term || message.hasStateResponse());
+    }
+
+    /** The leader still counts as silent, because it does no work. */
+    private void onBusyNotice(RaftMessage notice) {
+        if (Objects.equals(notice.getSender(), state.leaderId)
+                && notice.getGeneration() == state.generation
+                && notice.getTerm() == state.term) {
+            election.onLeaderContact();
+        }
     }
 
     private void dispatchMessage(RaftMessage message) {

@@ -4,11 +4,22 @@ import dev.koru.consensus.wire.RaftMessage;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The connections of one replica. Call the public methods on the event loop of the group. */
 public final class GroupTransport {
+    /** A leader is busy once it has not armed its notice for this long. */
+    private static final long MIN_BUSY_MILLIS = 75;
+
+    /** A leader that is busy for longer is replaced. */
+    private static final long MAX_BUSY_MILLIS = 1500;
+
     private record Route(String nodeName, Lane lane) {}
+
+    private record ArmedNotice(RaftMessage message, List<Connection<RaftMessage>> connections, long timeMillis) {}
 
     private final HostTransport host;
     private final MemberAddresses addresses;
@@ -17,6 +28,7 @@ public final class GroupTransport {
     private final MessageReceiver receiver;
     private final Map<Route, OutboundLink> outboundLinks = new LinkedHashMap<>();
     private final Map<Route, Connection<RaftMessage>> inboundConnections = new LinkedHashMap<>();
+    private volatile @Nullable ArmedNotice armedNotice;
     private boolean isClosed;
 
     GroupTransport(
@@ -59,6 +71,18 @@ public final class GroupTransport {
         getLink(new Route(nodeName, Lane.BULK)).keepConnected();
     }
 
+    /** Has the inbound event loop send {@code notice} to the peers if the next call of this method is overdue. */
+    public void armBusyNotice(Optional<RaftMessage> notice) {
+        armedNotice = notice.map(message -> new ArmedNotice(
+                        message,
+                        inboundConnections.entrySet().stream()
+                                .filter(entry -> entry.getKey().lane() == Lane.CONTROL)
+                                .map(Map.Entry::getValue)
+                                .toList(),
+                        eventLoop.getTimeMillis()))
+                .orElse(null);
+    }
+
     /** Closes the connections that are unused or do not respond. */
     public void checkTimeouts() {
         outboundLinks.values().forEach(OutboundLink::checkTimeouts);
@@ -70,6 +94,17 @@ public final class GroupTransport {
         host.removeGroup(groupName);
         outboundLinks.values().forEach(OutboundLink::close);
         inboundConnections.values().forEach(GroupTransport::closeInbound);
+    }
+
+    /** Runs on the inbound event loop. */
+    void sendDueBusyNotice() {
+        ArmedNotice notice = armedNotice;
+        long busyMillis = notice == null ? 0 : eventLoop.getTimeMillis() - notice.timeMillis();
+        if (notice != null && busyMillis >= MIN_BUSY_MILLIS && busyMillis < MAX_BUSY_MILLIS) {
+            notice.connections().stream()
+                    .filter(Connection::isWritable)
+                    .forEach(connection -> connection.send(notice.message()));
+        }
     }
 
     /** Uses a separate task even on the same event loop, so that a failed invariant halts the process. */

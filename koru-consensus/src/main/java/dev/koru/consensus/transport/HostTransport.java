@@ -10,6 +10,7 @@ import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Port;
 import dev.koru.runtime.Service;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,8 @@ import org.slf4j.LoggerFactory;
 /** Accepts the Raft connections of one port and routes each to the group that its first message names. Thread-safe. */
 public final class HostTransport {
     private static final Logger LOG = LoggerFactory.getLogger(HostTransport.class);
+
+    private static final Duration BUSY_CHECK_PERIOD = Duration.ofMillis(75);
 
     private final Network network;
     private final Service<RaftMessage, RaftMessage> service;
@@ -38,6 +41,8 @@ public final class HostTransport {
 
     public void startListening(EventLoop eventLoop) {
         network.listen(service, List.of(eventLoop), InboundListener::new);
+        eventLoop.scheduleRepeating(
+                BUSY_CHECK_PERIOD, () -> groups.values().forEach(GroupTransport::sendDueBusyNotice));
     }
 
     public GroupTransport openGroup(String groupName, EventLoop eventLoop, MessageReceiver receiver) {

@@ -34,8 +34,11 @@ public final class PartitionHost {
         this.eventLoop = eventLoop;
     }
 
-    public static PartitionHost start(NodeServices services, int partitionId, EventLoop eventLoop) {
-        PartitionHost host = new PartitionHost(services, partitionId, eventLoop);
+    public static PartitionHost start(NodeServices services, int partitionId) {
+        PartitionHost host = new PartitionHost(
+                services,
+                partitionId,
+                services.context().environment().createEventLoop("ingest-" + toGroupName(partitionId)));
         host.eventLoop.execute(host::openReplica);
         host.eventLoop.scheduleRepeating(TICK_PERIOD, host::runTick);
         return host;
