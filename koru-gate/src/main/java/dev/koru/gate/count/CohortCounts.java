@@ -126,7 +126,7 @@ public final class CohortCounts {
     void attachRobots(IntUnaryOperator newAffectedRobotCounter) {
         affectedRobotCounter = newAffectedRobotCounter;
         known = true;
-        evictionVersion = ++fleet.version;
+        evictionVersion = fleet.recordChange(id);
     }
 
     long prefetchReferences() {
@@ -184,15 +184,8 @@ public final class CohortCounts {
         }
     }
 
-    void writeRow(CountUpdate.Builder update, long sinceVersion) {
+    CountUpdate.Cohort createRow(long sinceVersion) {
         boolean complete = evictionVersion > sinceVersion;
-        boolean changed = complete;
-        for (ModelCounts model : models) {
-            changed |= model.version > sinceVersion;
-        }
-        if (!changed) {
-            return;
-        }
         CountUpdate.Cohort.Builder row =
                 CountUpdate.Cohort.newBuilder().setCohortId(id).setListsAllModels(complete);
         for (ModelCounts model : models) {
@@ -201,7 +194,7 @@ public final class CohortCounts {
             }
         }
         sums.writeRow(row);
-        update.addCohorts(row);
+        return row.build();
     }
 
     void shiftClock(long shiftMillis) {
@@ -269,7 +262,7 @@ public final class CohortCounts {
                 && modelId != ModelCounts.RETIRED_MODEL_ID) {
             Arrays.stream(models).filter(ModelCounts::isEvictable).findFirst().ifPresent(this::evictModel);
         }
-        ModelCounts model = new ModelCounts(fleet, modelId);
+        ModelCounts model = new ModelCounts(fleet, id, modelId);
         models = Arrays.copyOf(models, models.length + 1);
         models[models.length - 1] = model;
         return model;
@@ -278,7 +271,7 @@ public final class CohortCounts {
     private void evictModel(ModelCounts evicted) {
         models = Arrays.stream(models).filter(model -> !model.equals(evicted)).toArray(ModelCounts[]::new);
         reserveModel(ModelCounts.RETIRED_MODEL_ID).addCounts(evicted);
-        evictionVersion = ++fleet.version;
+        evictionVersion = fleet.recordChange(id);
     }
 
     private void announceIncident(int metricId, long modelId, IncidentKind kind) {

@@ -77,7 +77,7 @@ public final class EventCounter {
             spec.robotIds().forEach(robotId -> attachRobot(robotId, cohort));
         }
         cohorts.keySet().removeIf(id -> !cohortIds.get(id));
-        counts.retainCohorts(cohorts.keySet());
+        counts.retainCohorts(cohortIds);
     }
 
     /** Moves the clock forward. An earlier {@code nowMillis} has no effect. */

@@ -2,11 +2,13 @@ package dev.koru.gate.count;
 
 import dev.koru.gate.StoredFormat;
 import dev.koru.gate.proto.CountUpdate;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest counts of every cohort. A controller replica has one, which all of its gates read. It is rebuilt from the
@@ -28,10 +30,14 @@ public final class FleetCounts {
     }
 
     final boolean extrapolates;
-    final SumTable sums = new SumTable();
-    final ModelCounts emptyModel = new ModelCounts(this, ModelCounts.RETIRED_MODEL_ID);
+    final SumTable sums;
+    final ModelCounts emptyModel = new ModelCounts(this, -1, ModelCounts.RETIRED_MODEL_ID);
     long version;
-    private final Map<Integer, CohortCounts> cohorts = new TreeMap<>();
+    private @Nullable CohortCounts[] cohortsById = {};
+
+    /** The version of each cohort's latest change, so that an update visits only the cohorts that it lists. */
+    private long[] versionsById = {};
+
     private final Map<Integer, Partition> partitions = new HashMap<>();
     private long timeMillis;
 
@@ -41,6 +47,7 @@ public final class FleetCounts {
 
     FleetCounts(boolean extrapolates) {
         this.extrapolates = extrapolates;
+        sums = new SumTable(extrapolates);
     }
 
     /**
@@ -70,7 +77,16 @@ public final class FleetCounts {
 
     /** Returns the counts of a cohort, as a view that stays current. */
     public CohortCounts getCohort(int cohortId) {
-        return cohorts.computeIfAbsent(cohortId, id -> new CohortCounts(id, this));
+        if (cohortId >= cohortsById.length) {
+            cohortsById = Arrays.copyOf(cohortsById, cohortId + 1 + cohortId / 4);
+            versionsById = Arrays.copyOf(versionsById, cohortsById.length);
+        }
+        CohortCounts cohort = cohortsById[cohortId];
+        if (cohort == null) {
+            cohort = new CohortCounts(cohortId, this);
+            cohortsById[cohortId] = cohort;
+        }
+        return cohort;
     }
 
     /** Returns the sums whose {@link MetricSums#getOffset} is {@code offset}. */
@@ -83,7 +99,7 @@ public final class FleetCounts {
         long previousMillis = timeMillis;
         timeMillis = Math.max(timeMillis, nowMillis);
         if (timeMillis / RecentTotals.DECAY_INTERVAL_MILLIS > previousMillis / RecentTotals.DECAY_INTERVAL_MILLIS) {
-            cohorts.values().forEach(cohort -> cohort.getRecentTotals().decay(timeMillis));
+            streamCohorts().forEach(cohort -> cohort.getRecentTotals().decay(timeMillis));
         }
     }
 
@@ -91,23 +107,38 @@ public final class FleetCounts {
     public void shiftClock(long shiftMillis) {
         timeMillis += shiftMillis;
         partitions.values().forEach(partition -> partition.arrivalMillis += shiftMillis);
-        cohorts.values().forEach(cohort -> cohort.shiftClock(shiftMillis));
+        streamCohorts().forEach(cohort -> cohort.shiftClock(shiftMillis));
     }
 
     public long getTimeMillis() {
         return timeMillis;
     }
 
-    void retainCohorts(Set<Integer> cohortIds) {
-        cohorts.keySet().retainAll(cohortIds);
+    /** Returns the version of a change of a cohort that {@link #getCohort} has returned. */
+    long recordChange(int cohortId) {
+        versionsById[cohortId] = ++version;
+        return version;
+    }
+
+    void retainCohorts(BitSet cohortIds) {
+        for (int id = cohortIds.nextClearBit(0); id < cohortsById.length; id = cohortIds.nextClearBit(id + 1)) {
+            cohortsById[id] = null;
+            versionsById[id] = 0;
+        }
     }
 
     CountUpdate createUpdate(long sinceVersion) {
         CountUpdate.Builder update =
                 CountUpdate.newBuilder().setFormatVersion(FORMAT_VERSION).setTimeMillis(timeMillis);
-        if (version > sinceVersion) {
-            cohorts.values().forEach(cohort -> cohort.writeRow(update, sinceVersion));
+        for (int id = 0; version > sinceVersion && id < versionsById.length; id++) {
+            if (versionsById[id] > sinceVersion) {
+                update.addCohorts(getCohort(id).createRow(sinceVersion));
+            }
         }
         return update.build();
+    }
+
+    private Stream<CohortCounts> streamCohorts() {
+        return Arrays.stream(cohortsById).filter(Objects::nonNull);
     }
 }

@@ -20,7 +20,7 @@ public final class MetricSums {
     private final int offset;
 
     MetricSums(SumTable table) {
-        this(table, table.addRow(FIELD_COUNT));
+        this(table, table.addRow(table.hasRecentSums ? FIELD_COUNT : DENOMINATOR + 1));
     }
 
     MetricSums(SumTable table, int offset) {
@@ -56,10 +56,13 @@ public final class MetricSums {
 
     void addSums(int metricId, double numerator, double denominator, long nowMillis) {
         double[] values = table.reserveColumn(metricId);
-        double decay =
-                RECENT_MILLIS / (RECENT_MILLIS + Math.max(0, (double) nowMillis - values[offset + UPDATED_MILLIS]));
         values[offset + NUMERATOR] += numerator;
         values[offset + DENOMINATOR] += denominator;
+        if (!table.hasRecentSums) {
+            return;
+        }
+        double decay =
+                RECENT_MILLIS / (RECENT_MILLIS + Math.max(0, (double) nowMillis - values[offset + UPDATED_MILLIS]));
         values[offset + RECENT_NUMERATOR] = decay * values[offset + RECENT_NUMERATOR] + numerator;
         values[offset + RECENT_DENOMINATOR] = decay * values[offset + RECENT_DENOMINATOR] + denominator;
         values[offset + UPDATED_MILLIS] = (double) nowMillis;

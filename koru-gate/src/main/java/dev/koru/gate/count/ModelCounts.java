@@ -24,13 +24,15 @@ public final class ModelCounts {
     long version;
     double backlogSeconds;
     private final FleetCounts fleet;
+    private final int cohortId;
     private final int[] robotCounts = new int[RobotGauge.ALL.size()];
     private long[] values = new long[0];
     private double workingSeconds;
     private long updatedMillis;
     private int announcedWorkingCount;
 
-    ModelCounts(FleetCounts fleet, long modelId) {
+    ModelCounts(FleetCounts fleet, int cohortId, long modelId) {
+        this.cohortId = cohortId;
         this.fleet = fleet;
         this.modelId = modelId;
     }
@@ -148,7 +150,7 @@ public final class ModelCounts {
     }
 
     void markChanged() {
-        version = ++fleet.version;
+        version = fleet.recordChange(cohortId);
     }
 
     CountUpdate.Model createRow(long sinceVersion, IntUnaryOperator affectedRobotCounter) {

@@ -6,8 +6,15 @@ import java.util.Arrays;
 final class SumTable {
     private static final double[] EMPTY_COLUMN = {};
 
+    /** Only gates read the recent sums. A partition omits them, so that its table fits the CPU cache. */
+    final boolean hasRecentSums;
+
     private double[][] columns = {};
     private int columnLength;
+
+    SumTable(boolean hasRecentSums) {
+        this.hasRecentSums = hasRecentSums;
+    }
 
     /** Returns the offset of {@code fieldCount} new fields in each column. */
     int addRow(int fieldCount) {
