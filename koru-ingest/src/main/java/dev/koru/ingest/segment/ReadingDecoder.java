@@ -4,7 +4,6 @@ import dev.koru.ingest.encoding.ByteReader;
 import dev.koru.ingest.proto.SegmentColumns;
 import dev.koru.protocol.report.MetricKey;
 import dev.koru.protocol.report.MetricNames;
-import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.MetricTag;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.report.TagCache;
@@ -34,12 +33,17 @@ final class ReadingDecoder {
             int tag = tags.readByte();
             hasNext = (tag & MetricTag.HAS_NEXT) != 0;
             int code = streamColumns.resolveTag(tag & ~MetricTag.HAS_NEXT).readCode();
+            int zeroMask = ReportCodec.hasZeroMask(tag, code) ? tags.readByte() : 0;
             if (report != null) {
-                MetricReading reading = ReportCodec.decodeReading(names, tag, code);
-                report.addReadings(StoredReport.Reading.newBuilder()
-                        .setName(reading.name())
-                        .setCounter(reading.isCounter())
-                        .setValue(reading.value()));
+                ReportCodec.decodeReadings(
+                        names,
+                        tag,
+                        code,
+                        zeroMask,
+                        reading -> report.addReadings(StoredReport.Reading.newBuilder()
+                                .setName(reading.name())
+                                .setCounter(reading.isCounter())
+                                .setValue(reading.value())));
             }
         }
     }

@@ -5,6 +5,7 @@ import dev.koru.ingest.proto.SegmentColumns;
 import dev.koru.protocol.report.MetricKey;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricTag;
+import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.report.TagCache;
 import java.util.LinkedHashMap;
@@ -34,12 +35,15 @@ final class ReadingEncoder {
         ReportCursor cursor = new ReportCursor(reports, offset, endOffset - offset, MetricNames.MAX_COUNT);
         while (cursor.hasRemaining()) {
             int startOffset = cursor.getOffset();
-            cursor.readFixedFields();
+            cursor.advanceReport();
             fixedFields.writeBytes(reports, startOffset, cursor.getOffset() - startOffset);
             while (cursor.hasReading()) {
                 int tag = cursor.readReading();
                 tags.writeByte(cursor.hasReading() ? tag | MetricTag.HAS_NEXT : tag);
                 streamColumns.resolveTag(tag).addCode(cursor.getReadingCode());
+                if (ReportCodec.hasZeroMask(tag, cursor.getReadingCode())) {
+                    tags.writeByte(cursor.getZeroMask());
+                }
             }
         }
     }

@@ -40,14 +40,15 @@ public record BlockTotals(
         int pickFailureCount = 0;
         int pickAttemptCount = 0;
         for (; cursor.hasRemaining(); decodedCount++) {
-            HealthReport report = cursor.readReport();
-            spanMillis += decodedCount == 0 ? 0 : report.intervalMillis();
-            workingMillis += report.working() ? report.intervalMillis() : 0;
-            stuckCount += report.stuckCount();
-            safetyStopCount += report.safetyStopCount();
-            takeoverCount += report.takeoverCount();
-            pickFailureCount += report.pickFailureCount();
-            pickAttemptCount += report.pickAttemptCount();
+            cursor.advanceReport();
+            cursor.skipReadings();
+            spanMillis += decodedCount == 0 ? 0 : cursor.intervalMillis;
+            workingMillis += cursor.working ? cursor.intervalMillis : 0;
+            stuckCount += cursor.stuckCount;
+            safetyStopCount += cursor.safetyStopCount;
+            takeoverCount += cursor.takeoverCount;
+            pickFailureCount += cursor.pickFailureCount;
+            pickAttemptCount += cursor.pickAttemptCount;
         }
         if (decodedCount != reportCount) {
             throw new IllegalArgumentException(

@@ -46,6 +46,16 @@ final class FieldReader {
         return tag;
     }
 
+    /** Reads a byte whose bits stand for the eight names after that of {@code tag}. */
+    int readNameMask(int tag) {
+        int mask = readByte();
+        HealthReport.checkRange(
+                "the index of a metric name",
+                MetricTag.getNameIndex(tag) + Integer.SIZE - Integer.numberOfLeadingZeros(mask),
+                nameCount - 1L);
+        return mask;
+    }
+
     int readValueCode() {
         int code = (short) ((readByte() << Byte.SIZE) | readByte());
         HealthReport.checkRange("the code of a measured value", Math.abs(code), ValueCodec.MAX_CODE);

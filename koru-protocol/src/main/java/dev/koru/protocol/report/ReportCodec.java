@@ -11,7 +11,9 @@ import java.util.function.Consumer;
  * The encoding of raw reports. A report is a flag byte and one varint for each field that the flags mark as present.
  * Bit 0 is {@code working}. Bits 1 to 6 mark the interval (default 1,000 ms) and the stuck, safety stop, takeover, pick
  * failure and pick attempt counts (default 0). Bit 7 marks readings. Each is a {@link MetricTag}, and a varint
- * count or a 16-bit {@link ValueCodec} code. Encoded runs with the same {@link MetricNames} can be concatenated.
+ * count or a 16-bit {@link ValueCodec} code. Counters of rare events are nearly always 0, so a count of 0 is followed by a
+ * byte that marks which of the next eight names are counters of 0 too. These come last. Encoded runs with the same
+ * {@link MetricNames} can be concatenated.
  */
 public final class ReportCodec {
     static final int DEFAULT_INTERVAL_MILLIS = 1000;
@@ -59,12 +61,24 @@ public final class ReportCodec {
         output.write(encoded.put(0, (byte) flags).array(), 0, encoded.position());
     }
 
-    /** Returns the reading with a {@link MetricTag}, and a count or a {@link ValueCodec} code. */
-    public static MetricReading decodeReading(MetricNames names, int tag, int code) {
-        String name = names.names().get(MetricTag.getNameIndex(tag));
-        return MetricTag.isCounter(tag)
-                ? MetricReading.ofCount(name, code)
-                : MetricReading.ofValue(name, ValueCodec.decodeValue(code));
+    /** Returns whether a {@link ReportCursor#getZeroMask} follows the reading with {@code tag} and {@code code}. */
+    public static boolean hasZeroMask(int tag, int code) {
+        return code == 0 && MetricTag.isCounter(tag);
+    }
+
+    /** Passes on the reading with {@code tag} and a count or a {@link ValueCodec} code, and those of {@code zeroMask}. */
+    public static void decodeReadings(
+            MetricNames names, int tag, int code, int zeroMask, Consumer<MetricReading> consumer) {
+        int nameIndex = MetricTag.getNameIndex(tag);
+        String name = names.names().get(nameIndex);
+        consumer.accept(
+                MetricTag.isCounter(tag)
+                        ? MetricReading.ofCount(name, code)
+                        : MetricReading.ofValue(name, ValueCodec.decodeValue(code)));
+        for (int mask = zeroMask; mask != 0; mask &= mask - 1) {
+            consumer.accept(
+                    MetricReading.ofCount(names.names().get(nameIndex + 1 + Integer.numberOfTrailingZeros(mask)), 0));
+        }
     }
 
     /**
@@ -86,15 +100,30 @@ public final class ReportCodec {
     }
 
     private static void appendReadings(List<MetricReading> readings, MetricNames names, ByteBuffer output) {
-        for (int index = 0; index < readings.size(); index++) {
-            MetricReading reading = readings.get(index);
+        long zeroNames = 0;
+        int lastTagOffset = 0;
+        for (MetricReading reading : readings) {
             int tag = MetricTag.createTag(names, reading.name(), reading.isCounter());
-            output.put((byte) (index + 1 < readings.size() ? tag | MetricTag.HAS_NEXT : tag));
+            if (reading.isCounter() && reading.value() == 0) {
+                zeroNames |= 1L << tag;
+                continue;
+            }
+            lastTagOffset = output.position();
+            output.put((byte) (tag | MetricTag.HAS_NEXT));
             if (reading.isCounter()) {
                 FieldWriter.writeVarint((int) reading.value(), output);
             } else {
                 FieldWriter.writeValue(reading.value(), output);
             }
+        }
+        while (zeroNames != 0) {
+            int tag = Long.numberOfTrailingZeros(zeroNames);
+            lastTagOffset = output.position();
+            output.put((byte) (tag | MetricTag.HAS_NEXT)).put((byte) 0).put((byte) (zeroNames >>> tag >>> 1));
+            zeroNames &= ~(0x1FFL << tag);
+        }
+        if (!readings.isEmpty()) {
+            output.put(lastTagOffset, (byte) (output.get(lastTagOffset) & ~MetricTag.HAS_NEXT));
         }
     }
 

@@ -9,10 +9,20 @@ import java.util.List;
  * {@link IllegalArgumentException}. Not thread-safe.
  */
 public final class ReportCursor {
+    // The fixed fields of the current report.
+    int intervalMillis;
+    boolean working;
+    int stuckCount;
+    int safetyStopCount;
+    int takeoverCount;
+    int pickFailureCount;
+    int pickAttemptCount;
+
     private final FieldReader fields;
     private boolean hasReading;
     private boolean isCounter;
     private int readingCode;
+    private int zeroMask;
 
     public ReportCursor(ByteString bytes) {
         this(bytes.toByteArray(), 0, bytes.size(), MetricNames.MAX_COUNT);
@@ -34,9 +44,7 @@ public final class ReportCursor {
     /** Returns the next report without its readings, and skips those. */
     public HealthReport readReport() {
         HealthReport report = readFixedFields();
-        while (hasReading) {
-            readReading();
-        }
+        skipReadings();
         return report;
     }
 
@@ -45,25 +53,43 @@ public final class ReportCursor {
         List<MetricReading> readings = new ArrayList<>();
         while (hasReading) {
             int tag = readReading();
-            readings.add(ReportCodec.decodeReading(names, tag, readingCode));
+            ReportCodec.decodeReadings(names, tag, readingCode, zeroMask, readings::add);
         }
         return report.withReadings(readings);
     }
 
     /** Returns the next report without its readings. Call {@link #readReading} next, while {@link #hasReading}. */
     public HealthReport readFixedFields() {
+        advanceReport();
+        return new HealthReport(
+                intervalMillis,
+                working,
+                stuckCount,
+                safetyStopCount,
+                takeoverCount,
+                pickFailureCount,
+                pickAttemptCount);
+    }
+
+    /** Like {@link #readFixedFields}, but allocates nothing. */
+    public void advanceReport() {
         int flags = fields.readByte();
         hasReading = (flags & ReportCodec.READINGS_FLAG) != 0;
-        return new HealthReport(
-                (flags & 2) == 0
-                        ? ReportCodec.DEFAULT_INTERVAL_MILLIS
-                        : fields.readVarint("interval_millis", RobotLimits.MAX_INTERVAL_MILLIS),
-                (flags & 1) != 0,
-                (flags & 4) == 0 ? 0 : readCount("stuck_count"),
-                (flags & 8) == 0 ? 0 : readCount("safety_stop_count"),
-                (flags & 16) == 0 ? 0 : readCount("takeover_count"),
-                (flags & 32) == 0 ? 0 : readCount("pick_failure_count"),
-                (flags & 64) == 0 ? 0 : readCount("pick_attempt_count"));
+        working = (flags & 1) != 0;
+        intervalMillis = (flags & 2) == 0
+                ? ReportCodec.DEFAULT_INTERVAL_MILLIS
+                : fields.readVarint("interval_millis", RobotLimits.MAX_INTERVAL_MILLIS);
+        stuckCount = (flags & 4) == 0 ? 0 : readCount("stuck_count");
+        safetyStopCount = (flags & 8) == 0 ? 0 : readCount("safety_stop_count");
+        takeoverCount = (flags & 16) == 0 ? 0 : readCount("takeover_count");
+        pickFailureCount = (flags & 32) == 0 ? 0 : readCount("pick_failure_count");
+        pickAttemptCount = (flags & 64) == 0 ? 0 : readCount("pick_attempt_count");
+    }
+
+    void skipReadings() {
+        while (hasReading) {
+            readReading();
+        }
     }
 
     public boolean hasReading() {
@@ -76,12 +102,18 @@ public final class ReportCursor {
         hasReading = (tag & MetricTag.HAS_NEXT) != 0;
         isCounter = MetricTag.isCounter(tag);
         readingCode = isCounter ? readCount("a counter") : fields.readValueCode();
+        zeroMask = ReportCodec.hasZeroMask(tag, readingCode) ? fields.readNameMask(tag) : 0;
         return tag & ~MetricTag.HAS_NEXT;
     }
 
     /** Returns the count of the last reading, or the {@link ValueCodec} code of its value. */
     public int getReadingCode() {
         return readingCode;
+    }
+
+    /** Returns the further counters that the last reading declares as 0. Bit k stands for the name k + 1 after its own. */
+    public int getZeroMask() {
+        return zeroMask;
     }
 
     public double getReadingValue() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +55,28 @@ class NamedMetricsTest {
 
         assertThat(Stream.generate(() -> cursor.readReport(parsed)).limit(3)).isEqualTo(reports);
         assertThat(cursor.hasRemaining()).isFalse();
+    }
+
+    @Test
+    void storesNineCountersOfZeroInThreeBytes() {
+        List<MetricReading> zeros = IntStream.range(0, MetricNames.MAX_COUNT)
+                .mapToObj(index -> MetricReading.ofCount("counter_" + (100 + index), 0))
+                .toList();
+        MetricNames names = MetricNames.EMPTY.withNamesOf(PLAIN_REPORT.withReadings(zeros));
+        SplittableRandom random = new SplittableRandom(3);
+        for (int trial = 0; trial < 1000; trial++) {
+            HealthReport report = PLAIN_REPORT.withReadings(
+                    zeros.stream().filter(zero -> random.nextInt(3) == 0).toList());
+            assertThat(new ReportCursor(ReportCodec.encode(List.of(report), names)).readReport(names))
+                    .isEqualTo(report);
+        }
+
+        ByteString encoded = ReportCodec.encode(List.of(PLAIN_REPORT.withReadings(zeros.subList(0, 9))), names);
+
+        assertThat(encoded.size())
+                .isEqualTo(ReportCodec.encode(List.of(PLAIN_REPORT)).size() + 3);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new ReportCursor(encoded.toByteArray(), 0, encoded.size(), 8).readReport());
     }
 
     @Test
