@@ -111,6 +111,22 @@ class MetricCommandsIT {
                 status -> status.findValuesAsText("state").contains("rolled_back"));
         assertThat(queryJson("robot worst clumsy --metric collision_count").findValuesAsText("robot_id"))
                 .containsExactly(robotId);
+        assertThat(queryJson("report totals --per-robot")
+                        .get("robots")
+                        .valueStream()
+                        .filter(robot -> robot.at("/metrics/0/sum").asInt() > 0)
+                        .map(robot -> robot.get("robot_id").asText() + " "
+                                + robot.at("/metrics/0/name").asText()))
+                .containsExactly(robotId + " collision_count");
+        assertThat(queryJson("report export ./posted.jsonl --robot " + robotId)
+                        .get("posted_incident_count")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(Files.readAllLines(cluster.resolvePath("posted.jsonl")))
+                .filteredOn(line -> line.contains("\"posted\":true"))
+                .singleElement()
+                .asString()
+                .contains("\"collision_count\":1");
         JsonNode timeline = waitUntil(
                 "robot timeline " + robotId,
                 found -> found.at("/robot/model").asText().equals("base"));
@@ -131,6 +147,7 @@ class MetricCommandsIT {
             ReportCsv.read(input, reports::add);
         }
         assertThat(reports)
+                .filteredOn(report -> !report.posted())
                 .isNotEmpty()
                 .allSatisfy(report -> assertThat(report.values()).containsEntry("grip_force", List.of(35.5)));
         List<String> sums = Files.readAllLines(cluster.resolvePath("hourly.csv"));

@@ -29,8 +29,8 @@ public final class ReportCsv {
             "model_id",
             "working",
             "late");
-    /** Each cell is a JSON object, or empty. Exports of the first release lack these columns. */
-    private static final List<String> METRIC_COLUMNS = List.of("counters", "values");
+    /** Exports of the first release lack these columns. A cell of the first two is a JSON object, or empty. */
+    private static final List<String> METRIC_COLUMNS = List.of("counters", "values", "posted");
 
     private static final TypeReference<Map<String, Long>> COUNTERS_TYPE = new TypeReference<>() {};
     private static final TypeReference<Map<String, List<Double>>> VALUES_TYPE = new TypeReference<>() {};
@@ -73,7 +73,8 @@ public final class ReportCsv {
                 row.getFlag("late"),
                 EventColumns.readCounts(row),
                 parseObject(row, "counters", COUNTERS_TYPE),
-                parseObject(row, "values", VALUES_TYPE));
+                parseObject(row, "values", VALUES_TYPE),
+                row.columns().contains("posted") && row.getFlag("posted"));
     }
 
     private static <V> Map<String, V> parseObject(CsvRow row, String column, TypeReference<Map<String, V>> type) {
@@ -109,6 +110,7 @@ public final class ReportCsv {
                 report.events());
         cells.add(formatObject(report.counters()));
         cells.add(formatObject(report.values()));
+        cells.add(report.posted());
         return cells;
     }
 

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * The readings of one name and kind.
  *
  * @param counter whether the readings are increments of a counter, or else measured values
- * @param lastReceivedAt the last arrival, from any site
+ * @param lastReceivedAt the last arrival, from any robot
  */
 public record MetricTotal(String name, boolean counter, long readingCount, double sum, Instant lastReceivedAt) {
     /** Adds up the totals that have the same name and kind, and sorts the result by name. */

@@ -18,5 +18,10 @@ public record ReportTotals(
         List<RobotTotals> robots) {
     /** The totals of one robot. */
     public record RobotTotals(
-            String robotId, long reportCount, long lateReportCount, long gapReportCount, EventCounts events) {}
+            String robotId,
+            long reportCount,
+            long lateReportCount,
+            long gapReportCount,
+            EventCounts events,
+            List<MetricTotal> metrics) {}
 }

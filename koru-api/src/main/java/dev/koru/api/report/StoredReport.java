@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param modelId first 16 hex digits of the digest of the model that was running
  * @param counters the named counters
  * @param values the named measured values, to three significant digits
+ * @param posted the row is no report, but an incident that a server posted. It has one counter, the sequence number 0 and
+ *     a hash of its idempotency key as the session id
  */
 public record StoredReport(
         String robotId,
@@ -31,7 +33,8 @@ public record StoredReport(
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> counters,
 
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<Double>> values) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<Double>> values,
+        boolean posted) {
     /** Creates a report without named metrics. */
     public StoredReport(
             String robotId,
@@ -58,6 +61,7 @@ public record StoredReport(
                 late,
                 events,
                 Map.of(),
-                Map.of());
+                Map.of(),
+                false);
     }
 }

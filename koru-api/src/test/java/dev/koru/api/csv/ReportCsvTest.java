@@ -29,7 +29,8 @@ class ReportCsvTest {
             true,
             new EventCounts(1, 2, 3, 4, 5),
             Map.of("bumps", 2L),
-            Map.of("cycle", List.of(4.2, 5.0)));
+            Map.of("cycle", List.of(4.2, 5.0)),
+            true);
     private static final byte[] EXPORT =
             (ReportCsv.formatHeader() + ReportCsv.formatRows(List.of(REPORT))).getBytes(UTF_8);
 
@@ -37,7 +38,7 @@ class ReportCsvTest {
     void escapesFormulas() {
         assertThat(ReportCsv.formatRows(List.of(REPORT)))
                 .startsWith("'=1+1,")
-                .endsWith(",true,true,1,2,3,4,5,\"{\"\"bumps\"\":2}\",\"{\"\"cycle\"\":[4.2,5.0]}\"\n");
+                .endsWith(",true,true,1,2,3,4,5,\"{\"\"bumps\"\":2}\",\"{\"\"cycle\"\":[4.2,5.0]}\",true\n");
     }
 
     @Test

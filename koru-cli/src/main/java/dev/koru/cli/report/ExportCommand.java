@@ -65,9 +65,10 @@ final class ExportCommand implements Callable<Integer> {
 
     private long reportCount;
     private long lateReportCount;
+    private long postedIncidentCount;
     private long lastProgressNanos = System.nanoTime();
 
-    record ExportResult(String file, long reportCount, long lateReportCount) {}
+    record ExportResult(String file, long reportCount, long lateReportCount, long postedIncidentCount) {}
 
     @Override
     public Integer call() throws IOException {
@@ -79,9 +80,12 @@ final class ExportCommand implements Callable<Integer> {
                 "--hourly needs the cluster's inventory, so it cannot be used with --archive");
         OutputFiles.createFile(file, hasExtension(".gz") ? this::writeCompressed : this::writeContent);
         output.printResult(
-                new ExportResult(file.toString(), reportCount, lateReportCount),
-                result -> "Exported " + result.reportCount() + " reports (" + result.lateReportCount() + " late) to "
-                        + result.file());
+                new ExportResult(file.toString(), reportCount, lateReportCount, postedIncidentCount),
+                result -> "Exported " + result.reportCount() + " reports (" + result.lateReportCount() + " late)"
+                        + (result.postedIncidentCount() == 0
+                                ? ""
+                                : " and " + result.postedIncidentCount() + " posted incidents")
+                        + " to " + result.file());
         return ExitCodes.SUCCESS;
     }
 
@@ -127,8 +131,11 @@ final class ExportCommand implements Callable<Integer> {
 
     private void writePage(List<StoredReport> reports, OutputStream stream) throws IOException {
         stream.write(hasExtension(".csv") ? ReportCsv.formatRows(reports).getBytes(UTF_8) : encodeJsonLines(reports));
+        long postedCount = reports.stream().filter(StoredReport::posted).count();
+        postedIncidentCount += postedCount;
         recordProgress(
-                reports.size(), reports.stream().filter(StoredReport::late).count());
+                reports.size() - postedCount,
+                reports.stream().filter(StoredReport::late).count());
     }
 
     private void recordProgress(long addedCount, long addedLateCount) {

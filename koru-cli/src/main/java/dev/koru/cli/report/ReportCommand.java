@@ -15,6 +15,8 @@ import dev.koru.cli.common.TextTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,6 +50,8 @@ public final class ReportCommand {
         @Option(names = "--per-robot", description = "Also list the totals of each robot.")
         boolean perRobot;
 
+        private record MetricRow(String robotId, MetricTotal total) {}
+
         @Override
         protected void execute(KoruClient client) {
             output.printResult(client.reports().getTotals(new TotalsQuery(site, perRobot)), Totals::formatTotals);
@@ -56,24 +60,39 @@ public final class ReportCommand {
         private static String formatTotals(ReportTotals totals) {
             List<ReportTotals.RobotTotals> rows = new ArrayList<>(totals.robots());
             rows.add(new ReportTotals.RobotTotals(
-                    "(all)", totals.reportCount(), totals.lateReportCount(), totals.gapReportCount(), totals.events()));
+                    "(all)",
+                    totals.reportCount(),
+                    totals.lateReportCount(),
+                    totals.gapReportCount(),
+                    totals.events(),
+                    totals.metrics()));
             TextTable<ReportTotals.RobotTotals> table = new TextTable<ReportTotals.RobotTotals>()
                     .addColumn("ROBOT", row -> row.robotId())
                     .addColumn("REPORTS", row -> row.reportCount())
                     .addColumn("LATE", row -> row.lateReportCount())
                     .addColumn("GAPS", row -> row.gapReportCount());
-            return addEventColumns(table, ReportTotals.RobotTotals::events).format(rows)
-                    + formatMetrics(totals.metrics());
+            return addEventColumns(table, ReportTotals.RobotTotals::events).format(rows) + formatMetrics(rows);
         }
 
-        private static String formatMetrics(List<MetricTotal> metrics) {
-            TextTable<MetricTotal> table = new TextTable<MetricTotal>()
-                    .addColumn("METRIC", MetricTotal::name)
-                    .addColumn("READINGS", MetricTotal::readingCount)
-                    .addColumn("SUM", total -> total.counter() ? Math.round(total.sum()) : null)
+        private static String formatMetrics(List<ReportTotals.RobotTotals> robots) {
+            List<MetricRow> metrics = robots.stream()
+                    .flatMap(robot -> robot.metrics().stream().map(total -> new MetricRow(robot.robotId(), total)))
+                    .toList();
+            TextTable<MetricRow> table = new TextTable<MetricRow>()
+                    .addColumn("ROBOT", MetricRow::robotId)
+                    .addColumn("METRIC", row -> row.total().name())
+                    .addColumn("READINGS", row -> row.total().readingCount())
+                    .addColumn(
+                            "SUM",
+                            row -> row.total().counter()
+                                    ? Math.round(row.total().sum())
+                                    : null)
                     .addColumn(
                             "MEAN",
-                            total -> total.counter() ? null : TextFormats.formatNumber("%.4g", total.computeMean()));
+                            row -> row.total().counter()
+                                    ? null
+                                    : TextFormats.formatNumber(
+                                            "%.4g", row.total().computeMean()));
             return metrics.isEmpty() ? "" : "\n" + table.format(metrics);
         }
     }
@@ -105,7 +124,14 @@ public final class ReportCommand {
                     .addColumn("MODEL", report -> names.formatModel(report.modelId()))
                     .addColumn("WORKING", StoredReport::working)
                     .addColumn("LATE", StoredReport::late);
-            output.printResult(new ItemList<>(reports), addEventColumns(table, StoredReport::events)::formatItems);
+            addEventColumns(table, StoredReport::events).addColumn("METRICS", Query::formatReadings);
+            output.printResult(new ItemList<>(reports), table::formatItems);
+        }
+
+        private static String formatReadings(StoredReport report) {
+            return Stream.concat(report.counters().entrySet().stream(), report.values().entrySet().stream())
+                    .map(Object::toString)
+                    .collect(Collectors.joining(" ", report.posted() ? "posted: " : "", ""));
         }
     }
 }

@@ -41,7 +41,8 @@ public final class MetricService implements MetricApi {
                 .setDefineMetric(toDefinition(spec));
         return requests.checkAndSave(
                         command,
-                        state -> listReportedNames(command.getDefineMetric()).forEach(MetricService::checkName))
+                        state -> PartitionCounter.listReportedNames(command.getDefineMetric())
+                                .forEach(MetricService::checkName))
                 .thenApply(state -> spec);
     }
 
@@ -64,7 +65,7 @@ public final class MetricService implements MetricApi {
     @Override
     public CompletableFuture<MetricList> listMetrics() {
         return requests.readState()
-                .thenCompose(state -> new TotalsReader(partitions)
+                .thenCompose(state -> new TotalsReader(partitions, Runnable::run)
                         .readTotals(state, new TotalsQuery(null, false))
                         .thenApply(totals -> describeMetrics(Metrics.listDefinitions(state), totals.metrics())));
     }
@@ -89,14 +90,8 @@ public final class MetricService implements MetricApi {
 
     /** A counter can serve as a measured value, but not the reverse. */
     private static boolean readsTotal(MetricDefinition definition, MetricTotal total) {
-        return listReportedNames(definition).contains(total.name())
+        return PartitionCounter.listReportedNames(definition).contains(total.name())
                 && (total.counter() || Metrics.getKind(definition) == MetricKind.VALUES);
-    }
-
-    private static List<String> listReportedNames(MetricDefinition definition) {
-        return Metrics.getKind(definition) == MetricKind.FAILURES
-                ? List.of(definition.getName(), definition.getName() + PartitionCounter.ATTEMPTS_SUFFIX)
-                : List.of(definition.getName());
     }
 
     private static void checkName(String name) {

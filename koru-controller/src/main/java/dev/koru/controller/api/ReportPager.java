@@ -172,6 +172,7 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
                         report.getPickFailureCount(),
                         report.getPickAttemptCount()),
                 counters,
-                values);
+                values,
+                report.getPosted());
     }
 }

@@ -13,6 +13,7 @@ import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.SplitRequest;
+import dev.koru.api.report.TotalsQuery;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Command;
 import java.util.List;
@@ -26,6 +27,9 @@ public final class ReportService implements ReportApi {
     /** The heap per robot that per-robot totals of the whole fleet need, including the node's other data. */
     private static final long TOTALS_HEAP_BYTES_PER_ROBOT = 3000;
 
+    /** What each named metric adds to that. */
+    private static final long TOTALS_HEAP_BYTES_PER_METRIC = 700;
+
     private final RequestExecutor requests;
     private final PartitionCaller partitions;
     private final long maxHeapBytes;
@@ -38,26 +42,34 @@ public final class ReportService implements ReportApi {
     }
 
     @Override
-    public CompletableFuture<ReportTotals> getTotals(dev.koru.api.report.TotalsQuery query) {
+    public CompletableFuture<ReportTotals> getTotals(TotalsQuery query) {
         return requests.readState().thenCompose(state -> {
-            TotalsReader reader = new TotalsReader(partitions);
+            TotalsReader reader =
+                    new TotalsReader(partitions, query.perRobot() ? requests.getBulkWorker() : Runnable::run);
             if (!query.perRobot() || query.site() != null) {
                 return reader.readTotals(state, query);
-            }
-            long maxRobotCount = maxHeapBytes / TOTALS_HEAP_BYTES_PER_ROBOT;
-            if (state.getInventory().getTable().getRobotNamesCount() > maxRobotCount) {
-                throw new ApiException(
-                        ErrorCode.TOO_LARGE,
-                        "the leader's heap allows per-robot totals of " + maxRobotCount
-                                + " robots; query one site at a time");
             }
             if (readingFleetTotals.getAndSet(true)) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "another query of per-robot totals is in progress");
             }
-            return CompletableFuture.completedFuture(state)
-                    .thenCompose(current -> reader.readTotals(current, query))
+            return CompletableFuture.completedFuture(new TotalsQuery(null, false))
+                    .thenCompose(overall -> reader.readTotals(state, overall))
+                    .thenAccept(overall -> checkHeap(
+                            state.getInventory().getTable().getRobotNamesCount(),
+                            overall.metrics().size()))
+                    .thenCompose(checked -> reader.readTotals(state, query))
                     .whenComplete((totals, failure) -> readingFleetTotals.set(false));
         });
+    }
+
+    private void checkHeap(int robotCount, int metricCount) {
+        long maxRobotCount = maxHeapBytes / (TOTALS_HEAP_BYTES_PER_ROBOT + metricCount * TOTALS_HEAP_BYTES_PER_METRIC);
+        if (robotCount > maxRobotCount) {
+            throw new ApiException(
+                    ErrorCode.TOO_LARGE,
+                    "the leader's heap allows per-robot totals of " + maxRobotCount
+                            + " robots; query one site at a time");
+        }
     }
 
     @Override

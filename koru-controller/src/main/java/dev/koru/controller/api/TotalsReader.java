@@ -8,7 +8,6 @@ import dev.koru.api.report.ReportTotals;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
-import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.PartitionTotals;
@@ -18,14 +17,16 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Sums the report totals of all partitions. The totals of a site are those of the robots that are there now. */
-record TotalsReader(PartitionCaller partitions) {
-    private static final int ROBOTS_PER_PAGE = 50_000;
+record TotalsReader(PartitionCaller partitions, Executor worker) {
+    /** Bounds the time for which a page occupies a partition's event loop. */
+    private static final int ROBOTS_PER_PAGE = 2000;
 
     CompletableFuture<ReportTotals> readTotals(ControllerState state, dev.koru.api.report.TotalsQuery request) {
         TotalsQuery.Builder builder = TotalsQuery.newBuilder()
@@ -36,61 +37,77 @@ record TotalsReader(PartitionCaller partitions) {
             Validation.require(
                     builder.getRobotIdsCount() > 0,
                     "the inventory has no robots at site " + Validation.quote(request.site()));
-            builder.setSiteId(state.getInventory().getTable().getSitesList().stream()
-                    .map(FleetTable.Site::getName)
-                    .toList()
-                    .indexOf(request.site()));
         }
         TotalsQuery query = builder.build();
         return Futures.collectResults(
                         PartitionCaller.listPartitionIds(state.getTopology()),
-                        partitionId -> readPartition(partitionId, query))
-                .thenApply(results -> {
-                    List<PartitionTotals.Robot> robots = results.stream()
-                            .flatMap(totals -> totals.getRobotsList().stream())
-                            .toList();
-                    List<ReportCounts> counts = query.getRobotLimit() > 0
-                            ? robots.stream()
-                                    .map(PartitionTotals.Robot::getCounts)
-                                    .toList()
-                            : results.stream().map(PartitionTotals::getCounts).toList();
-                    List<MetricTotal> metrics =
-                            convertMetrics(results.stream().flatMap(totals -> totals.getMetricsList().stream()));
-                    return sumCounts(counts, metrics, request.perRobot() ? sumByRobot(robots) : List.of());
-                });
+                        partitionId -> readPartition(partitionId, query, new ArrayList<>()))
+                .thenApplyAsync(
+                        results -> {
+                            List<PartitionTotals.Robot> robots = results.stream()
+                                    .flatMap(totals -> totals.getRobotsList().stream())
+                                    .toList();
+                            List<ReportTotals.RobotTotals> rows = request.perRobot() ? sumByRobot(robots) : List.of();
+                            return query.getRobotLimit() > 0 ? sumRobots(robots, rows) : sumPartitions(results);
+                        },
+                        worker);
     }
 
-    private CompletableFuture<PartitionTotals> readPartition(int partitionId, TotalsQuery query) {
+    /** Returns the last page, with the robots of all pages. */
+    private CompletableFuture<PartitionTotals> readPartition(
+            int partitionId, TotalsQuery query, List<PartitionTotals.Robot> earlier) {
         return partitions
                 .sendRequest(
                         partitionId,
                         IngestRequest.newBuilder().setTotalsQuery(query).build(),
                         PartitionCaller.QUERY_TIMEOUT)
                 .thenApply(IngestResponse::getTotals)
-                .thenCompose(page -> page.hasNextRobotId() && query.getRobotLimit() > 0
-                        ? readPartition(
-                                        partitionId,
-                                        query.toBuilder()
-                                                .setStartRobotId(page.getNextRobotId())
-                                                .build())
-                                .thenApply(rest -> page.toBuilder()
-                                        .addAllRobots(rest.getRobotsList())
-                                        .build())
-                        : CompletableFuture.completedFuture(page));
+                .thenCompose(page -> {
+                    earlier.addAll(page.getRobotsList());
+                    return page.hasNextRobotId()
+                            ? readPartition(
+                                    partitionId,
+                                    query.toBuilder()
+                                            .setStartRobotId(page.getNextRobotId())
+                                            .build(),
+                                    earlier)
+                            : CompletableFuture.completedFuture(page.toBuilder()
+                                    .clearRobots()
+                                    .addAllRobots(earlier)
+                                    .build());
+                });
     }
 
     private static List<ReportTotals.RobotTotals> sumByRobot(List<PartitionTotals.Robot> robots) {
-        Map<String, List<ReportCounts>> countsByName = new LinkedHashMap<>();
-        robots.forEach(robot -> countsByName
-                .computeIfAbsent(robot.getRobotName(), absent -> new ArrayList<>())
-                .add(robot.getCounts()));
         List<ReportTotals.RobotTotals> totals = new ArrayList<>();
-        countsByName.forEach((name, counts) -> {
-            ReportTotals sum = sumCounts(counts, List.of(), List.of());
-            totals.add(new ReportTotals.RobotTotals(
-                    name, sum.reportCount(), sum.lateReportCount(), sum.gapReportCount(), sum.events()));
-        });
+        robots.stream()
+                .collect(Collectors.groupingBy(
+                        PartitionTotals.Robot::getRobotName, LinkedHashMap::new, Collectors.toList()))
+                .forEach((name, parts) -> {
+                    ReportTotals sum = sumRobots(parts, List.of());
+                    totals.add(new ReportTotals.RobotTotals(
+                            name,
+                            sum.reportCount(),
+                            sum.lateReportCount(),
+                            sum.gapReportCount(),
+                            sum.events(),
+                            sum.metrics()));
+                });
         return totals;
+    }
+
+    private static ReportTotals sumRobots(List<PartitionTotals.Robot> robots, List<ReportTotals.RobotTotals> rows) {
+        return sumCounts(
+                robots.stream().map(PartitionTotals.Robot::getCounts).toList(),
+                convertMetrics(robots.stream().flatMap(robot -> robot.getMetricsList().stream())),
+                rows);
+    }
+
+    private static ReportTotals sumPartitions(List<PartitionTotals> results) {
+        return sumCounts(
+                results.stream().map(PartitionTotals::getCounts).toList(),
+                convertMetrics(results.stream().flatMap(totals -> totals.getMetricsList().stream())),
+                List.of());
     }
 
     static List<MetricTotal> convertMetrics(Stream<dev.koru.protocol.wire.MetricTotal> totals) {

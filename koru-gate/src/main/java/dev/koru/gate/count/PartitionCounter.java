@@ -8,6 +8,7 @@ import dev.koru.protocol.wire.MetricDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,9 +130,29 @@ public final class PartitionCounter {
         return true;
     }
 
+    /** Returns the names under which robots report {@code metric}: its own, and that of its attempts if it has any. */
+    public static List<String> listReportedNames(MetricDefinition metric) {
+        return metric.getKind() == MetricDefinition.Kind.KIND_FAILURES
+                ? List.of(metric.getName(), metric.getName() + ATTEMPTS_SUFFIX)
+                : List.of(metric.getName());
+    }
+
     /** Returns the handle of a counter or value name, or {@link #UNDEFINED}. Built-in metrics have no handle. */
     public int findHandle(String name) {
         return handlesByName.getOrDefault(name, UNDEFINED);
+    }
+
+    /** Returns the id of the metric of incidents or failures that has {@code name}. */
+    public Optional<Integer> findEventMetricId(String name) {
+        return Stream.concat(BuiltInMetrics.ALL.stream(), customMetrics.stream())
+                .filter(metric -> metric.getName().equals(name) && countsEvents(metric))
+                .map(MetricDefinition::getId)
+                .findFirst();
+    }
+
+    public static boolean countsEvents(MetricDefinition metric) {
+        return metric.getKind() == MetricDefinition.Kind.KIND_INCIDENTS
+                || metric.getKind() == MetricDefinition.Kind.KIND_FAILURES;
     }
 
     /** Adds a counter to the latest summary. A {@code count} of 0 shows that the robot reports the metric. */

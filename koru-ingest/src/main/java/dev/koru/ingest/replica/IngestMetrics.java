@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.ingest.state.ApplyResult;
 import dev.koru.ingest.state.EventTally;
 import dev.koru.protocol.BuiltInMetrics;
@@ -72,7 +73,7 @@ public final class IngestMetrics {
                         BuiltInMetrics.ALL.stream(),
                         definedMetrics.stream().filter(metric -> metric.getId() >= BuiltInMetrics.FIRST_CUSTOM_ID))
                 // Only the gate's counter detects silences.
-                .filter(metric -> EventTally.countsEvents(metric) && metric.getId() != BuiltInMetrics.SILENCE)
+                .filter(metric -> PartitionCounter.countsEvents(metric) && metric.getId() != BuiltInMetrics.SILENCE)
                 .forEach(metric -> registry.counter("koru.ingest.incidents", "metric", metric.getName())
                         .increment((double) tally.getEventCount(metric.getId())));
     }

@@ -12,6 +12,9 @@ import dev.koru.protocol.report.ReportCursor;
 @SuppressWarnings("ArrayRecordComponent")
 public record EncodedBlock(
         long firstSequence, int reportCount, long ageMillis, byte[] bytes, int offset, int sizeBytes) {
+    /** Marks an incident that a server posted. The sequence numbers of reports start at 1. */
+    public static final long POSTED_SEQUENCE = 0;
+
     public EncodedBlock(long firstSequence, int reportCount, long ageMillis, ByteString reports) {
         this(firstSequence, reportCount, ageMillis, reports.toByteArray(), 0, reports.size());
     }

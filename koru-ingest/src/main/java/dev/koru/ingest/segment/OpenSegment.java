@@ -71,7 +71,7 @@ public final class OpenSegment {
         }
         minArrivalEpochMillis = Math.min(minArrivalEpochMillis, arrivalEpochMillis);
         maxArrivalEpochMillis = Math.max(maxArrivalEpochMillis, arrivalEpochMillis);
-        reportCount += block.isGap() ? 0 : block.reportCount();
+        reportCount += block.isGap() || block.firstSequence() == EncodedBlock.POSTED_SEQUENCE ? 0 : block.reportCount();
         rows.writeFixedInt(streamIndex);
         rows.writeFixedInt(0);
         int startOffset = rows.getSize();

@@ -109,6 +109,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
                 .setBootId(stream.bootId())
                 .setModelId(stream.modelId())
                 .setSequence(sequence)
+                .setPosted(sequence == EncodedBlock.POSTED_SEQUENCE)
                 .setArrivalEpochMillis(arrivalMillis)
                 .setEndEpochMillis(endMillis)
                 .setLate(BlockShape.isLate(shape))
@@ -126,7 +127,7 @@ public final class SegmentReader implements Iterator<StoredReport> {
 
     private void skipReports(int reportCount) {
         for (int index = 0; index < reportCount; index++) {
-            reports.readFixedFields();
+            reports.advanceReport();
             if (reports.hasReading()) {
                 readings.readReadings(stream.metricNames(), null);
             }

@@ -76,7 +76,7 @@ public final class SegmentSummer {
 
     private static void addReport(StoredReport report, Totals totals) {
         ReportCounts.Builder counts = totals.counts();
-        counts.setReportCount(counts.getReportCount() + 1)
+        counts.setReportCount(counts.getReportCount() + (report.getPosted() ? 0 : 1))
                 .setLateReportCount(counts.getLateReportCount() + (report.getLate() ? 1 : 0))
                 .setWorkingMillis(counts.getWorkingMillis() + (report.getWorking() ? report.getIntervalMillis() : 0))
                 .setStuckCount(counts.getStuckCount() + report.getStuckCount())

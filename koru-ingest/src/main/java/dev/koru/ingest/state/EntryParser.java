@@ -100,7 +100,12 @@ public final class EntryParser {
                         return ApplyResult.APPLIED;
                     };
                 }
-                case INCIDENT_POSTING -> state -> IncidentApplier.applyPosting(state, entry.getIncidentPosting());
+                case INCIDENT_POSTING -> {
+                    entry.getIncidentPosting()
+                            .getIncidentsList()
+                            .forEach(incident -> MetricNames.checkName(incident.getMetricName()));
+                    yield state -> IncidentApplier.applyPosting(state, entry.getIncidentPosting());
+                }
                 case SPLIT -> state -> state.splits.splitParent(state, entry.getSplit());
                 case RELEASED_CHILD_ID -> state -> state.splits.releaseHandoff(entry.getReleasedChildId());
                 case HANDOFF_CHUNK -> state -> state.splits.receiveChunk(state, entry.getHandoffChunk());

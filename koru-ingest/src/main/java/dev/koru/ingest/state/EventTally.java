@@ -1,18 +1,12 @@
 package dev.koru.ingest.state;
 
 import dev.koru.protocol.BuiltInMetrics;
-import dev.koru.protocol.wire.MetricDefinition;
 import java.util.Arrays;
 
 /** The raw events and the working time that a replica has applied lately. It serves monitoring, and is no part of a snapshot. */
 public final class EventTally {
     private long[] eventCounts = new long[BuiltInMetrics.FIRST_CUSTOM_ID];
     private long workingMillis;
-
-    public static boolean countsEvents(MetricDefinition metric) {
-        return metric.getKind() == MetricDefinition.Kind.KIND_INCIDENTS
-                || metric.getKind() == MetricDefinition.Kind.KIND_FAILURES;
-    }
 
     public long getEventCount(int metricId) {
         return metricId < eventCounts.length ? eventCounts[metricId] : 0;

@@ -1,11 +1,18 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.segment.EncodedBlock;
+import dev.koru.ingest.segment.ReportStream;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricKey;
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.MetricReading;
+import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.IncidentPosting;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
-/** Counts the incidents that a server posts, each once and under the model that its robot ran at the time. */
+/** Counts and stores the incidents that a server posts, each once and under the model that its robot ran at the time. */
 final class IncidentApplier {
     private IncidentApplier() {}
 
@@ -18,9 +25,8 @@ final class IncidentApplier {
                         "the incident of robot '%s' at %s is too old: idempotency keys are kept since %s"
                                 .formatted(incident.getRobotName(), time, state.incidentKeys.getHorizon()));
             }
-            if (!state.hasSite(incident.getSiteId())) {
-                return ApplyResult.createEmpty(
-                        "the site of robot '" + incident.getRobotName() + "' is not in the partition");
+            if (!state.hasSite(incident.getSiteId()) || !state.robots.hasId(incident.getRobotName())) {
+                return ApplyResult.createEmpty("robot '" + incident.getRobotName() + "' is not in the partition");
             }
         }
         List<IncidentPosting.Incident> added = state.incidentKeys.addIncidents(posting.getIncidentsList());
@@ -34,18 +40,33 @@ final class IncidentApplier {
                 ApplyResult.NO_WAITS);
     }
 
-    /** An incident from before the robot's first contact has no model, so only the totals count it. */
+    /** An incident from before the robot's first contact has no model, so the gate does not count it. */
     private static void countIncident(PartitionState state, IncidentPosting.Incident incident) {
         RobotState robot = state.robots.findOrAddRobot(incident.getRobotName());
-        robot.timeline
-                .findModelId(Math.floorDiv(incident.getEpochMillis(), 1000))
-                .ifPresent(modelId -> {
-                    long occurredMillis = state.clockMillis - (state.epochMillis - incident.getEpochMillis());
-                    state.counter.addIncident(robot.id, incident.getMetricId(), occurredMillis, modelId, 1);
-                    state.recordEvents(robot.slot, modelId, incident.getMetricId(), 1);
-                });
-        state.metricTotals
-                .useSeries(new MetricKey(incident.getMetricName(), true), state.epochMillis)
-                .addReading(incident.getSiteId(), 1);
+        int slot = state.robots.useSlot(robot.id);
+        long ageMillis = Math.max(0, state.epochMillis - incident.getEpochMillis());
+        Optional<Long> knownModelId = robot.timeline.findModelId(Math.floorDiv(incident.getEpochMillis(), 1000));
+        knownModelId.ifPresent(modelId -> {
+            state.counter.addIncident(robot.id, incident.getMetricId(), state.clockMillis - ageMillis, modelId, 1);
+            state.recordEvents(slot, modelId, incident.getMetricId(), 1);
+        });
+        MetricKey key = new MetricKey(incident.getMetricName(), true);
+        state.metricTotals.addReadings(slot, state.metricTotals.useSeries(key, state.epochMillis), 1, 1);
+        HealthReport report =
+                new HealthReport(0, false, 0, 0, 0, 0, 0).withReadings(List.of(MetricReading.ofCount(key.name(), 1)));
+        MetricNames names = MetricNames.EMPTY.withNamesOf(report);
+        state.openSegment.appendBlock(
+                state.openSegment.addStream(
+                        robot.id,
+                        new ReportStream(
+                                robot.name,
+                                state.getSiteName(incident.getSiteId()),
+                                incident.getKeyHash(),
+                                knownModelId.orElse(0L),
+                                names)),
+                new EncodedBlock(
+                        EncodedBlock.POSTED_SEQUENCE, 1, ageMillis, ReportCodec.encode(List.of(report), names)),
+                state.epochMillis,
+                false);
     }
 }

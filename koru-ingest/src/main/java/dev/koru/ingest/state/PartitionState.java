@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The data of a partition and its snapshot format. */
 final class PartitionState {
@@ -122,18 +123,20 @@ final class PartitionState {
                 .setNextSegmentNumber(catalog.nextSegmentNumber())
                 .setOpenSegment(openSegment.captureRows());
         Arrays.stream(totals).forEach(builder::addTotals);
-        metricTotals.writeTo(builder);
-        return completeSnapshot(builder);
+        return completeSnapshot(builder, metricTotals.captureTotals());
     }
 
     /** Captures a snapshot that has no stored reports and no totals. */
     SnapshotWriter captureWithoutReports() {
-        return completeSnapshot(PartitionSnapshot.newBuilder()
-                .setOpenSegment(new OpenSegment().captureRows())
-                .addAllTotals(Collections.nCopies(totals.length, 0L)));
+        return completeSnapshot(
+                PartitionSnapshot.newBuilder()
+                        .setOpenSegment(new OpenSegment().captureRows())
+                        .addAllTotals(Collections.nCopies(totals.length, 0L)),
+                header -> {});
     }
 
-    private SnapshotWriter completeSnapshot(PartitionSnapshot.Builder builder) {
+    private SnapshotWriter completeSnapshot(
+            PartitionSnapshot.Builder builder, Consumer<PartitionSnapshot.Builder> totalsWriter) {
         List<RobotSnapshot> robotSnapshots = robots.captureRobots();
         RobotRows rows = robots.rows.copyRows(robotSnapshots.size());
         builder.setFeatureLevel(featureLevel)
@@ -149,7 +152,7 @@ final class PartitionState {
         return output -> {
             PartitionSnapshot.Builder header =
                     builder.clone().mergeFrom(splitFields.call()).setCounter(counterSnapshot.toByteString());
-            keyWriter.accept(header);
+            keyWriter.andThen(totalsWriter).accept(header);
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
             messages.writeMessageNoTag(header.build());
             rows.writeTo(messages);
@@ -192,10 +195,12 @@ final class PartitionState {
 
     private void indexMetrics() {
         List<MetricDefinition> metrics = configuration.getMetricsList();
-        metricTotals.setDefinedNames(
-                metrics.stream().map(MetricDefinition::getName).collect(Collectors.toSet()));
+        metricTotals.setDefinedNames(Stream.concat(BuiltInMetrics.ALL.stream(), metrics.stream())
+                .flatMap(metric -> PartitionCounter.listReportedNames(metric).stream())
+                .collect(Collectors.toSet()));
         incidentMetricIds = metrics.stream()
-                .filter(metric -> metric.getId() >= BuiltInMetrics.FIRST_CUSTOM_ID && EventTally.countsEvents(metric))
+                .filter(metric ->
+                        metric.getId() >= BuiltInMetrics.FIRST_CUSTOM_ID && PartitionCounter.countsEvents(metric))
                 .collect(Collectors.toMap(MetricDefinition::getName, MetricDefinition::getId));
     }
 

@@ -9,9 +9,7 @@ import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportColumn;
-import dev.koru.protocol.report.ReportCursor;
 import dev.koru.protocol.report.RobotLimits;
-import dev.koru.protocol.report.TagCache;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportCounts;
@@ -36,7 +34,7 @@ final class ReportApplier {
     private final List<MetricNames> metricNames;
     private final int[] namesNumbers;
     private final EvidenceRecorder recorder;
-    private final List<TagCache<MetricTotals.Series>> metricSeries;
+    private final ReadingSummer readings;
 
     ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, BatchRows<ReportColumn> rows) {
         this.state = state;
@@ -45,9 +43,7 @@ final class ReportApplier {
         recorder = new EvidenceRecorder(state, metricNames);
         namesNumbers =
                 metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
-        metricSeries = metricNames.stream()
-                .map(names -> new TagCache<>(names, key -> state.metricTotals.useSeries(key, state.epochMillis)))
-                .toList();
+        readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis);
         robotRows = state.robots.rows;
         reports = rows.payload();
         columns = rows.columns();
@@ -73,7 +69,9 @@ final class ReportApplier {
     private void prefetchRobots() {
         long checksum = 0;
         for (int slot : slots) {
-            checksum += slot == RobotRows.NO_SLOT ? 0 : robotRows.touchBlockFields(slot);
+            checksum += slot == RobotRows.NO_SLOT
+                    ? 0
+                    : robotRows.touchBlockFields(slot) + state.metricTotals.touchRobot(slot);
         }
         state.prefetchChecksum = checksum;
     }
@@ -228,16 +226,8 @@ final class ReportApplier {
 
     private void sumReadings(int row, EncodedBlock block) {
         int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
-        if (namesIndex == 0) {
-            return;
-        }
-        int siteId = columns.getInt(row, ReportColumn.SITE_ID);
-        TagCache<MetricTotals.Series> series = metricSeries.get(namesIndex);
-        for (ReportCursor cursor = block.openCursor(); cursor.hasRemaining(); ) {
-            cursor.readFixedFields();
-            while (cursor.hasReading()) {
-                series.resolveTag(cursor.readReading()).addReading(siteId, cursor.getReadingValue());
-            }
+        if (namesIndex != 0) {
+            readings.sumReadings(slots[row], namesIndex, block);
         }
     }
 

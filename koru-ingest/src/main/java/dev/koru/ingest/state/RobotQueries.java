@@ -43,16 +43,17 @@ public final class RobotQueries {
 
     public PartitionTotals getTotals(TotalsQuery query) {
         HealthReport.checkRange("robot_limit", query.getRobotLimit(), MAX_PAGE_SIZE);
-        HealthReport.checkRange("site_id", query.getSiteId(), Integer.MAX_VALUE - 2L);
+
         PartitionTotals.Builder totals = PartitionTotals.newBuilder()
                 .setCounts(ReportCounters.toCounts(state.totals, 0))
-                .addAllMetrics(state.metricTotals.listTotals(query));
+                .addAllMetrics(state.metricTotals.listTotals());
         if (query.getRobotLimit() > 0) {
             fillPage(
                             selectRobots(query.getRobotIdsList()),
                             query.getStartRobotId(),
                             query.getRobotLimit(),
-                            robot -> totals.addRobots(robot.describeTotals()))
+                            robot -> totals.addRobots(robot.describeTotals()
+                                    .addAllMetrics(state.metricTotals.listRobotTotals(robot.slot))))
                     .ifPresent(totals::setNextRobotId);
         }
         return totals.build();

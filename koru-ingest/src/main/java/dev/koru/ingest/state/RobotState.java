@@ -178,14 +178,14 @@ final class RobotState {
         return currentBoot == null ? OptionalLong.empty() : OptionalLong.of(rows.get(slot, Field.LAST_SEEN_MILLIS));
     }
 
-    PartitionTotals.Robot describeTotals() {
+    PartitionTotals.Robot.Builder describeTotals() {
         PartitionTotals.Robot.Builder totals = PartitionTotals.Robot.newBuilder()
                 .setRobotId(id)
                 .setRobotName(name)
                 .setCounts(rows.getCounts(slot));
         IntStream.range(0, archive.getBootCount()).forEach(index -> describeRanges(archive.getBoot(index), totals));
         boots.forEach(boot -> describeRanges(boot.toSnapshot(), totals));
-        return totals.build();
+        return totals;
     }
 
     RobotSnapshot createSnapshot() {

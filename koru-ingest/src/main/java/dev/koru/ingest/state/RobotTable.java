@@ -117,6 +117,10 @@ final class RobotTable {
         robot.cohortId = RobotState.NO_COHORT;
     }
 
+    boolean hasId(String name) {
+        return hasRobot(name) && findOrAddRobot(name).id != RobotState.NO_ID;
+    }
+
     boolean hasRobot(String name) {
         return robotsByName.containsKey(name);
     }

@@ -50,6 +50,7 @@ class SegmentEncoderTest {
                     .setBootId(stream.bootId())
                     .setModelId(Long.MIN_VALUE)
                     .setSequence(value >>> 2)
+                    .setPosted(value >>> 2 == EncodedBlock.POSTED_SEQUENCE)
                     .setArrivalEpochMillis(value)
                     .setEndEpochMillis(value - (value >>> 1))
                     .setLate(value < 0)

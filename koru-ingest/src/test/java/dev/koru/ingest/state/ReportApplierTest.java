@@ -171,7 +171,9 @@ class ReportApplierTest {
         for (int sequence = 1; sequence <= 1000; sequence++) {
             List<MetricReading> readings = List.of(
                     MetricReading.ofValue("value_" + random.nextInt(3), random.nextInt(-999, 1000)),
-                    MetricReading.ofCount("collision_count", 100 * sequence));
+                    MetricReading.ofCount("collision_count", 100 * sequence),
+                    MetricReading.ofCount("drops", 0),
+                    MetricReading.ofCount("replans", 0));
             partition.applyReports(TestFleet.createReadingFrame(12, sequence, readings));
             expected.addAll(readings);
         }
@@ -182,18 +184,47 @@ class ReportApplierTest {
                         .flatMap(report -> report.getReadingsList().stream())
                         .map(reading -> new MetricReading(reading.getName(), reading.getCounter(), reading.getValue())))
                 .isEqualTo(expected);
-        assertThat(partition
+        assertThat(listRobotMetrics(12))
+                .isEqualTo(partition
                         .getRobots()
-                        .getTotals(TotalsQuery.newBuilder().setSiteId(1).build())
+                        .getTotals(TotalsQuery.getDefaultInstance())
                         .getMetricsList())
                 .extracting(MetricTotal::getName, MetricTotal::getReadingCount, MetricTotal::getSum)
-                .hasSize(4)
-                .contains(tuple("collision_count", 1000L, 50_050_000.0));
-        assertThat(partition
-                        .getRobots()
-                        .getTotals(TotalsQuery.newBuilder().setSiteId(0).build())
-                        .getMetricsList())
-                .isEmpty();
+                .hasSize(6)
+                .contains(tuple("collision_count", 1000L, 50_050_000.0), tuple("replans", 1000L, 0.0));
+        assertThat(listRobotMetrics(11)).isEmpty();
+    }
+
+    @Test
+    void keepsTheTotalsOfDefinedNamesWhileARobotSendsEverNewOnes() throws IOException {
+        partition.applyReports(
+                TestFleet.createReadingFrame(12, 1, List.of(MetricReading.ofCount("collision_count", 3))));
+        for (int sequence = 2; sequence <= 2 * MetricTotals.MAX_SERIES_COUNT; sequence++) {
+            partition.clockMillis++;
+            partition.applyReports(TestFleet.createReadingFrame(
+                    12, sequence, List.of(MetricReading.ofCount("order_" + sequence, sequence))));
+            if (sequence % 500 == 0) {
+                partition.restartFromSnapshot();
+            }
+        }
+
+        assertThat(listRobotMetrics(12))
+                .hasSize(MetricTotals.MAX_ROBOT_SERIES_COUNT)
+                .allSatisfy(
+                        total -> assertThat(total.getName()).isIn("collision_count", "order_" + (long) total.getSum()))
+                .extracting(MetricTotal::getName, MetricTotal::getSum)
+                .contains(tuple("collision_count", 3.0), tuple("order_2048", 2048.0), tuple("order_1922", 1922.0));
+    }
+
+    private List<MetricTotal> listRobotMetrics(int robotId) {
+        return partition
+                .getRobots()
+                .getTotals(TotalsQuery.newBuilder()
+                        .addRobotIds(robotId)
+                        .setRobotLimit(1)
+                        .build())
+                .getRobots(0)
+                .getMetricsList();
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.MetricSummaryWriter;
 import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.WorstRobots;
 import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.io.IOException;
@@ -223,6 +224,7 @@ class SummaryApplierTest {
                             .setStatus(RobotStatus.newBuilder().setRunningModelId(modelId)));
             posting.addIncidentsBuilder()
                     .setRobotName("robot-0")
+                    .setMetricName("takeover")
                     .setEpochMillis(1_000_500 + partition.clockMillis)
                     .setKeyHash(modelId);
             partition.clockMillis += 1000;
@@ -240,6 +242,24 @@ class SummaryApplierTest {
                         .getModel(TestFleet.CANDIDATE_ID)
                         .getRawCount(BuiltInMetrics.TAKEOVER))
                 .isEqualTo(1);
+        assertThat(partition.readReports())
+                .extracting(
+                        StoredReport::getPosted,
+                        StoredReport::getModelId,
+                        StoredReport::getEndEpochMillis,
+                        row -> row.getReadings(0).getName())
+                .containsExactly(
+                        tuple(
+                                true,
+                                TestFleet.CANDIDATE_ID,
+                                posting.getIncidents(0).getEpochMillis(),
+                                "takeover"),
+                        tuple(
+                                true,
+                                TestFleet.KNOWN_GOOD_ID,
+                                posting.getIncidents(1).getEpochMillis(),
+                                "takeover"));
+        assertThat(partition.catalog.countReports()).isZero();
     }
 
     /** Each second, runs {@code canaryTraffic} and sends a summary for every other robot. */

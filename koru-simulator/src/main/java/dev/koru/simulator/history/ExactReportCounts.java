@@ -3,12 +3,13 @@ package dev.koru.simulator.history;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.simulator.wire.ReportCounts;
+import java.util.List;
 import java.util.Map;
 
 /** P3: each report is stored exactly once, and late reports are flagged. A declared spool gap is not a silent loss. */
 record ExactReportCounts(History history) implements Invariant {
     private static final ReportTotals.RobotTotals NOTHING_STORED =
-            new ReportTotals.RobotTotals("", 0, 0, 0, new EventCounts(0, 0, 0, 0, 0));
+            new ReportTotals.RobotTotals("", 0, 0, 0, new EventCounts(0, 0, 0, 0, 0), List.of());
 
     @Override
     public void checkRobot(RobotTimeline robot, Violations violations) {

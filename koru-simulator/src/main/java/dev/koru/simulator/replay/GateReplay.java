@@ -142,7 +142,8 @@ public final class GateReplay {
                         .flatMap(report -> report.readings().stream())
                         .map(NamedReading::name)
                         .distinct()
-                        .filter(name -> counter.findHandle(name) == PartitionCounter.UNDEFINED)
+                        .filter(name -> counter.findHandle(name) == PartitionCounter.UNDEFINED
+                                && counter.findEventMetricId(name).isEmpty())
                         .sorted()
                         .toList());
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 
 /** The distinct reports of an export file, in order of arrival. The file may have any order. */
 public record Recording(List<Report> reports, int duplicateCount) {
@@ -40,13 +41,19 @@ public record Recording(List<Report> reports, int duplicateCount) {
             long modelId,
             boolean late,
             HealthReport health,
-            List<NamedReading> readings) {
-
+            List<NamedReading> readings,
+            boolean posted) {
         void addToCounter(PartitionCounter counter) {
             if (ageMillis == UNKNOWN_AGE) {
                 return;
             }
             counter.advanceTime(receivedMillis);
+            if (posted) {
+                readings.forEach(reading -> counter.findEventMetricId(reading.name())
+                        .ifPresent(metricId -> counter.addIncident(
+                                robotId, metricId, receivedMillis - ageMillis, modelId, reading.count())));
+                return;
+            }
             counter.addSummary(
                     robotId,
                     modelId,
@@ -63,17 +70,19 @@ public record Recording(List<Report> reports, int duplicateCount) {
         }
     }
 
-    /** Reads JSON Lines if the name of {@code file} ends in .jsonl, .ndjson or .json, and CSV otherwise. */
+    /** Reads JSON Lines if the name of {@code file} ends in .jsonl, .ndjson or .json, and CSV otherwise. Any of them may add .gz. */
     public static Recording readFile(Path file, ReplayInventory inventory) throws IOException {
         List<Report> reports = new ArrayList<>();
-        Consumer<StoredReport> collector = stored -> {
+        Consumer<StoredReport> collector = report -> {
             Validation.require(
                     reports.size() < MAX_REPORT_COUNT,
                     "the file has more than " + MAX_REPORT_COUNT + " reports; export fewer sites or a shorter period");
-            reports.add(convertReport(stored, inventory));
+            reports.add(convertReport(report, inventory));
         };
-        try (InputStream input = Files.newInputStream(file)) {
-            if (file.toString().matches("(?i).*\\.(jsonl|ndjson|json)")) {
+        try (InputStream stored = Files.newInputStream(file);
+                InputStream input =
+                        file.toString().matches("(?i).*\\.gz") ? new GZIPInputStream(stored, 1 << 16) : stored) {
+            if (file.toString().matches("(?i).*\\.(jsonl|ndjson|json)(\\.gz)?")) {
                 readJsonLines(input, collector);
             } else {
                 ReportCsv.read(input, collector);
@@ -125,7 +134,8 @@ public record Recording(List<Report> reports, int duplicateCount) {
                 parseId("model_id", stored.modelId()),
                 stored.late() || stored.ageMillis() == null,
                 health,
-                NamedReading.listReadings(stored));
+                NamedReading.listReadings(stored),
+                stored.posted());
     }
 
     private static int toInt(String field, long value) {

@@ -1,11 +1,14 @@
 package dev.koru.simulator.replay;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.metric.MetricSpec;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.api.MetricService;
 import dev.koru.controller.gate.GateConversions;
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.MetricDefinition;
@@ -14,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param endTime reports received after this time are ignored
  * @param canaries by default the cohorts with a timely report on the candidate during the stage
  * @param metrics the definitions of the named metrics in the reports
+ * @param criticalEvents as in a rollout spec
  */
 public record ReplayPlan(
         String model,
@@ -34,7 +39,8 @@ public record ReplayPlan(
         @Nullable Long minSoakSeconds,
         @Nullable Double maxFleetRateRatio,
         @Nullable Double maxClassRateRatio,
-        List<MetricSpec> metrics) {
+        List<MetricSpec> metrics,
+        List<RolloutSpec.CriticalEvent> criticalEvents) {
 
     public ReplayPlan {
         Validation.require(
@@ -74,7 +80,21 @@ public record ReplayPlan(
                         GateConversions.toGateStages(canaryFraction < 1 ? stages : stages.subList(0, 1), List.of()))
                 .addAllMetrics(BuiltInMetrics.ALL)
                 .addAllMetrics(defineCustomMetrics())
+                .addAllCriticalEvents(
+                        criticalEvents.stream().map(this::convertEvent).toList())
                 .setProbesOff(true)
+                .build();
+    }
+
+    private GateSpec.CriticalEvent convertEvent(RolloutSpec.CriticalEvent event) {
+        return GateSpec.CriticalEvent.newBuilder()
+                .setMetric(Stream.concat(BuiltInMetrics.ALL.stream(), defineCustomMetrics().stream())
+                        .filter(metric ->
+                                metric.getName().equals(event.metric()) && PartitionCounter.countsEvents(metric))
+                        .findFirst()
+                        .orElseThrow(() -> ApiException.invalid("critical_events: " + Validation.quote(event.metric())
+                                + " is no metric of incidents or failures")))
+                .setCount(event.count())
                 .build();
     }
 }

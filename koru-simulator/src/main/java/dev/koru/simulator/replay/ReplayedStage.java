@@ -18,7 +18,7 @@ record ReplayedStage(long startMillis, long endMillis, Set<Integer> canaryCohort
                 plan.endTime() == null ? Long.MAX_VALUE : plan.endTime().toEpochMilli();
         long modelId = plan.getModelId();
         List<Report> candidateReports = recording.reports().stream()
-                .filter(report -> report.modelId() == modelId && !report.late())
+                .filter(report -> report.modelId() == modelId && !report.late() && !report.posted())
                 .filter(report -> report.receivedMillis() >= earliestMillis && report.receivedMillis() <= endMillis)
                 .toList();
         if (candidateReports.isEmpty()) {

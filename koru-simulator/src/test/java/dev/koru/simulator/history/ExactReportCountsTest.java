@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.simulator.wire.ReportCounts;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ExactReportCountsTest {
@@ -90,6 +91,11 @@ class ExactReportCountsTest {
         history.storedTotals.put(
                 "robot",
                 new ReportTotals.RobotTotals(
-                        "robot", reportCount, lateCount, gapCount, new EventCounts(takeoverCount, 0, 0, 0, 0)));
+                        "robot",
+                        reportCount,
+                        lateCount,
+                        gapCount,
+                        new EventCounts(takeoverCount, 0, 0, 0, 0),
+                        List.of()));
     }
 }

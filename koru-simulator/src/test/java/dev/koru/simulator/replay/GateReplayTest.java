@@ -1,5 +1,6 @@
 package dev.koru.simulator.replay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,9 +13,11 @@ import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.HistoryRow;
 import dev.koru.api.report.StoredReport;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.simulator.replay.ReplayResult.Outcome;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,9 +25,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +50,8 @@ class GateReplayTest {
 
     @TempDir
     Path directory;
+
+    private List<RolloutSpec.CriticalEvent> criticalEvents = List.of();
 
     /** Ten minutes in which the task "pick" runs the candidate. The baseline is 6 takeovers per robot-hour. */
     private static List<StoredReport> createReports(double factor, boolean takeoversAreLate) {
@@ -93,7 +100,11 @@ class GateReplayTest {
                     }
                 });
         ReplayInventory inventory = new ReplayInventory(ROBOTS);
-        Recording recording = Recording.readFile(Files.writeString(directory.resolve(name), content), inventory);
+        try (OutputStream file = Files.newOutputStream(directory.resolve(name));
+                OutputStream output = name.endsWith(".gz") ? new GZIPOutputStream(file) : file) {
+            output.write(content.getBytes(UTF_8));
+        }
+        Recording recording = Recording.readFile(directory.resolve(name), inventory);
         return new GateReplay(
                         new ReplayPlan(
                                 CANDIDATE,
@@ -104,7 +115,8 @@ class GateReplayTest {
                                 null,
                                 null,
                                 null,
-                                List.of(COLLISION, CYCLE_TIME)),
+                                List.of(COLLISION, CYCLE_TIME),
+                                criticalEvents),
                         inventory,
                         recording)
                 .runReplay(history);
@@ -179,6 +191,33 @@ class GateReplayTest {
     }
 
     @Test
+    void countsAPostedIncidentOfACompressedExportAsACriticalEvent() throws IOException {
+        criticalEvents = List.of(new RolloutSpec.CriticalEvent("collision", 1));
+        List<StoredReport> reports = createReports(1, false);
+        assertThat(replayCsv(reports).outcome()).isEqualTo(Outcome.HELD);
+        reports.add(new StoredReport(
+                "robot-0",
+                "site-0",
+                "00000000000000ff",
+                0,
+                START.plusSeconds(300),
+                120_000L,
+                0,
+                CANDIDATE,
+                false,
+                false,
+                new EventCounts(0, 0, 0, 0, 0),
+                Map.of("collision", 1L),
+                Map.of(),
+                true));
+
+        ReplayResult result = replayFile("reports.csv.gz", ReportCsv.formatHeader() + ReportCsv.formatRows(reports));
+
+        assertThat(result.rollbackMetric()).isEqualTo("collision");
+        assertThat(result.decisionSeconds()).isEqualTo(300);
+    }
+
+    @Test
     void keepsAGoodCandidateThat20000RobotsStartTogether() {
         int robotCount = 40_000;
         ReplayInventory inventory = new ReplayInventory(IntStream.range(0, robotCount)
@@ -200,10 +239,12 @@ class GateReplayTest {
                         modelId,
                         false,
                         health,
-                        List.of()));
+                        List.of(),
+                        false));
             }
         }
-        ReplayPlan plan = new ReplayPlan(CANDIDATE, null, null, List.of(), false, null, null, null, List.of());
+        ReplayPlan plan =
+                new ReplayPlan(CANDIDATE, null, null, List.of(), false, null, null, null, List.of(), List.of());
 
         ReplayResult result = new GateReplay(plan, inventory, new Recording(reports, 0)).runReplay(List.of());
 

@@ -46,7 +46,13 @@ public final class IngestBenchmark implements Callable<Integer> {
     @Option(names = "--partitions", description = "The number of partitions, each with three replicas.")
     private int partitionCount = 1;
 
-    @Option(names = "--warmup-seconds", description = "The unmeasured time before each measurement.")
+    @Option(names = "--cohorts-per-site", description = "The number of cohorts at each of the 310 sites.")
+private int cohortsPerSite = 8;
+
+@Option(names = "--named-metrics", description = "Add eight named metrics to each report.")
+private boolean hasNamedMetrics;
+
+@Option(names = "--warmup-seconds", description = "The unmeasured time before each measurement.")
     private int warmupSeconds = 480;
 
     @Option(names = "--seconds", description = "The duration of each measurement.")
@@ -85,7 +91,7 @@ public final class IngestBenchmark implements Callable<Integer> {
             for (Variant variant : variants) {
                 System.out.println(variant.name().toLowerCase(Locale.ROOT) + "," + (seed + repeat) + ","
                         + runVariant(
-                                variant, new Workload(seed + repeat, robotCount, partitionCount, reportsPerSecond)));
+                                variant, new Workload(seed + repeat, robotCount, partitionCount, reportsPerSecond, cohortsPerSite, hasNamedMetrics)));
             }
         }
         return 0;

@@ -44,6 +44,6 @@ final class KoruNodeProcess {
                 "benchmark",
                 credentials.identity().getName(),
                 new NodeDirectory(topology),
-                credentials.trustRoots());
+                credentials);
     }
 }

@@ -1,5 +1,6 @@
 package dev.koru.benchmark.ingest;
 
+import dev.koru.protocol.wire.ClusterSettings;
 import com.google.protobuf.ByteString;
 import dev.koru.controller.state.PartitionPlacement;
 import dev.koru.protocol.Services;
@@ -85,7 +86,7 @@ final class KoruSystem implements IngestSystem {
         ViewUpdate view = ViewUpdate.newBuilder()
                 .setStamp(Stamp.newBuilder().setGeneration(1))
                 .setTopology(topology)
-                .setFleet(workload.getFleet())
+                .setFleet(workload.getFleet()).setSettings(ClusterSettings.newBuilder().addAllMetrics(workload.listMetrics()))
                 .setAssignments(Assignments.newBuilder()
                         .addStates(DesiredState.getDefaultInstance())
                         .addAllCohortStateIndexes(
@@ -158,24 +159,11 @@ final class KoruSystem implements IngestSystem {
     private static ByteString summarizeBatch(Workload.GatewayBatch batch) {
         SummaryBatchWriter summaries = new SummaryBatchWriter(batch.gateway());
         for (Workload.Frame frame : batch.frames()) {
-            ReportBlock block = frame.block();
-            Summary.Builder summary = Summary.newBuilder()
-                    .setSequence(block.getFirstSequence())
-                    .setSiteId(block.getSiteId())
-                    .setModelId(block.getModelId())
-                    .setAgeMillis((int) block.getAgeMillis())
-                    .setIntervalMillis(1000)
-                    .setWorkingMillis(1000);
-            ReportCodec.decode(
-                    block.getReports(),
-                    report -> summary.setStuckCount(summary.getStuckCount() + report.stuckCount())
-                            .setTakeoverCount(summary.getTakeoverCount() + report.takeoverCount())
-                            .setPickAttemptCount(summary.getPickAttemptCount() + report.pickAttemptCount()));
             summaries.addFrame(
                     frame.robotId(),
-                    block.getBootId(),
+                    frame.block().getBootId(),
                     frame.waitMillis(),
-                    ReportFrame.newBuilder().addSummaries(summary).build());
+                    ReportFrame.newBuilder().addSummaries(frame.summary()).build());
         }
         return summaries.finishBatch();
     }

@@ -1,5 +1,8 @@
 package dev.koru.benchmark.ingest;
 
+import dev.koru.protocol.report.MetricSummaryWriter;
+import dev.koru.protocol.wire.MetricDefinition;
+import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.report.MetricNames;
 
 import com.google.protobuf.ByteString;
@@ -29,7 +32,7 @@ final class Workload {
     static final int TICK_MILLIS = 100;
     static final int TICKS_PER_SECOND = 1000 / TICK_MILLIS;
 
-    private static final int COHORTS_PER_SITE = 8;
+    
     private static final long MODEL_ID = 0x5EED_0F_A1L;
 
     /** The frames of one gateway for one partition in one tick. */
@@ -42,14 +45,17 @@ final class Workload {
     }
 
     /** One block of a robot, and how long it waited at the gateway. */
-    record Frame(int robotId, int waitMillis, ReportBlock block) {}
+    record Frame(int robotId, int waitMillis, ReportBlock block, Summary summary) {}
 
     /** Sums over distinct reports. */
     record Totals(long reportCount, long pickAttemptCount) {}
 
     private final SplittableRandom random;
     private final int partitionCount;
-    private final FleetTable fleet;
+private final int cohortsPerSite;
+private final boolean hasNamedMetrics;
+    private final MetricSummaryWriter metricSummary;
+private final FleetTable fleet;
     private final int[] arrivalOrder;
     private final long[] bootIds;
     private final long[] lastSequences;
@@ -57,13 +63,16 @@ final class Workload {
     private long reportCount;
     private long pickAttemptCount;
 
-    Workload(long seed, int robotCount, int partitionCount, int reportsPerSecond) {
+    Workload(long seed, int robotCount, int partitionCount, int reportsPerSecond, int cohortsPerSite, boolean hasNamedMetrics) {
+this.cohortsPerSite = cohortsPerSite;
+this.hasNamedMetrics = hasNamedMetrics;
         this.partitionCount = partitionCount;
         random = new SplittableRandom(seed);
+metricSummary = new MetricSummaryWriter(random);
         FleetTable.Builder builder = FleetTable.newBuilder();
         for (int site = 0; site < SITE_COUNT; site++) {
             builder.addSitesBuilder().setName("site-" + site).setPartitionId(site % partitionCount);
-            for (int cohort = 0; cohort < COHORTS_PER_SITE; cohort++) {
+            for (int cohort = 0; cohort < cohortsPerSite; cohort++) {
                 builder.addCohortsBuilder()
                         .setSiteId(site)
                         .setHardwareRevision("r1")
@@ -102,7 +111,11 @@ final class Workload {
         return fleet;
     }
 
-    int getPartitionCount() {
+    List<MetricDefinition> listMetrics() {
+ return hasNamedMetrics ? NamedMetrics.DEFINITIONS : List.of();
+}
+
+int getPartitionCount() {
         return partitionCount;
     }
 
@@ -118,7 +131,7 @@ final class Workload {
                 index < arrivalOrder.length;
                 index += TICKS_PER_SECOND * GATEWAY_COUNT) {
             int robot = arrivalOrder[index];
-            Frame frame = new Frame(robot, random.nextInt(TICK_MILLIS), createBlock(robot));
+            Frame frame = createFrame(robot);
             batches[getSite(robot) % partitionCount]
                     .frames()
                     .addAll(Collections.nCopies(random.nextInt(100) == 0 ? 2 : 1, frame));
@@ -126,39 +139,54 @@ final class Workload {
         return batches;
     }
 
-    private ReportBlock createBlock(int robot) {
+    private Frame createFrame(int robot) {
         int blockCount = Math.max(1, (int) (reportsPerWeight * getWeight(robot) + random.nextDouble()));
+        MetricNames names = hasNamedMetrics ? NamedMetrics.NAMES : MetricNames.EMPTY;
         ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+        Summary.Builder summary = Summary.newBuilder()
+                .setSequence(lastSequences[robot] + 1)
+                .setFirstReportSequence(lastSequences[robot] + 1)
+                .setReportCount(blockCount)
+                .setSiteId(getSite(robot))
+                .setModelId(MODEL_ID)
+                .setAgeMillis(random.nextInt(100))
+                .setIntervalMillis(1000)
+                .setWorkingMillis(1000);
         for (int index = 0; index < blockCount; index++) {
-            int attemptCount = random.nextInt(6) == 0 ? 1 : 0;
-            ReportCodec.append(
-                    new HealthReport(
+            HealthReport report = new HealthReport(
                             1000 / blockCount + random.nextInt(3),
                             true,
                             random.nextInt(20) == 0 ? 1 : 0,
                             0,
                             random.nextInt(400) == 0 ? 1 : 0,
                             0,
-                            attemptCount),
-                    MetricNames.EMPTY,
-                    encoded);
-            pickAttemptCount += attemptCount;
+                            random.nextInt(6) == 0 ? 1 : 0,
+                            hasNamedMetrics ? NamedMetrics.drawReadings(random) : List.of());
+            ReportCodec.append(report, names, encoded);
+            metricSummary.addReadings(report);
+            summary.setStuckCount(summary.getStuckCount() + report.stuckCount())
+                    .setTakeoverCount(summary.getTakeoverCount() + report.takeoverCount())
+                    .setPickAttemptCount(summary.getPickAttemptCount() + report.pickAttemptCount());
         }
+        metricSummary.drainInto(summary);
+        pickAttemptCount += summary.getPickAttemptCount();
         reportCount += blockCount;
         lastSequences[robot] += blockCount;
-        return ReportBlock.newBuilder()
+        ReportBlock block = ReportBlock.newBuilder()
                 .setBootId(bootIds[robot])
-                .setFirstSequence(lastSequences[robot] - blockCount + 1)
+                .setFirstSequence(summary.getFirstReportSequence())
                 .setReportCount(blockCount)
                 .setSiteId(getSite(robot))
                 .setModelId(MODEL_ID)
-                .setAgeMillis(random.nextInt(100))
+                .setAgeMillis(summary.getAgeMillis())
+                .setMetricNames(names.encoded())
                 .setReports(ByteString.copyFrom(encoded.toByteArray()))
                 .build();
+        return new Frame(robot, random.nextInt(TICK_MILLIS), block, summary.build());
     }
 
     private int getSite(int robot) {
-        return fleet.getRobotCohortIds(robot) / COHORTS_PER_SITE;
+        return fleet.getRobotCohortIds(robot) / cohortsPerSite;
     }
 
     private int getWeight(int robot) {
