@@ -12,8 +12,10 @@ public record Bounds(
         long revertMillis,
         long clockToleranceMillis,
         long timerToleranceMillis) {
+    static final long DEFAULT_GRANT_TTL_MILLIS = 1_000;
+
     /** Returns the limits of a cluster with default settings. */
     public static Bounds withTolerances(long clockToleranceMillis, long timerToleranceMillis) {
-        return new Bounds(1_000, 120_000, 30_000, clockToleranceMillis, timerToleranceMillis);
+        return new Bounds(DEFAULT_GRANT_TTL_MILLIS, 120_000, 30_000, clockToleranceMillis, timerToleranceMillis);
     }
 }

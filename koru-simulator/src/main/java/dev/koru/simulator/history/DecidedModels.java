@@ -2,6 +2,8 @@ package dev.koru.simulator.history;
 
 import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.RobotEvent;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Only a decision changes a robot's known-good model, no revoked model returns, a robot follows a probe to the old model,
@@ -11,35 +13,41 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
     @Override
     public void checkRobot(RobotTimeline robot, Violations violations) {
         ReceivedDirective newest = ReceivedDirective.getDefaultInstance();
+        // A gateway sends each revocation once per connection, so the newest directive does not list them all.
+        Set<Long> revokedModelIds = new HashSet<>();
         boolean crashed = false;
         for (RobotEvent event : robot.getEvents()) {
             ReceivedDirective directive = RobotTimeline.findDirective(event).orElse(newest);
             if (event.hasAgentRunning()) {
                 newest = ReceivedDirective.getDefaultInstance();
+                revokedModelIds.clear();
             } else if (DecisionLog.getStamp(directive).compareTo(DecisionLog.getStamp(newest)) > 0) {
                 checkOldArm(robot, newest, directive, event.getTimeMillis(), violations);
                 newest = directive;
+                revokedModelIds.remove(directive.getKnownGoodModelId());
+                directive.getFallbackModelIdsList().forEach(revokedModelIds::remove);
+                revokedModelIds.addAll(directive.getRevokedModelIdsList());
             }
             if (event.hasAgentRunning() || event.hasControlProcessCrashed()) {
                 crashed = !event.getAgentRunning();
             } else if (event.hasSwitchStartedModelId()) {
                 crashed &= event.getSwitchStartedModelId() == 0;
                 if (!crashed) {
-                    checkSwitch(robot, event, newest, violations);
+                    checkSwitch(robot, event, newest, revokedModelIds, violations);
                 }
             }
         }
     }
 
     private void checkSwitch(
-            RobotTimeline robot, RobotEvent event, ReceivedDirective directive, Violations violations) {
+            RobotTimeline robot, RobotEvent event, ReceivedDirective directive, Set<Long> revokedModelIds, Violations violations) {
         long modelId = event.getSwitchStartedModelId();
         Rule brokenRule = null;
         if (modelId == 0) {
             brokenRule = Rule.ROBOT_STOPPED;
         } else if (namesModel(directive, modelId)) {
             return;
-        } else if (directive.getRevokedModelIdsList().contains(modelId)) {
+        } else if (revokedModelIds.contains(modelId)) {
             brokenRule = Rule.REVOKED_MODEL_ACTIVATED;
         } else if (robot.getActivations().stream()
                 .anyMatch(activation -> activation.revertStartMillis() == event.getTimeMillis()

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The activations and offline periods that follow from one robot's events. */
 public final class RobotTimeline {
+    /** No robot can use an older grant, even with a clock that is 1% slow. */
+    private static final long MAX_GRANT_AGE_MILLIS = Bounds.DEFAULT_GRANT_TTL_MILLIS * 102 / 100;
+
     private final RobotHistory history;
     private final List<Activation> activations = new ArrayList<>();
     private final List<Interval> offlineIntervals = new ArrayList<>();
@@ -81,7 +84,7 @@ public final class RobotTimeline {
             newest = event.getAgentRunning() ? ReceivedDirective.getDefaultInstance() : directive;
             fallbackModelIds.addAll(directive.getFallbackModelIdsList());
             long nextModelId = event.getSwitchStartedModelId();
-            if (event.getGrant().hasNonceSentMillis()) {
+            if (hasUsableGrant(event)) {
                 grantsByModel.merge(
                         event.getGrant().getModelId(),
                         event.getGrant(),
@@ -113,7 +116,7 @@ public final class RobotTimeline {
         long promotedMillis = resumed || isKnownGoodGrant(grant) ? start.getTimeMillis() : Activation.NEVER;
         for (RobotEvent event : getEvents().subList(startIndex + 1, history.getEventsCount())) {
             findDirective(event).ifPresent(directive -> cohortIds.add(directive.getCohortId()));
-            if (isKnownGoodGrant(event.getGrant()) && event.getGrant().getModelId() == modelId) {
+            if (hasUsableGrant(event) && isKnownGoodGrant(event.getGrant()) && event.getGrant().getModelId() == modelId) {
                 promotedMillis = Math.min(promotedMillis, event.getTimeMillis());
             } else if (event.hasSwitchStartedModelId() && event.getSwitchStartedModelId() != modelId) {
                 revertStartMillis = Math.min(revertStartMillis, event.getTimeMillis());
@@ -150,6 +153,11 @@ public final class RobotTimeline {
         if (!linkUp || !agentRunning) {
             offlineIntervals.add(new Interval(offlineSinceMillis, endMillis));
         }
+    }
+
+    private static boolean hasUsableGrant(RobotEvent event) {
+        return event.getGrant().hasNonceSentMillis()
+                && event.getTimeMillis() - event.getGrant().getNonceSentMillis() <= MAX_GRANT_AGE_MILLIS;
     }
 
     static boolean isKnownGoodGrant(@Nullable ReceivedGrant grant) {

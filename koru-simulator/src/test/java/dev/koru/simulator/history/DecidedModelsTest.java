@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.rollout.DecisionKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DecidedModelsTest {
     private final HistoryFixture history = new HistoryFixture();
@@ -103,14 +105,19 @@ class DecidedModelsTest {
                 .containsExactlyInAnyOrder(Rule.DIRECTIVE_NOT_SAVED, Rule.STALE_ACTIVATION);
     }
 
-    @Test
-    void rejectsAFallbackToARecalledModel() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsAFallbackToARecalledModel(boolean laterDirectiveOmitsIt) {
         history.activateCandidate(100);
         history.saveDecision(1_000, DecisionKind.PROMOTE, 1, 11);
         history.receiveGrant(1_000, 1_020, createDirective(1, 11, 0).setKnownGoodModelId(CANDIDATE));
         history.saveDecision(5_000, DecisionKind.RECALL, 1, 12);
         history.addEvent(5_000).setDirective(createDirective(1, 12, 0).addRevokedModelIds(CANDIDATE));
         history.switchModel(5_000, OLD_MODEL);
+        if (laterDirectiveOmitsIt) {
+            history.saveDecision(5_500, DecisionKind.NOTICE, 1, 13);
+            history.addEvent(5_500).setDirective(createDirective(1, 13, 0));
+        }
         history.switchModel(6_000, CANDIDATE);
         history.switchModel(7_000, OLD_MODEL);
 

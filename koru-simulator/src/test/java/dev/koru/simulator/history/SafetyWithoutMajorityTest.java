@@ -57,6 +57,15 @@ class SafetyWithoutMajorityTest {
         assertThat(history.findBrokenRules()).isEmpty();
     }
 
+    @Test
+    void anExpiredGrantOfThePromotionDoesNotEndTheLease() {
+        history.activateCandidate(100);
+        history.saveDecision(500, DecisionKind.PROMOTE, 1, 11);
+        history.receiveGrant(600, 1_700, createDirective(1, 11, 0).setKnownGoodModelId(CANDIDATE));
+        history.addEvent(500_000).setContactLostSinceMillis(2_000);
+        assertThat(history.findBrokenRules()).containsExactly(Rule.LEASE_EXCEEDED);
+    }
+
     private void loseContactAndRevertAt(long revertMillis) {
         history.activateCandidate(100);
         history.switchModel(revertMillis, OLD_MODEL);
