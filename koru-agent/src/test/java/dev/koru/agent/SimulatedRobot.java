@@ -2,6 +2,7 @@ package dev.koru.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.MemoryControlProcess;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.agent.link.GatewaySource;
@@ -59,13 +60,19 @@ public final class SimulatedRobot {
 
     /** Kills the running agent, if any, and starts a new one. */
     public void start() {
+        start(eventLoop -> {
+            control = new MemoryControlProcess(eventLoop, digest -> {
+                switchedDigests.add(digest);
+                switchObserver.accept(digest);
+                return switchTime;
+            });
+            return control;
+        });
+    }
+
+    public void start(Function<EventLoop, ControlProcess> controlFactory) {
         Environment environment = machine.start();
         EventLoop eventLoop = environment.createEventLoop("agent");
-        control = new MemoryControlProcess(eventLoop, digest -> {
-            switchedDigests.add(digest);
-            switchObserver.accept(digest);
-            return switchTime;
-        });
         List<NodeAddress> gateways =
                 gatewayHosts.stream().map(name -> new NodeAddress("", name, 0)).toList();
         AgentConfig config = new AgentConfig(
@@ -83,7 +90,7 @@ public final class SimulatedRobot {
                                 fetchedDigests.add(manifest.getDigest());
                                 return eventLoop.schedule(fetchTime.apply(manifest), listener::onStored);
                             },
-                            control,
+                            controlFactory.apply(eventLoop),
                             VERIFIER),
                     gatewaySourceFactory == null
                             ? config::gateways

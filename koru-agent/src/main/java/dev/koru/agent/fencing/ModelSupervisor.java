@@ -116,7 +116,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 && target != null
                 && target.getDigest().equals(grant.getDigest())
                 && isReadyForGrant(target)) {
-            if (lease == null) {
+            if (needsPermit()) {
                 lease = new Lease(target, planner.getDirective(), sendTimeMillis.getAsLong());
                 safePointDigest = null;
             } else {
@@ -147,8 +147,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     @Override
     public void onSafePoint(String digest) {
-        if (lease == null || lease.isGrantMissed(eventLoop.getTimeMillis())) {
-            lease = null;
+        if (needsPermit()) {
             safePointDigest = digest;
             reconcile();
         }
@@ -245,7 +244,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
             grantRequester.cancelRequest();
         } else if (state.isDurable()) {
             grantRequester.requestGrant(
-                    target.getDigest(), lease != null, planner.getDirective().getGrantTtlMillis());
+                    target.getDigest(), !needsPermit(), planner.getDirective().getGrantTtlMillis());
         }
         if (lease != null) {
             reconcileTimer.setDeadline(lease.getDeadlineMillis());
@@ -255,11 +254,19 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         refreshStatus();
     }
 
+    /**
+     * A permit whose grant has expired stays until a new one replaces it. The control process may have used it in time,
+     * with its {@code running} request still unread.
+     */
+    private boolean needsPermit() {
+        return lease == null || lease.isGrantMissed(eventLoop.getTimeMillis());
+    }
+
     /** Under a lease, the only grant that the robot needs is the one for the promotion of the running candidate. */
     private boolean isReadyForGrant(Activation target) {
-        return lease == null
+        return needsPermit()
                 ? target.getDigest().equals(safePointDigest) && planner.findBlockingCondition(target) == null
-                : lease.isUsed() && !target.getCandidate();
+                : Objects.requireNonNull(lease).isUsed() && !target.getCandidate();
     }
 
     private void endInvalidLease(@Nullable Activation target) {
@@ -274,7 +281,9 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         if (!Objects.equals(activation, target) && !promoted) {
             endLease();
         } else if (eventLoop.getTimeMillis() >= lease.getDeadlineMillis()) {
-            retryPolicy.onLeaseExpired(activation);
+            if (lease.isUsed()) {
+                retryPolicy.onLeaseExpired(activation);
+            }
             endLease();
         }
     }
