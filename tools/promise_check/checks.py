@@ -4,7 +4,7 @@ import collections
 import math
 from collections.abc import Iterator
 
-from robot import EVENT_FIELDS, Robot, compute_event_counts
+from robot import EVENT_FIELDS, Robot
 
 GRANT_TTL_SECONDS = 1
 REVERT_SECONDS = 30
@@ -39,7 +39,8 @@ def check_reports(robot: Robot, rows: list[dict], late_intervals: list[tuple[flo
         if row["robot_id"] == robot.name:
             index = int(row["pick_attempts"])
             flags[index].append(row["late"] == "true")
-            if {field: int(row[column]) for column, (field, _) in EVENT_FIELDS.items()} != compute_event_counts(index):
+            events = {field: int(row[column]) for column, (field, _) in EVENT_FIELDS.items()}
+            if index < len(robot.report_events) and events != robot.report_events[index]:
                 yield f"P3: report {index} of {robot.name} is stored with other event counts than were sent"
     for index, time in enumerate(robot.report_times):
         copies = flags.pop(index, [])

@@ -5,15 +5,12 @@ import json
 import random
 import re
 import ssl
-import time
 import urllib.error
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
-
-def get_time() -> float:
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
+from timing import get_time
 
 
 @dataclass(frozen=True)
@@ -54,8 +51,7 @@ class Client:
     def _read_response(self, request: urllib.request.Request, timeout_seconds: float) -> tuple[str, dict]:
         try:
             with self._opener.open(request, timeout=timeout_seconds) as response:
-                # Status 202 means that a rollback is reverting robots, but is not saved yet.
-                return "unknown" if response.status == 202 else "ok", json.load(response)
+                return "ok", json.load(response)
         except urllib.error.HTTPError as error:
             response = json.load(error)
             return "refused" if response["refused"] else "unknown", response

@@ -7,15 +7,14 @@ Usage: reverts.py [SEED]. It keeps its temporary directory after a failure.
 import itertools
 import random
 import signal
-import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import checks
-from client import get_time
+from cluster import NODE_NAMES
+from harness import PromiseCheck, run_seeded_check
 from robot import Robot
-from run import LAUNCHER, NODE_NAMES, PromiseCheck, require_condition, run_check, wait_until
+from timing import get_time, wait_until
 
 COMMANDS = ["rollback", "cohort rollback", "recall", "suspend"]
 # Each is in addition to the loss of the majority, and hits the surviving node unless it names an agent.
@@ -48,10 +47,7 @@ class RevertRound:
 
     def run_round(self) -> None:
         if self.promoted:
-            self.check.run_koru(f"rollout advance {self.name} --override --reason check")
-            require_condition(
-                "promotion", lambda: all(robot.get_fallback_digest() == self.digest for robot in self.check.robots)
-            )
+            self.check.promote_rollout(self.name, self.check.robots)
         self.check.signal_nodes(self.majority, self.majority_signal)
         order_time = self.deliver_order()
         if not wait_until(lambda: self.count_unreverted_robots() == 0, order_time + checks.REVERT_SECONDS - get_time()):
@@ -85,12 +81,10 @@ class RevertRound:
             "recall": f"model recall {self.name}",
             "suspend": f"rollout suspend {self.name}",
         }[self.command]
-        try:
-            if '"saved":false' not in "".join(self.check.run_koru(f"{arguments} --json").split()):
-                if self.command != "suspend":
-                    self.add_violation("P1: the response claims a saved decision without a majority")
-        except subprocess.CalledProcessError as error:
-            self.add_violation(f"P4: the command exited with code {error.returncode}")
+        if self.command == "suspend":
+            self.check.run_koru(arguments)
+        else:
+            self.check.send_unsaved_revert(arguments)
 
     def restore_majority(self) -> None:
         """The order must be saved without another command, also if only the robots still have it."""
@@ -125,8 +119,7 @@ class RevertRound:
         return sum(robot.get_running_digest() == self.digest for robot in self.targets)
 
     def add_violation(self, message: str) -> None:
-        print(f"  {message}", flush=True)
-        self.check.violations.append(f"{message} ({self.description})")
+        self.check.add_violation(f"{message} ({self.description})")
 
 
 def check_wait_and_retry(check: PromiseCheck) -> None:
@@ -159,5 +152,4 @@ def revert_without_majority(check: PromiseCheck) -> None:
 
 
 if __name__ == "__main__":
-    random.seed(sys.argv[1] if len(sys.argv) > 1 else "1")
-    sys.exit(run_check(LAUNCHER, revert_without_majority))
+    run_seeded_check(revert_without_majority)

@@ -7,9 +7,10 @@ import socket
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
-from client import get_time
+from timing import get_time
 
 REPORT_PERIOD_MILLIS = 20
 # By export column: the field of the report, and the period in reports with which it is not 0.
@@ -22,7 +23,7 @@ EVENT_FIELDS = {
 }
 
 
-def compute_event_counts(report_index: int) -> dict[str, int]:
+def create_periodic_events(report_index: int, running_digest: str | None) -> dict[str, int]:
     return {field: 0 if report_index % period else report_index for field, period in EVENT_FIELDS.values()}
 
 
@@ -67,6 +68,8 @@ class Robot:
     def __init__(self, launcher: Path, directory: Path):
         self.name = directory.name
         self.report_times: list[float] = []
+        self.report_events: list[dict[str, int]] = []
+        self.create_events: Callable[[int, str | None], dict[str, int]] = create_periodic_events
         self.confirmations = ConfirmationRecord()
         self.switch_blocked_until = 0.0
         self.unannounced_digests: set[str] = set()
@@ -145,13 +148,9 @@ class Robot:
                     send_message(type="running", **announcement)
                 if self._assignment.get("preload_digest") not in (None, digest):
                     send_message(type="safe_point", digest=self._assignment["preload_digest"])
-            send_message(
-                type="report",
-                interval_millis=REPORT_PERIOD_MILLIS,
-                working=True,
-                confirm=True,
-                **compute_event_counts(len(self.report_times)),
-            )
+            events = self.create_events(len(self.report_times), self.get_running_digest())
+            send_message(type="report", interval_millis=REPORT_PERIOD_MILLIS, working=True, confirm=True, **events)
+            self.report_events.append(events)
             self.confirmations.add_report(len(self.report_times))
             self.report_times.append(get_time())
         send_message(type="detach")

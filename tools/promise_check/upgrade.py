@@ -11,30 +11,19 @@ import signal
 import sys
 from pathlib import Path
 
-from client import get_time
-from run import LAUNCHER, NODE_NAMES, PromiseCheck, require_condition, run_check
-
-
-def read_resource(check: PromiseCheck, path: str) -> dict:
-    calls = []
-
-    def try_read() -> bool:
-        calls.append(check.client.send_request(path))
-        return calls[-1].outcome == "ok"
-
-    require_condition(f"response from {path}", try_read)
-    return calls[-1].body
+from cluster import LAUNCHER, NODE_NAMES
+from harness import PromiseCheck, run_check
+from timing import get_time, require_condition
 
 
 def list_decisions(check: PromiseCheck) -> list[tuple]:
     fields = ("sequence", "stamp", "saved_at", "kind", "rollout", "cohort_ids")
-    return [tuple(decision[field] for field in fields) for decision in read_resource(check, "/decisions")["items"]]
+    return [tuple(decision[field] for field in fields) for decision in check.read_resource("/decisions")["items"]]
 
 
 def promote_model(check: PromiseCheck, name: str) -> str:
     digest = check.start_rollout(name, len(check.robots))
-    check.run_koru(f"rollout advance {name} --override --reason upgrade --retry-seconds 60")
-    require_condition("promotion", lambda: all(robot.get_fallback_digest() == digest for robot in check.robots))
+    check.promote_rollout(name, check.robots)
     return digest
 
 
@@ -66,16 +55,16 @@ def upgrade_with_full_stop(check: PromiseCheck) -> None:
 
 
 def upgrade_node_by_node(check: PromiseCheck) -> None:
-    level = read_resource(check, "/cluster")["feature_level"]
+    level = check.read_resource("/cluster")["feature_level"]
     digest = check.start_rollout("rolling", len(check.robots))
     start_time = get_time()
     check.java_options += f" -Dkoru.test.maxFeatureLevel={level + 1}"
     for name in NODE_NAMES:
-        if read_resource(check, "/cluster")["feature_level"] != level:
+        if check.read_resource("/cluster")["feature_level"] != level:
             check.violations.append(f"the feature level rose before {name} was upgraded")
         check.signal_nodes([name], signal.SIGKILL)
         check.recover_cluster()
-    require_condition("next feature level", lambda: read_resource(check, "/cluster")["feature_level"] == level + 1)
+    require_condition("next feature level", lambda: check.read_resource("/cluster")["feature_level"] == level + 1)
     check.violations += [
         f"{robot.name} left the candidate during the rolling upgrade"
         for robot in check.robots

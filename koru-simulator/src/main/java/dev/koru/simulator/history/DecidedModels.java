@@ -40,7 +40,11 @@ record DecidedModels(History history, DecisionLog log, Bounds bounds) implements
     }
 
     private void checkSwitch(
-            RobotTimeline robot, RobotEvent event, ReceivedDirective directive, Set<Long> revokedModelIds, Violations violations) {
+            RobotTimeline robot,
+            RobotEvent event,
+            ReceivedDirective directive,
+            Set<Long> revokedModelIds,
+            Violations violations) {
         long modelId = event.getSwitchStartedModelId();
         Rule brokenRule = null;
         if (modelId == 0) {

@@ -116,7 +116,9 @@ public final class RobotTimeline {
         long promotedMillis = resumed || isKnownGoodGrant(grant) ? start.getTimeMillis() : Activation.NEVER;
         for (RobotEvent event : getEvents().subList(startIndex + 1, history.getEventsCount())) {
             findDirective(event).ifPresent(directive -> cohortIds.add(directive.getCohortId()));
-            if (hasUsableGrant(event) && isKnownGoodGrant(event.getGrant()) && event.getGrant().getModelId() == modelId) {
+            if (hasUsableGrant(event)
+                    && isKnownGoodGrant(event.getGrant())
+                    && event.getGrant().getModelId() == modelId) {
                 promotedMillis = Math.min(promotedMillis, event.getTimeMillis());
             } else if (event.hasSwitchStartedModelId() && event.getSwitchStartedModelId() != modelId) {
                 revertStartMillis = Math.min(revertStartMillis, event.getTimeMillis());
