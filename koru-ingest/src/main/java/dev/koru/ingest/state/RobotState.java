@@ -30,8 +30,11 @@ final class RobotState {
     /** The archive has no statuses, and frames of consecutive boots can overtake each other. */
     private static final int UNARCHIVED_BOOT_COUNT = 2;
 
-    /** Frames of a boot that has ended can arrive this long after the first one of its successor. */
+    /** Frames of a boot that has ended often arrive this long after the first one of its successor. */
     private static final long MAX_OVERTAKING_MILLIS = 500;
+
+    /** After a network fault they arrive until their connection times out, so a shorter overlap proves no second agent. */
+    private static final long MAX_DELIVERY_MILLIS = 15_000;
 
     /** Longer than the default lease, after which an agent without contact has left its candidate. */
     private static final long CONCURRENT_BOOT_TIMEOUT_MILLIS = 300_000;
@@ -138,12 +141,13 @@ final class RobotState {
         rows.set(slot, Field.CONNECTION, RobotRows.NEVER_CONNECTED);
     }
 
-    void setCurrentBoot(BootState boot, long arrivalMillis) {
+    /** {@code clockMillis} is the time of the entry. A frame's own time is too early if the log's clock missed an outage. */
+    void setCurrentBoot(BootState boot, long clockMillis) {
         saveCurrentBoot();
         if (!boot.equals(currentBoot)) {
             rows.set(slot, Field.SCORED_NEXT_SEQUENCE, 0);
         }
-        boot.firstSeenMillis = Math.min(boot.firstSeenMillis, arrivalMillis);
+        boot.firstSeenMillis = Math.min(boot.firstSeenMillis, clockMillis);
         currentBoot = boot;
         rows.set(slot, Field.CONNECTION, RobotRows.CONNECTED);
         rows.set(slot, Field.CURRENT_BOOT_ID, boot.id);
@@ -166,12 +170,18 @@ final class RobotState {
         if (current == null || boots.size() == 1) {
             return List.of();
         }
-        long cutoffMillis = Math.max(
-                current.firstSeenMillis, rows.get(slot, Field.LAST_SEEN_MILLIS) - CONCURRENT_BOOT_TIMEOUT_MILLIS);
         return boots.stream()
-                .filter(boot -> boot.id != current.id && boot.lastSeenMillis - MAX_OVERTAKING_MILLIS > cutoffMillis)
+                .filter(boot -> boot.id != current.id && isConcurrent(boot, current))
                 .flatMap(boot -> Stream.ofNullable(boot.status))
                 .toList();
+    }
+
+    private boolean isConcurrent(BootState boot, BootState current) {
+        long overlapMillis = boot.lastSeenMillis - current.firstSeenMillis;
+        long silenceMillis = rows.get(slot, Field.LAST_SEEN_MILLIS) - boot.lastSeenMillis;
+        return overlapMillis > MAX_OVERTAKING_MILLIS
+                && silenceMillis
+                        < (overlapMillis > MAX_DELIVERY_MILLIS ? CONCURRENT_BOOT_TIMEOUT_MILLIS : MAX_DELIVERY_MILLIS);
     }
 
     OptionalLong getLastSeenMillis() {

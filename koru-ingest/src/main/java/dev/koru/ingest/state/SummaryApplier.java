@@ -147,7 +147,7 @@ final class SummaryApplier {
             boot.status = change.getStatus();
         }
         if (isLatestFrame) {
-            robot.setCurrentBoot(boot, getArrivalMillis(row));
+            robot.setCurrentBoot(boot, state.clockMillis);
         }
         if (isLatestFrame && change.hasStatus() && boot.status != null) {
             robot.timeline = robot.timeline.withCurrentModel(

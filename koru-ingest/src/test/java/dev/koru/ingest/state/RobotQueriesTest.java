@@ -15,6 +15,8 @@ import dev.koru.protocol.wire.TotalsQuery;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RobotQueriesTest {
     private final TestPartition partition = new TestPartition();
@@ -144,6 +146,36 @@ class RobotQueriesTest {
 
         assertThat(listRobotIds(query)).containsExactly(5, 7, 8, 9);
         assertThat(listRobotIds(query.setMinLastSeenAgeMillis(5000))).containsExactly(5, 9);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, false", "20, true"})
+    void awaitsASilentBootOnlyIfItOverlappedForLongerThanFramesCanBeDelayed(int overlapSeconds, boolean awaited) {
+        RobotStatusQuery.Builder unconfirmed = RobotStatusQuery.newBuilder().setConnected(true);
+        unconfirmed.addUnconfirmedRollbacksBuilder().setModelId(20);
+        for (int second = 0; second <= 60; second++) {
+            partition.clockMillis += 1000;
+            if (second <= overlapSeconds) {
+                partition.applySummaries(2, createStatusFrame(0, 1, 20).setBootId(3));
+            }
+            partition.applySummaries(1, createStatusFrame(0, 1, 10));
+        }
+
+        assertThat(listRobotIds(unconfirmed)).isEqualTo(awaited ? List.of(0) : List.of());
+    }
+
+    /** The log's clock does not advance while all replicas are down, but a gateway measures that wait. */
+    @Test
+    void restartDuringAnOutageOfThePartitionIsNoSecondAgent() {
+        RobotStatusQuery.Builder unconfirmed = RobotStatusQuery.newBuilder().setConnected(true);
+        unconfirmed.addUnconfirmedRollbacksBuilder().setModelId(20);
+        partition.clockMillis = 100_000;
+        partition.applySummaries(1, createStatusFrame(0, 1, 20).setBootId(3));
+
+        partition.clockMillis += 1000;
+        partition.applySummaries(1, createStatusFrame(0, 1, 10).setWaitMillis(40_000), createStatusFrame(0, 1, 10));
+
+        assertThat(listRobotIds(unconfirmed)).isEmpty();
     }
 
     private static SummaryRow.Builder createConfirmation(int robotId, long modelId, long stampIndex) {

@@ -120,6 +120,7 @@ public final class SeedRun {
     /** Every member must recover, and a rollout must reach every robot, in half of the runs with one node down for good. */
     private void runLivenessPhase() {
         waitUntil("recover every member", RECOVERY_TIMEOUT, this::hasRecovered);
+        waitUntil("confirm the last rollback on every robot", RECOVERY_TIMEOUT, operator::isLastRollbackConfirmed);
         if (cluster.hasInitialMembers() && simulation.getRandom().nextBoolean()) {
             simulation.runFor(Duration.ofSeconds(20));
             new FaultCatalog(simulation, cluster, fleet).stopNode();
@@ -147,6 +148,10 @@ public final class SeedRun {
             var progress = client.call(api -> api.rollouts().getProgress(model.getName()));
             return progress.divergentRobots().isEmpty() && progress.observedCandidateCount() == robots.size();
         });
+        retryCommand(
+                "roll back the promoted model",
+                () -> operator.rollBack(client.call(api -> api.rollouts().getStatus(model.getName()))));
+        waitUntil("confirm that rollback on every robot", RECOVERY_TIMEOUT, operator::isLastRollbackConfirmed);
         robots.forEach(VirtualRobot::stopReporting);
         waitUntil(
                 "acknowledge every report",

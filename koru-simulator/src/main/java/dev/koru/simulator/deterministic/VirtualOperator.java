@@ -9,6 +9,7 @@ import dev.koru.api.report.SplitRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.api.rollout.StageSpec;
@@ -85,10 +86,14 @@ final class VirtualOperator {
                             choice < 7 ? this::rollBack : this::advance,
                             () -> startRollout(simulation.getRandom().nextBoolean()));
         }
-        client.readLog().stream()
-                .filter(DecisionLog::isFullRollback)
-                .reduce((earlier, later) -> later)
-                .ifPresent(rollback -> readProgress(rollback.rolloutId()));
+        readLastRollbackProgress();
+    }
+
+    /** Returns whether {@code rollout rollback --wait} would return for the latest rollback, or there is none. */
+    boolean isLastRollbackConfirmed() {
+        Optional<RolloutProgress> progress = readLastRollbackProgress();
+        LOG.info("Progress of the last rollback: {}", progress);
+        return progress.map(RolloutProgress::unrevertedCount).orElse(0) == 0;
     }
 
     List<History.ProgressRead> listProgressReads() {
@@ -149,12 +154,19 @@ final class VirtualOperator {
                         api.rollouts().rollBack(context, rollout.name(), new RollbackRequest(List.of(), REASON)));
     }
 
-    private void readProgress(String rolloutId) {
+    private Optional<RolloutProgress> readLastRollbackProgress() {
+        return client.readLog().stream()
+                .filter(DecisionLog::isFullRollback)
+                .reduce((earlier, later) -> later)
+                .map(rollback -> readProgress(rollback.rolloutId()));
+    }
+
+    private RolloutProgress readProgress(String rolloutId) {
+        RolloutProgress progress = client.call(api -> api.rollouts().getProgress(rolloutId));
         Set<String> unconfirmedRobots = new HashSet<>();
-        client.call(api -> api.rollouts().getProgress(rolloutId))
-                .divergentRobots()
-                .forEach(robot -> unconfirmedRobots.add(robot.robotId()));
+        progress.divergentRobots().forEach(robot -> unconfirmedRobots.add(robot.robotId()));
         progressReads.add(new History.ProgressRead(simulation.getTimeMillis(), rolloutId, unconfirmedRobots));
+        return progress;
     }
 
     private void splitPartitions() {
