@@ -1,5 +1,12 @@
 package dev.koru.tools;
 
+import static org.assertj.core.api.Assertions.tuple;
+import dev.koru.server.config.ClusterSpec;
+import dev.koru.api.cluster.ClusterStatus;
+import dev.koru.api.cluster.NodeRole;
+import dev.koru.api.cluster.NodeSpec;
+import java.util.List;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.cli.common.ExitCodes;
@@ -31,5 +38,21 @@ class ClusterCommandsIT {
         cluster.runCommand("cluster backup ./backup.bin", 0);
         assertThat(cluster.resolvePath("backup.bin")).isNotEmptyFile();
         cluster.runCommand("cluster backup ./backup.bin", ExitCodes.INVALID_INPUT);
+    }
+
+    @Test
+    void replacementOfAGatewayIsAGatewayWithoutTheRobotAuthority() throws IOException {
+        List<NodeSpec> spares = ClusterSpec.createLocal(2, 0).nodes();
+        cluster.runCommand("node add edge-1 --roles gateway --host 127.0.0.1 --base-port " + spares.get(0).basePort(), 0);
+
+        cluster.runCommand("node replace edge-1 edge-2 --host 127.0.0.1 --base-port " + spares.get(1).basePort(), 0);
+
+        assertThat(cluster.getDirectory().connect().cluster().getClusterStatus().nodes())
+                .map(ClusterStatus.NodeStatus::node)
+                .filteredOn(node -> node.name().startsWith("edge"))
+                .extracting(NodeSpec::name, NodeSpec::roles)
+                .containsExactly(tuple("edge-2", List.of(NodeRole.GATEWAY)));
+        assertThat(cluster.getDirectory().getNodeLayout("node-1").getCredentialsDirectory().resolve("robot-ca.key")).exists();
+        assertThat(cluster.getDirectory().getNodeLayout("edge-2").getCredentialsDirectory().resolve("robot-ca.key")).doesNotExist();
     }
 }

@@ -51,6 +51,10 @@ final class RevertCheck {
     private final long modelId;
     private final List<Withdrawal> withdrawals;
     private final long leaseExpiryMillis;
+
+/** A rebuild has erased the statuses, so a robot without one may run the promoted model. */
+private final boolean statusesMayBeLost;
+
     private final BitSet withdrawnCohorts = new BitSet();
     private final BitSet reassignedCohorts;
     private final BitSet unmanagedCohorts;
@@ -67,7 +71,8 @@ final class RevertCheck {
         leaseExpiryMillis = withdrawals.stream().allMatch(Withdrawal::leased)
                 ? state.getSettings().getLeaseMillis() + LEASE_MARGIN_MILLIS
                 : Long.MAX_VALUE;
-        withdrawals.forEach(withdrawal -> withdrawnCohorts.or(withdrawal.cohortIds()));
+statusesMayBeLost = leaseExpiryMillis == Long.MAX_VALUE && Withdrawal.predatesGeneration(state, rollout);
+withdrawals.forEach(withdrawal -> withdrawnCohorts.or(withdrawal.cohortIds()));
 
         // The selector also covers cohorts that were no targets because they had the model already.
         BitSet scope = rollout.getState() == RolloutRecord.State.ROLLED_BACK
@@ -96,7 +101,7 @@ final class RevertCheck {
         // This count is subtracted, so it is read second: a robot that confirms between the reads must not hide
         // another.
         var expired = unreverted.thenCompose(page -> reader.queryCohorts(
-                withdrawnCohorts,
+statusesMayBeLost ? new BitSet() : withdrawnCohorts,
                 selectUnconfirmed(createQuery())
                         .addAllExcludedRobotIds(departedRobots.keySet())
                         .clearLimit()
@@ -123,7 +128,7 @@ final class RevertCheck {
                                     .add(describeDepartures(pending)),
                             expired.join().getMatchCount()
                                     + (int) pending.stream()
-                                            .filter(robot -> !robot.getConnected()
+                                            .filter(robot -> !statusesMayBeLost && !robot.getConnected()
                                                     && getSilenceMillis(robot) >= leaseExpiryMillis)
                                             .count(),
                             describeDepartures(byPermanence.getOrDefault(true, List.of()))
@@ -157,7 +162,7 @@ final class RevertCheck {
     private Stream<RobotStatusPage.Robot> selectUnconfirmedDepartures(RobotStatusPage page) {
         Map<Integer, RobotStatusPage.Robot> latestRows = new TreeMap<>();
         page.getRobotsList().stream()
-                .filter(row -> row.hasStatus() || !isRetired(row.getRobotId()))
+                .filter(row -> row.hasStatus() || statusesMayBeLost || !isRetired(row.getRobotId()))
                 .forEach(row -> latestRows.merge(
                         row.getRobotId(),
                         row,

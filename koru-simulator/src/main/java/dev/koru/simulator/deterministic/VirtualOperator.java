@@ -189,7 +189,7 @@ final class VirtualOperator {
                 : api.cluster().addNode(context, spare));
     }
 
-    private void registerModel(VirtualModel model) {
+    void registerModel(VirtualModel model) {
         client.mutate((api, context) -> api.models()
                 .openUpload(model.createRegistration())
                 .thenCompose(

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** A cluster without faults whose robots are connected and run the baseline. */
-record RunningFleet(VirtualClient client, VirtualOperator operator, List<VirtualRobot> robots) {
+record RunningFleet(VirtualCluster cluster, VirtualClient client, VirtualOperator operator, List<VirtualRobot> robots) {
     static RunningFleet start(Simulation simulation) throws IOException {
         VirtualCluster cluster = new VirtualCluster(simulation);
         VirtualFleet fleet = new VirtualFleet(simulation);
@@ -16,6 +16,6 @@ record RunningFleet(VirtualClient client, VirtualOperator operator, List<Virtual
         operator.loadFleet();
         fleet.startRobots(cluster.listGatewayAddresses());
         simulation.runFor(Duration.ofSeconds(10));
-        return new RunningFleet(client, operator, fleet.listRobots());
+        return new RunningFleet(cluster, client, operator, fleet.listRobots());
     }
 }

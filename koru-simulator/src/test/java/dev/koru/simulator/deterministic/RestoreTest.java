@@ -1,0 +1,172 @@
+package dev.koru.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.fleet.Selector;
+import dev.koru.api.model.RecallRequest;
+import dev.koru.api.model.ModelInfo;
+import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.report.SplitRequest;
+import dev.koru.api.report.TotalsQuery;
+import dev.koru.api.report.ReportTotals;
+import dev.koru.api.rollout.RolloutProgress;
+import dev.koru.runtime.Disk;
+import dev.koru.testkit.Simulation;
+import dev.koru.controller.Controller;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Generations;
+import dev.koru.controller.state.StateCodec;
+import dev.koru.ingest.IngestNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Restores a backup under production agents, which may have seen later decisions. */
+class RestoreTest {
+    private final Simulation simulation = new Simulation(1);
+    private RunningFleet fleet;
+    private VirtualClient client;
+    private VirtualOperator operator;
+
+    @BeforeEach
+    void startFleet() throws IOException {
+        fleet = RunningFleet.start(simulation);
+        client = fleet.client();
+        operator = fleet.operator();
+    }
+
+    @Test
+    void robotsReturnARollbackThatEveryServerHasLost() throws IOException {
+        VirtualModel model = promoteModel();
+        byte[] backup = createBackup();
+        VirtualRobot offline = fleet.robots().get(0);
+        offline.getRobot().setLinkUp(false);
+        rollBack(model);
+
+        restoreBackup(backup, true);
+        offline.getRobot().setLinkUp(true);
+        runSeconds(30);
+
+        assertThat(offline.isRunning(VirtualModel.INSTALLED.getDigest())).isTrue();
+        assertThatThrownBy(() -> client.mutate((api, context) ->
+                        api.models().setBaseline(context, model.getName(), BaselineRequest.of(Selector.ALL, true))))
+                .hasMessageContaining("revoked");
+    }
+
+    @Test
+    void robotsReturnTheRecallOfAModelThatTheBackupLacks() throws IOException {
+        byte[] backup = createBackup();
+        VirtualModel model = promoteModel();
+        client.mutate((api, context) -> api.models().recallModel(context, model.getName(), new RecallRequest(null, false)));
+        runSeconds(15);
+
+        restoreBackup(backup, true);
+        operator.registerModel(model);
+
+        List<ModelInfo> models = client.call(api -> api.models().listModels());
+assertThat(models)
+                .extracting(ModelInfo::recalled)
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void offlineRobotWhoseStatusWasLostIsAwaited() throws IOException {
+        VirtualModel model = promoteModel();
+        fleet.robots().get(0).getRobot().setLinkUp(false);
+        restoreBackup(createBackup(), true);
+
+        assertThat(rollBack(model).countPendingReverts()).isOne();
+
+        fleet.robots().get(0).getRobot().setLinkUp(true);
+        runSeconds(30);
+        assertThat(readProgress(model).divergentRobots()).isEmpty();
+    }
+
+    @Test
+    void rollbackCoversASiteThatCopiedThePromotionBeforeTheRestore() throws IOException {
+        VirtualModel model = promoteModel();
+        InventoryImport move = new InventoryImport(List.of(new InventoryRow("robot-0", "new-site", "r1", "pick")), false);
+        client.mutate((api, context) -> api.fleet().importInventory(context, move));
+        runSeconds(15);
+        restoreBackup(createBackup(), false);
+        fleet.robots().get(0).getRobot().setLinkUp(false);
+
+        assertThat(rollBack(model).countPendingReverts()).isOne();
+
+        fleet.robots().get(0).getRobot().setLinkUp(true);
+        runSeconds(30);
+        assertThat(fleet.robots()).noneMatch(robot -> robot.isRunning(model.getDigest()));
+    }
+
+    @Test
+    void backupFromBeforeASplitLosesNoReport() throws IOException {
+        byte[] backup = createBackup();
+        SplitRequest split = new SplitRequest(2 * client.call(api -> api.cluster().getStatus()).partitions().size());
+        client.mutate((api, context) -> api.reports().splitPartitions(context, split));
+        runSeconds(15);
+
+        restoreBackup(backup, false);
+        assertThat(client.call(api -> api.cluster().getStatus()).warnings())
+                .anyMatch(warning -> warning.contains("koru cluster split --partitions " + split.partitionCount()));
+        client.mutate((api, context) -> api.reports().splitPartitions(context, split));
+        fleet.robots().forEach(VirtualRobot::stopReporting);
+        runSeconds(90);
+
+        assertThat(client.call(api -> api.reports().getTotals(new TotalsQuery(null, true))).robots())
+                .extracting(ReportTotals.RobotTotals::reportCount)
+                .containsExactlyInAnyOrderElementsOf(fleet.robots().stream()
+                        .map(robot -> robot.getRobot().getHistory().getReports().getProducedCount())
+                        .toList());
+    }
+
+    private VirtualModel promoteModel() {
+        VirtualModel model = operator.promoteModel();
+        runSeconds(20);
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(model.getDigest()));
+        return model;
+    }
+
+    private RolloutProgress rollBack(VirtualModel model) {
+        operator.rollBack(client.call(api -> api.rollouts().getStatus(model.getName())));
+        runSeconds(15);
+        return readProgress(model);
+    }
+
+    private RolloutProgress readProgress(VirtualModel model) {
+        return client.call(api -> api.rollouts().getProgress(model.getName()));
+    }
+
+    private byte[] createBackup() {
+        return client.call(api -> api.cluster().createBackup());
+    }
+
+    /** Gives every controller the backup. With {@code disksLost}, the gateways and partitions start empty. */
+    private void restoreBackup(byte[] backup, boolean disksLost) throws IOException {
+        ControllerState state = Generations.createRecoveredState(
+                StateCodec.readState(new ByteArrayInputStream(backup)), Simulation.START_TIME);
+        for (VirtualNode node : fleet.cluster().listNodes()) {
+            node.getMachine().losePower();
+            if (disksLost) {
+                node.getMachine().getDisk().wipe();
+            }
+            Disk disk = node.getMachine().getDisk().getRoot();
+            if (node.isController()) {
+                Controller.format(disk, node.getName(), state);
+            }
+            if (node.isController() && disksLost) {
+                IngestNode.format(disk, node.getName(), state.getTopology(), state.getStamp().getGeneration());
+            }
+        }
+        runSeconds(40);
+    }
+
+    private void runSeconds(int seconds) {
+        simulation.runFor(Duration.ofSeconds(seconds));
+    }
+}
