@@ -173,6 +173,7 @@ public final class FakeGateway {
                     eventLoop.schedule(cluster.acknowledgementDelay.get(), () -> sendAcknowledgement(merged.build()));
                 }
             } else if (cluster.granting && !degraded) {
+                cluster.grantCount++;
                 GrantRequest request = message.getGrantRequest();
                 Grant grant = Grant.newBuilder()
                         .setNonce(request.getNonce())

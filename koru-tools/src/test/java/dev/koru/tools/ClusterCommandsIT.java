@@ -1,15 +1,15 @@
 package dev.koru.tools;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
-import dev.koru.server.config.ClusterSpec;
+
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
-import java.util.List;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.server.config.ClusterSpec;
+import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -43,16 +43,30 @@ class ClusterCommandsIT {
     @Test
     void replacementOfAGatewayIsAGatewayWithoutTheRobotAuthority() throws IOException {
         List<NodeSpec> spares = ClusterSpec.createLocal(2, 0).nodes();
-        cluster.runCommand("node add edge-1 --roles gateway --host 127.0.0.1 --base-port " + spares.get(0).basePort(), 0);
+        cluster.runCommand(
+                "node add edge-1 --roles gateway --host 127.0.0.1 --base-port "
+                        + spares.get(0).basePort(),
+                0);
 
-        cluster.runCommand("node replace edge-1 edge-2 --host 127.0.0.1 --base-port " + spares.get(1).basePort(), 0);
+        cluster.runCommand(
+                "node replace edge-1 edge-2 --host 127.0.0.1 --base-port "
+                        + spares.get(1).basePort(),
+                0);
 
         assertThat(cluster.getDirectory().connect().cluster().getClusterStatus().nodes())
                 .map(ClusterStatus.NodeStatus::node)
                 .filteredOn(node -> node.name().startsWith("edge"))
                 .extracting(NodeSpec::name, NodeSpec::roles)
                 .containsExactly(tuple("edge-2", List.of(NodeRole.GATEWAY)));
-        assertThat(cluster.getDirectory().getNodeLayout("node-1").getCredentialsDirectory().resolve("robot-ca.key")).exists();
-        assertThat(cluster.getDirectory().getNodeLayout("edge-2").getCredentialsDirectory().resolve("robot-ca.key")).doesNotExist();
+        assertThat(cluster.getDirectory()
+                        .getNodeLayout("node-1")
+                        .getCredentialsDirectory()
+                        .resolve("robot-ca.key"))
+                .exists();
+        assertThat(cluster.getDirectory()
+                        .getNodeLayout("edge-2")
+                        .getCredentialsDirectory()
+                        .resolve("robot-ca.key"))
+                .doesNotExist();
     }
 }

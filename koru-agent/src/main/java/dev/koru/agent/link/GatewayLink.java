@@ -347,6 +347,9 @@ public final class GatewayLink {
             } else if (session == active) {
                 listener.onMessage(message, session.isCurrent());
                 checkActiveHealth(wasHealthy != session.isHealthy());
+            } else if (session == standby && message.hasGrant()) {
+                // It answers a request from before the failover, and its nonce is valid on any connection.
+                listener.onMessage(message, session.isCurrent());
             } else if (session == standby) {
                 if (session.isHealthy() && (rebalancing || !hasHealthyGateway())) {
                     activateSession(session);

@@ -194,6 +194,22 @@ class GatewayLinkTest {
         assertThat(cluster.simulation.getTimeMillis() - startMillis).isLessThan(12100);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500, 1000, 1500})
+    void usesAGrantThatArrivesAfterItsGatewayBecameTheStandby(int phaseMillis) {
+        cluster.simulation.runFor(Duration.ofMillis(phaseMillis));
+        cluster.grantDelay = Duration.ofMillis(900);
+        cluster.grantCount = 0;
+
+        cluster.publishState(createCanaryState(MODEL_A, MODEL_B, ROLLOUT_ID));
+
+        cluster.acknowledgementDelay = () -> Duration.ofSeconds(1);
+        cluster.runSeconds(10);
+
+        robots.forEach(robot -> robot.assertSwitches(MODEL_A, MODEL_B));
+        assertThat(cluster.grantCount).isEqualTo(ROBOT_COUNT);
+    }
+
     private void configureStandby(boolean hasStandby) {
         if (!hasStandby) {
             cluster.gateways.forEach(FakeGateway::rejectStandbyConnections);

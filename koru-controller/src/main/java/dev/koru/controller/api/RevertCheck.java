@@ -52,8 +52,8 @@ final class RevertCheck {
     private final List<Withdrawal> withdrawals;
     private final long leaseExpiryMillis;
 
-/** A rebuild has erased the statuses, so a robot without one may run the promoted model. */
-private final boolean statusesMayBeLost;
+    /** A rebuild has erased the statuses, so a robot without one may run the promoted model. */
+    private final boolean statusesMayBeLost;
 
     private final BitSet withdrawnCohorts = new BitSet();
     private final BitSet reassignedCohorts;
@@ -71,8 +71,8 @@ private final boolean statusesMayBeLost;
         leaseExpiryMillis = withdrawals.stream().allMatch(Withdrawal::leased)
                 ? state.getSettings().getLeaseMillis() + LEASE_MARGIN_MILLIS
                 : Long.MAX_VALUE;
-statusesMayBeLost = leaseExpiryMillis == Long.MAX_VALUE && Withdrawal.predatesGeneration(state, rollout);
-withdrawals.forEach(withdrawal -> withdrawnCohorts.or(withdrawal.cohortIds()));
+        statusesMayBeLost = leaseExpiryMillis == Long.MAX_VALUE && Withdrawal.predatesGeneration(state, rollout);
+        withdrawals.forEach(withdrawal -> withdrawnCohorts.or(withdrawal.cohortIds()));
 
         // The selector also covers cohorts that were no targets because they had the model already.
         BitSet scope = rollout.getState() == RolloutRecord.State.ROLLED_BACK
@@ -101,7 +101,7 @@ withdrawals.forEach(withdrawal -> withdrawnCohorts.or(withdrawal.cohortIds()));
         // This count is subtracted, so it is read second: a robot that confirms between the reads must not hide
         // another.
         var expired = unreverted.thenCompose(page -> reader.queryCohorts(
-statusesMayBeLost ? new BitSet() : withdrawnCohorts,
+                statusesMayBeLost ? new BitSet() : withdrawnCohorts,
                 selectUnconfirmed(createQuery())
                         .addAllExcludedRobotIds(departedRobots.keySet())
                         .clearLimit()
@@ -128,7 +128,8 @@ statusesMayBeLost ? new BitSet() : withdrawnCohorts,
                                     .add(describeDepartures(pending)),
                             expired.join().getMatchCount()
                                     + (int) pending.stream()
-                                            .filter(robot -> !statusesMayBeLost && !robot.getConnected()
+                                            .filter(robot -> !statusesMayBeLost
+                                                    && !robot.getConnected()
                                                     && getSilenceMillis(robot) >= leaseExpiryMillis)
                                             .count(),
                             describeDepartures(byPermanence.getOrDefault(true, List.of()))

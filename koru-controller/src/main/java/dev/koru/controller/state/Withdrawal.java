@@ -44,11 +44,12 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
     }
 
     /** Returns whether {@code rollout} started before the latest restore, recovery or rebuild. */
-public static boolean predatesGeneration(ControllerState state, RolloutRecord rollout) {
-return listDecisions(state, rollout).get(0).getStamp().getGeneration() < state.getStamp().getGeneration();
-}
+    public static boolean predatesGeneration(ControllerState state, RolloutRecord rollout) {
+        return listDecisions(state, rollout).get(0).getStamp().getGeneration()
+                < state.getStamp().getGeneration();
+    }
 
-static List<DecisionRecord> listDecisions(ControllerState state, RolloutRecord rollout) {
+    static List<DecisionRecord> listDecisions(ControllerState state, RolloutRecord rollout) {
         return state.getDecisionsList().stream()
                 .filter(decision ->
                         state.getRollouts(decision.getRolloutIndex()).getId() == rollout.getId())

@@ -3,23 +3,23 @@ package dev.koru.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.koru.api.model.BaselineRequest;
-import dev.koru.api.fleet.Selector;
-import dev.koru.api.model.RecallRequest;
-import dev.koru.api.model.ModelInfo;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.fleet.Selector;
+import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.ModelInfo;
+import dev.koru.api.model.RecallRequest;
+import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.SplitRequest;
 import dev.koru.api.report.TotalsQuery;
-import dev.koru.api.report.ReportTotals;
 import dev.koru.api.rollout.RolloutProgress;
-import dev.koru.runtime.Disk;
-import dev.koru.testkit.Simulation;
 import dev.koru.controller.Controller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
+import dev.koru.runtime.Disk;
+import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -63,16 +63,15 @@ class RestoreTest {
     void robotsReturnTheRecallOfAModelThatTheBackupLacks() throws IOException {
         byte[] backup = createBackup();
         VirtualModel model = promoteModel();
-        client.mutate((api, context) -> api.models().recallModel(context, model.getName(), new RecallRequest(null, false)));
+        client.mutate(
+                (api, context) -> api.models().recallModel(context, model.getName(), new RecallRequest(null, false)));
         runSeconds(15);
 
         restoreBackup(backup, true);
         operator.registerModel(model);
 
         List<ModelInfo> models = client.call(api -> api.models().listModels());
-assertThat(models)
-                .extracting(ModelInfo::recalled)
-                .containsExactly(false, true);
+        assertThat(models).extracting(ModelInfo::recalled).containsExactly(false, true);
     }
 
     @Test
@@ -91,7 +90,8 @@ assertThat(models)
     @Test
     void rollbackCoversASiteThatCopiedThePromotionBeforeTheRestore() throws IOException {
         VirtualModel model = promoteModel();
-        InventoryImport move = new InventoryImport(List.of(new InventoryRow("robot-0", "new-site", "r1", "pick")), false);
+        InventoryImport move =
+                new InventoryImport(List.of(new InventoryRow("robot-0", "new-site", "r1", "pick")), false);
         client.mutate((api, context) -> api.fleet().importInventory(context, move));
         runSeconds(15);
         restoreBackup(createBackup(), false);
@@ -107,7 +107,8 @@ assertThat(models)
     @Test
     void backupFromBeforeASplitLosesNoReport() throws IOException {
         byte[] backup = createBackup();
-        SplitRequest split = new SplitRequest(2 * client.call(api -> api.cluster().getStatus()).partitions().size());
+        SplitRequest split = new SplitRequest(
+                2 * client.call(api -> api.cluster().getStatus()).partitions().size());
         client.mutate((api, context) -> api.reports().splitPartitions(context, split));
         runSeconds(15);
 
@@ -118,7 +119,8 @@ assertThat(models)
         fleet.robots().forEach(VirtualRobot::stopReporting);
         runSeconds(90);
 
-        assertThat(client.call(api -> api.reports().getTotals(new TotalsQuery(null, true))).robots())
+        assertThat(client.call(api -> api.reports().getTotals(new TotalsQuery(null, true)))
+                        .robots())
                 .extracting(ReportTotals.RobotTotals::reportCount)
                 .containsExactlyInAnyOrderElementsOf(fleet.robots().stream()
                         .map(robot -> robot.getRobot().getHistory().getReports().getProducedCount())
@@ -160,7 +162,11 @@ assertThat(models)
                 Controller.format(disk, node.getName(), state);
             }
             if (node.isController() && disksLost) {
-                IngestNode.format(disk, node.getName(), state.getTopology(), state.getStamp().getGeneration());
+                IngestNode.format(
+                        disk,
+                        node.getName(),
+                        state.getTopology(),
+                        state.getStamp().getGeneration());
             }
         }
         runSeconds(40);
