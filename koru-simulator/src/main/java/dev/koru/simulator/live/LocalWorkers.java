@@ -18,7 +18,7 @@ final class LocalWorkers {
      * Real robots do not pause together for garbage collection or recompilation, and do not share cores with the compilers
      * of other robots.
      */
-    private static final String LOW_PAUSE_OPTIONS = "-XX:+UseZGC -XX:+AlwaysPreTouch -XX:ZAllocationSpikeTolerance=4"
+    private static final String LOW_PAUSE_OPTIONS = "-XX:+UseZGC -XX:+AlwaysPreTouch -XX:ZAllocationSpikeTolerance=1"
             + " -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
             + " -XX:MaxInlineLevel=4 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000"
             + " -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=10";
@@ -46,13 +46,12 @@ final class LocalWorkers {
                 Math.min(
                         robotsPerWorker / MIN_ROBOTS_PER_THREAD,
                         Runtime.getRuntime().availableProcessors() / workerCount));
+        long heapMebibytes =
+                128 + robotsPerWorker / 2 + ((robotsPerWorker * HEAP_PER_MODEL_BYTE * modelSizeBytes) >> 20);
+        // The heap above the soft limit absorbs the allocations of a rollback during a collection.
         String javaOptions = LOW_PAUSE_OPTIONS
-                + " -XX:ActiveProcessorCount=%d -Xms%dm -Xmx%<dm"
-                        .formatted(
-                                threadCount + 2,
-                                128
-                                        + robotsPerWorker / 2
-                                        + ((robotsPerWorker * HEAP_PER_MODEL_BYTE * modelSizeBytes) >> 20));
+                + " -XX:ActiveProcessorCount=%d -XX:SoftMaxHeapSize=%dm -Xms%dm -Xmx%<dm"
+                        .formatted(threadCount + 2, heapMebibytes * 4 / 5, heapMebibytes);
         List<String> arguments = List.of(
                 "sim",
                 "robots",
