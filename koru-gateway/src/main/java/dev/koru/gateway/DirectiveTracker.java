@@ -22,6 +22,10 @@ final class DirectiveTracker {
 
     private Directive sentDirective = Directive.getDefaultInstance();
     private CohortState sentState;
+
+    /** The state in the gateway's previous view. The robot can have it from its other connection. */
+    private CohortState previousState;
+
     private long addressListId;
     private int settledCount;
 
@@ -29,6 +33,7 @@ final class DirectiveTracker {
         obeysOrders = hello.getObeysRevertOrders();
         addressListId = hello.getAddressListId();
         sentState = first;
+        previousState = first;
     }
 
     long getCanaryRolloutId() {
@@ -45,8 +50,13 @@ final class DirectiveTracker {
         }
     }
 
-    boolean isWithdrawal(FleetView view, FleetView.Placement robot) {
-        return compareState(view, robot).withdrawsTarget();
+    /** Returns whether {@code view} can take the robot off its model. Call it for each view that changes a directive. */
+    boolean checkWithdrawal(FleetView view, FleetView.Placement robot) {
+        CohortState state = view.getState(robot.cohortId());
+        boolean withdrawal = state.compareWith(sentState).withdrawsTarget()
+                || state.compareWith(previousState).withdrawsTarget();
+        previousState = state;
+        return withdrawal;
     }
 
     boolean isOutdated(FleetView view, FleetView.Placement robot) {

@@ -179,7 +179,7 @@ final class RobotSession {
 
     /** Sends the directive at once if it takes the robot off its model. */
     void sendWithdrawal() {
-        if (directives.isWithdrawal(shard.getView(), placement)) {
+        if (directives.checkWithdrawal(shard.getView(), placement)) {
             sendUpdate(directives.takeWithdrawal(shard.getView(), placement));
             // The first robots revert while the shard still writes to the others.
             connection.flush();

@@ -2,6 +2,7 @@ package dev.koru.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.ClusterSettings;
@@ -95,16 +96,7 @@ class GatewayPacketTest {
 
     @Test
     void pacesTheStartOfAStageButNotItsRollback() {
-        fixture.publishView(false);
-        List<String> names =
-                IntStream.range(0, 1100).mapToObj(index -> "robot-" + index).toList();
-        fixture.publishUpdate(ViewUpdate.newBuilder()
-                .setFleetChange(FleetChange.newBuilder()
-                        .setAdditions(FleetTable.newBuilder()
-                                .addAllRobotNames(names)
-                                .addAllRobotCohortIds(Collections.nCopies(names.size(), 0)))));
-        List<GatewayFixture.Robot> robots =
-                names.stream().map(fixture::connectStandby).toList();
+        List<GatewayFixture.Robot> robots = connectStandbysBeyondTheBurst();
 
         fixture.publishAssignments(true);
         assertThat(robots).anyMatch(GatewayPacketTest::hasCandidate).anyMatch(other -> !hasCandidate(other));
@@ -114,6 +106,32 @@ class GatewayPacketTest {
 
         fixture.publishAssignments(false);
         assertThat(robots).noneMatch(GatewayPacketTest::hasCandidate);
+    }
+
+    @Test
+    void sendsAnOrderOnAStandbyThatHasNotAnnouncedTheCandidate() {
+        List<GatewayFixture.Robot> robots = connectStandbysBeyondTheBurst();
+        fixture.publishAssignments(true);
+
+        fixture.sendFromController(
+                RevertOrders.createSuspension("cluster", GatewayFixture.CANDIDATE, GatewayFixture.ROLLOUT_ID, "")
+                        .build());
+
+        assertThat(robots).allMatch(other -> other.getLastUpdate().getRevertOrdersCount() == 1);
+    }
+
+    private List<GatewayFixture.Robot> connectStandbysBeyondTheBurst() {
+        fixture.publishView(false);
+        List<String> names =
+                IntStream.range(0, 1100).mapToObj(index -> "robot-" + index).toList();
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setFleetChange(FleetChange.newBuilder()
+                        .setAdditions(FleetTable.newBuilder()
+                                .addAllRobotNames(names)
+                                .addAllRobotCohortIds(Collections.nCopies(names.size(), 0)))));
+        return names.stream()
+                .map(name -> fixture.connectAgent(name, Hello.newBuilder().setStandby(true)))
+                .toList();
     }
 
     private static boolean hasCandidate(GatewayFixture.Robot robot) {
