@@ -149,6 +149,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
             shardLoop.execute(() -> shard.complete(new RobotShard(shardLoop, factory, range)));
             pendingShards.add(shard);
         }
+        new RevertWarmUp(authority).runRollbacks(assignment.getRobotCount());
         int workerCount = fleet.getLayout().getRobotCount() / assignment.getRobotCount();
         Duration statusPeriod =
                 Duration.ofMillis(Math.max(MIN_STATUS_PERIOD_MILLIS, workerCount / MAX_STATUSES_PER_MILLISECOND));
