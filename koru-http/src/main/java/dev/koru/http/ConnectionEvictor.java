@@ -10,18 +10,19 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 
 /**
- * Bounds the number of connections without refusing a new one, which may carry a rollback. It closes the connection that
- * has gone longest without a running request. Thread-safe.
+ * Bounds the connections and buffered bodies without refusing a new one, which may carry a rollback. It closes the
+ * connection that has gone longest without a running request. Thread-safe.
  */
 final class ConnectionEvictor extends Handler.Wrapper implements Connection.Listener {
     static final int MAX_IDLE_CONNECTION_COUNT = 2000;
+    static final int MAX_LARGE_BODY_COUNT = 32;
 
-    /** Least recently used first. */
-    private final Set<Connection> idleConnections = new LinkedHashSet<>();
+    private final BoundedConnectionSet idleConnections = new BoundedConnectionSet(MAX_IDLE_CONNECTION_COUNT);
+    private final BoundedConnectionSet largeBodyConnections = new BoundedConnectionSet(MAX_LARGE_BODY_COUNT);
 
     @Override
     public void onOpened(Connection connection) {
-        markIdle(connection);
+        idleConnections.addConnection(connection);
     }
 
     @Override
@@ -29,33 +30,21 @@ final class ConnectionEvictor extends Handler.Wrapper implements Connection.List
         removeConnection(connection);
     }
 
+    /** Counts {@code request} toward {@link #MAX_LARGE_BODY_COUNT} until it runs. */
+    void trackLargeBody(Request request) {
+        largeBodyConnections.addConnection(request.getConnectionMetaData().getConnection());
+    }
+
     @Override
     public boolean handle(Request request, Response response, Callback callback) throws Exception {
         Connection connection = request.getConnectionMetaData().getConnection();
         removeConnection(connection);
-        Request.addCompletionListener(request, failure -> markIdle(connection));
+        Request.addCompletionListener(request, failure -> idleConnections.addConnection(connection));
         return super.handle(request, response, callback);
     }
 
-    private void markIdle(Connection connection) {
-        addConnection(connection).ifPresent(evicted -> evicted.getEndPoint().close());
-        if (!connection.getEndPoint().isOpen()) {
-            removeConnection(connection);
-        }
-    }
-
-    /** Returns the connection that no longer fits. */
-    private synchronized Optional<Connection> addConnection(Connection connection) {
-        idleConnections.add(connection);
-        if (idleConnections.size() <= MAX_IDLE_CONNECTION_COUNT) {
-            return Optional.empty();
-        }
-        Connection oldest = idleConnections.iterator().next();
-        idleConnections.remove(oldest);
-        return Optional.of(oldest);
-    }
-
-    private synchronized void removeConnection(Connection connection) {
-        idleConnections.remove(connection);
+    private void removeConnection(Connection connection) {
+        idleConnections.removeConnection(connection);
+        largeBodyConnections.removeConnection(connection);
     }
 }

@@ -1,5 +1,6 @@
 package dev.koru.http;
 
+import java.util.function.Predicate;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
@@ -25,9 +26,9 @@ import org.eclipse.jetty.util.Callback;
  * Decides when a request gets a thread. Each lane has its own share of the pool, so no number of slow or stalled
  * requests in one lane delays another. A request waits without a thread, first for its body and then for its lane.
  */
-public final class RequestLanes {
-    /** A body of up to this size has arrived completely before its request gets a thread. */
-    public static final int BUFFERED_BODY_BYTES = 16 * 1024;
+final class RequestLanes {
+    /** A body of up to this size, or of any size for a revert, has arrived completely before its request gets a thread. */
+    private static final int BUFFERED_BODY_BYTES = 16 * 1024;
 
     private static final int MAX_WAITING_REQUEST_COUNT = 1024;
     private static final Duration MAX_WAIT = Duration.ofSeconds(3);
@@ -36,6 +37,7 @@ public final class RequestLanes {
         REVERTS(24),
         OTHER_MUTATIONS(32),
         READS(32),
+        EXPORTS(8),
         /** Health checks, metrics, the dashboard's files and certificate renewals. */
         ANONYMOUS(16);
 
@@ -46,14 +48,17 @@ public final class RequestLanes {
         }
     }
 
-    private final Map<PathSpec, Lane> mutationLanes = new LinkedHashMap<>();
+    private final Map<PathSpec, Lane> lanesByPath = new LinkedHashMap<>();
 
     RequestLanes(List<Endpoint<?, ?>> endpoints) {
         for (Endpoint<?, ?> endpoint : endpoints) {
-            if (endpoint.kind() == Endpoint.Kind.REVERT || endpoint.role() == null) {
-                mutationLanes.put(
-                        new UriTemplatePathSpec(endpoint.path()),
-                        endpoint.role() == null ? Lane.ANONYMOUS : Lane.REVERTS);
+            PathSpec path = new UriTemplatePathSpec(endpoint.path());
+            if (endpoint.role() == null) {
+                lanesByPath.put(path, Lane.ANONYMOUS);
+            } else if (endpoint.kind() == Endpoint.Kind.REVERT) {
+                lanesByPath.put(path, Lane.REVERTS);
+            } else if (endpoint.kind() == Endpoint.Kind.EXPORT) {
+                lanesByPath.put(path, Lane.EXPORTS);
             }
         }
     }
@@ -62,14 +67,38 @@ public final class RequestLanes {
         return Stream.of(Lane.values()).mapToInt(lane -> lane.threadCount).sum();
     }
 
-    /** Returns a chain of handlers that ends with {@code next}. */
-    Handler.Singleton wrapHandler(Handler.Singleton next) {
-        Handler.Singleton chain = next;
+    /** Returns a chain of handlers that ends with {@code evictor}. */
+    Handler.Singleton wrapHandler(ConnectionEvictor evictor) {
+        Handler.Singleton chain = evictor;
         for (Lane lane : Lane.values()) {
             chain = createLimiter(lane, chain);
         }
-        return new EagerContentHandler(
-                chain, new EagerContentHandler.RetainedContentLoaderFactory(BUFFERED_BODY_BYTES + 1, 0, false));
+        chain = createBodyLoader(BUFFERED_BODY_BYTES, request -> !isLargeRevert(request), chain);
+        chain = createBodyLoader(Endpoint.Kind.REVERT.getMaxBodyBytes(), this::isLargeRevert, chain);
+        return new Handler.Wrapper(chain) {
+            @Override
+            public boolean handle(Request request, Response response, Callback callback) throws Exception {
+                if (isLargeRevert(request)) {
+                    evictor.trackLargeBody(request);
+                }
+                return super.handle(request, response, callback);
+            }
+        };
+    }
+
+    /** A chunked body can have any size. */
+    private boolean isLargeRevert(Request request) {
+        return (request.getLength() > BUFFERED_BODY_BYTES || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING))
+                && selectLane(request) == Lane.REVERTS;
+    }
+
+    /** Loads one byte more than {@code maxBytes}, so that a reader detects a longer body without blocking. */
+    @SuppressWarnings("unchecked") // Jetty's include method has generic variable arguments.
+    private static Handler.Singleton createBodyLoader(long maxBytes, Predicate<Request> condition, Handler next) {
+        EagerContentHandler loader = new EagerContentHandler(
+                next, new EagerContentHandler.RetainedContentLoaderFactory(maxBytes + 1, 0, false));
+        loader.include(condition);
+        return loader;
     }
 
     @SuppressWarnings("unchecked") // Jetty's include method has generic variable arguments.
@@ -102,7 +131,7 @@ public final class RequestLanes {
             return Lane.ANONYMOUS;
         }
 
-        return mutationLanes.entrySet().stream()
+        return lanesByPath.entrySet().stream()
                 .filter(entry -> entry.getKey().matches(path))
                 .map(Map.Entry::getValue)
                 .findFirst()

@@ -1,5 +1,6 @@
 package dev.koru.http;
 
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -34,26 +35,37 @@ class RollbackIsolationTest {
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-            /v1/robots/renew,        none,     1
-            /v1/robots/renew,        none,     20000
-            /v1/plans,               viewer,   20000
-            /v1/rollouts/a/rollback, viewer,   20000
-            /v1/rollouts/a/rollback, operator, 1
+            /v1/robots/renew,        none,     1,     false
+            /v1/robots/renew,        none,     20000, false
+            /v1/plans,               viewer,   20000, false
+            /v1/rollouts/a/rollback, viewer,   20000, false
+            /v1/rollouts/a/rollback, operator, 1,     false
+            /v1/rollouts/a/rollback, operator, 20000, false
+            /v1/rollouts/a/rollback, operator, 20000, true
+            /v1/models/a/recall,     operator, 99999, false
             """)
-    void stalledRequestsDoNotBlockARollback(String path, String token, int sentBodyBytes) throws IOException {
-        String request =
-                "POST %s HTTP/1.1\r\nHost: koru\r\nAuthorization: Bearer %s\r\nContent-Length: 100000\r\n\r\n%s"
-                        .formatted(path, token, " ".repeat(sentBodyBytes));
+    void stalledRequestsDoNotBlockARollback(String path, String token, int sentBodyBytes, boolean chunked)
+            throws IOException {
+        String framing = chunked ? "Transfer-Encoding: chunked\r\n\r\nfffff" : "Content-Length: 100000\r\n";
+        String request = "POST %s HTTP/1.1\r\nHost: koru\r\nAuthorization: Bearer %s\r\n%s\r\n%s"
+                .formatted(path, token, framing, " ".repeat(sentBodyBytes));
         for (int index = 0; index < 150; index++) {
-            Socket socket = StubNode.TLS
-                    .getSocketFactory()
-                    .createSocket(node.getUrl().getHost(), node.getUrl().getPort());
-            sockets.add(socket);
-            socket.setTcpNoDelay(true);
-            socket.getOutputStream().write(request.getBytes(UTF_8));
+            openConnection().getOutputStream().write(request.getBytes(UTF_8));
         }
 
         assertRollbackArrives();
+    }
+
+    @Test
+    void stalledLargeRollbacksAreEvicted() throws IOException {
+        for (int index = 0; index < 2 * ConnectionEvictor.MAX_LARGE_BODY_COUNT; index++) {
+            openConnection()
+                    .getOutputStream()
+                    .write("POST /v1/rollouts/a/rollback HTTP/1.1\r\nHost: koru\r\nContent-Length: 100000\r\n\r\n{"
+                            .getBytes(UTF_8));
+        }
+
+        assertOldestConnectionEnds();
     }
 
     @Test
@@ -63,19 +75,28 @@ class RollbackIsolationTest {
         }
 
         assertRollbackArrives();
-        sockets.get(0).setSoTimeout(10_000);
-        assertThatCode(sockets.get(0).getInputStream()::readAllBytes)
-                .as("end of the oldest connection")
-                .doesNotThrowAnyException();
+        assertOldestConnectionEnds();
     }
 
+    private Socket openConnection() throws IOException {
+        Socket socket = StubNode.TLS.getSocketFactory().createSocket(node.getUrl().getHost(), node.getUrl().getPort());
+        sockets.add(socket);
+        socket.setTcpNoDelay(true);
+        return socket;
+    }
+
+    private void assertOldestConnectionEnds() throws IOException {
+        sockets.get(0).setSoTimeout(10_000);
+        assertThatCode(sockets.get(0).getInputStream()::readAllBytes).as("end of the oldest connection").doesNotThrowAnyException();
+    }
+
+    /** The second rollback has a body of about 500 KiB. */
     private void assertRollbackArrives() {
         KoruClient client = StubNode.connect("admin", node.getUrl());
-
-        assertThatThrownBy(() -> client.call(
-                        RolloutEndpoints.ROLL_BACK.forName("picker"),
-                        Json.MAPPER.readValue("{}", RollbackRequest.class)))
-                .hasMessage("no answer is scripted");
-        assertThat(node.getMutations()).extracting(MutationContext::actor).containsExactly("admin");
+        for (int cohortCount : List.of(0, 100_000)) {
+            RollbackRequest request = new RollbackRequest(Collections.nCopies(cohortCount, 1234), null);
+            assertThatThrownBy(() -> client.rollouts().rollBack("picker", request)).hasMessage("no answer is scripted");
+        }
+        assertThat(node.getMutations()).extracting(MutationContext::actor).containsExactly("admin", "admin");
     }
 }

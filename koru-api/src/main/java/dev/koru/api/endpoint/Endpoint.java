@@ -33,6 +33,8 @@ public record Endpoint<Q, R>(
         /** GET with the request in the query string. */
         READ,
         SLOW_READ,
+        /** A read of one page of stored reports. A node produces one such page at a time. */
+        EXPORT,
         /** POST with the request as a JSON body. */
         ACTION,
         /** An action that takes a model off robots. It has reserved server threads, and any controller serves it. */
@@ -44,7 +46,7 @@ public record Endpoint<Q, R>(
         MODEL_UPLOAD;
 
         public boolean isRead() {
-            return this == READ || this == SLOW_READ;
+            return this == READ || this == SLOW_READ || this == EXPORT;
         }
 
         public boolean hasJsonBody() {
@@ -71,16 +73,19 @@ public record Endpoint<Q, R>(
             };
         }
 
-        /** Throws {@link ApiException} if a body of {@code sizeBytes} exceeds the limit of this kind. */
-        public void checkBodySize(long sizeBytes) {
-            long limit = switch (this) {
+        public long getMaxBodyBytes() {
+ return switch (this) {
                 case CSV_UPLOAD -> 128L << 20;
                 case MODEL_UPLOAD -> ModelRegistration.MAX_SIZE_BYTES;
                 default -> 1L << 20;
             };
-            if (sizeBytes > limit) {
+            }
+
+/** Throws {@link ApiException} if a body of {@code sizeBytes} exceeds the limit of this kind. */
+public void checkBodySize(long sizeBytes) {
+if (sizeBytes > getMaxBodyBytes()) {
                 throw new ApiException(
-                        ErrorCode.TOO_LARGE, "the request body exceeds the limit of " + limit + " bytes");
+                        ErrorCode.TOO_LARGE, "the request body exceeds the limit of " + getMaxBodyBytes() + " bytes");
             }
         }
     }

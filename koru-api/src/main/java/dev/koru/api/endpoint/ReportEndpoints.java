@@ -1,5 +1,6 @@
 package dev.koru.api.endpoint;
 
+import static dev.koru.api.endpoint.Endpoint.Kind.EXPORT;
 import static dev.koru.api.access.Role.ADMIN;
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
@@ -20,15 +21,14 @@ import dev.koru.api.report.TotalsQuery;
 /** The endpoints of reports and history. */
 public final class ReportEndpoints {
     public static final Endpoint<ReportQuery, ReportPage> QUERY_REPORTS =
-            Endpoint.of(SLOW_READ, "/reports", VIEWER, ReportQuery.class, ReportPage.class, "Get a page of reports");
+            Endpoint.of(EXPORT, "/reports", VIEWER, ReportQuery.class, ReportPage.class, "Get a page of reports");
     public static final Endpoint<TotalsQuery, ReportTotals> GET_TOTALS = Endpoint.of(
             SLOW_READ, "/reports/totals", VIEWER, TotalsQuery.class, ReportTotals.class, "Get report totals");
     public static final Endpoint<NoParameters, HistorySummary> IMPORT_HISTORY = Endpoint.of(
             CSV_UPLOAD, "/history", OPERATOR, NoParameters.class, HistorySummary.class, "Import baseline history");
 
     public static final Endpoint<ReportQuery, HourlySumPage> SUM_REPORTS = Endpoint.of(
-            SLOW_READ,
-            "/reports/hourly",
+            EXPORT, "/reports/hourly",
             VIEWER,
             ReportQuery.class,
             HourlySumPage.class,

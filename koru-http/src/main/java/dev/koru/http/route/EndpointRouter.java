@@ -1,5 +1,7 @@
 package dev.koru.http.route;
 
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.koru.api.ApiException;
 import dev.koru.api.CountingInputStream;
@@ -13,7 +15,6 @@ import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.endpoint.ItemList;
 import dev.koru.api.json.Json;
 import dev.koru.http.ControllerCalls;
-import dev.koru.http.RequestLanes;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
@@ -39,6 +40,7 @@ final class EndpointRouter {
     private final HttpsTransport leaderTransport;
     private final MeterRegistry registry;
     private final Semaphore slowRequestPermits = new Semaphore(MAX_SLOW_REQUEST_COUNT);
+    private final Lock exportLock = new ReentrantLock(true);
     private final List<Endpoint<?, ?>> endpoints = new ArrayList<>();
 
     /** Executes a call on a request thread. */
@@ -108,16 +110,12 @@ final class EndpointRouter {
                 ControllerCalls.awaitResult(authorizer.access().confirmToken(caller.name()));
                 hasReadUpload = true;
             }
-            return executeCall(endpoint, handler, call);
+            return endpoint.kind() == Endpoint.Kind.EXPORT ? exportPage(handler, call) : executeCall(endpoint, handler, call);
         } catch (ApiException e) {
             if (e.leaderUrl() != null && !hasReadUpload && context.header(ApiHeaders.NO_FORWARD) == null) {
                 if (call == null) {
                     // A follower that does not know the token leaves authentication to the leader.
-                    call = RequestDecoder.decodeCall(
-                            context,
-                            endpoint,
-                            null,
-                            endpoint.kind() == Endpoint.Kind.REVERT ? limitToBufferedPart(body, e) : body);
+                    call = RequestDecoder.decodeCall(context, endpoint, null, body);
                 }
                 return forwardCall(context, endpoint, call, e.leaderUrl());
             }
@@ -129,13 +127,14 @@ final class EndpointRouter {
         }
     }
 
-    /** Throws {@code failure} instead of blocking, so that a client without a token cannot occupy a revert's thread. */
-    private static InputStream limitToBufferedPart(InputStream body, ApiException failure) {
-        return new CountingInputStream(body, sizeBytes -> {
-            if (sizeBytes > RequestLanes.BUFFERED_BODY_BYTES) {
-                throw failure;
-            }
-        });
+    /** Any number of exports share one core. The lock excludes the transmission, so a slow client delays no other. */
+    private <Q, R> byte[] exportPage(Handler<Q, R> handler, ApiCall<Q> call) throws IOException {
+        exportLock.lock();
+        try {
+            return Json.encode(ControllerCalls.awaitResult(handler.handle(call), ControllerCalls.SLOW_TIMEOUT));
+        } finally {
+            exportLock.unlock();
+        }
     }
 
     private <Q, R> R executeCall(Endpoint<Q, R> endpoint, Handler<Q, R> handler, ApiCall<Q> call) throws IOException {
