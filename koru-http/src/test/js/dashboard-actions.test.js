@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { launchBrowser, signIn, submitAction } from "./browser.js";
-import { LocalCluster, waitUntilPassing } from "./local-cluster.js";
+import { LocalCluster, MARKUP_TEXT, waitUntilPassing } from "./local-cluster.js";
 import { NodeLinks } from "./node-links.js";
 
 const links = new NodeLinks();
@@ -88,7 +88,7 @@ test("a phone lists the models of a filtered site by name", async () => {
   await page.getByLabel("Filter cohorts").fill("site-1");
   await page
     .locator("#map-table")
-    .getByRole("row", { name: /site-1 \/ rev-0 \/ task-0 .* v[12]$/ })
+    .getByRole("row", { name: /site-1\/rev-0\/task-0 .* v[12]$/ })
     .waitFor();
   assert.equal(await page.locator("html").evaluate((root) => root.scrollWidth), 390);
 });
@@ -108,10 +108,47 @@ test("the map's detail line follows a rollback", async () => {
 test("the audit log can be filtered", async () => {
   await openPage("/audit");
   await page.getByRole("cell", { name: "fleet.import" }).waitFor();
+  assert.match(await page.locator("#audit-entries tr").nth(1).innerText(), /rollout\.rollback\spicker/);
   await page.getByLabel("Target").fill("v2");
   await page.getByRole("button", { name: "Filter" }).click();
   await page.getByRole("cell", { name: "fleet.import" }).waitFor({ state: "detached" });
   assert.equal(await page.getByRole("cell", { name: "model.register" }).count(), 1);
+});
+
+test("an auditor gets the audit log and no error", async () => {
+  page = await signIn(browser, cluster.followerUrl, await cluster.createToken("auditor"));
+  await page.getByRole("cell", { name: "fleet.import" }).waitFor();
+  assert.ok(await page.locator("#error-banner").isHidden());
+});
+
+test("an unknown robot is not reported as an outage", async () => {
+  await openPage("/robot/stranger");
+  await page.getByText("Not found: robot 'stranger' is not in the inventory.").waitFor();
+  assert.ok(await page.locator("#error-banner").isHidden());
+});
+
+test("a site is rolled back alone, by its own team or by selection", async () => {
+  await cluster.startRelease("wide");
+  const readRolledBackCount = async () =>
+    (await cluster.runCommand("rollout", "status", "wide")).rolled_back_cohort_count;
+  const teamPage = await signIn(
+    browser,
+    `${cluster.followerUrl}/#wide`,
+    await cluster.createToken("operator", "--task", "task-0"),
+  );
+  await submitAction(teamPage, "Roll back");
+  await teamPage.locator("#timeline").getByText("cohort rollback").waitFor();
+  await teamPage.close();
+  assert.equal(await readRolledBackCount(), 20);
+
+  await openPage("wide");
+  await page.locator("#map-legend").getByText("20 rolled back").waitFor();
+  await page.getByRole("button", { name: "Roll back" }).click();
+  await page.locator("#scope").selectOption({ label: `Only site ${MARKUP_TEXT}` });
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.locator("#map-legend").getByText("160 rolled back").waitFor();
+  assert.equal(await readRolledBackCount(), 160);
+  await cluster.runCommand("rollout", "rollback", "wide");
 });
 
 test("a promoted rollout does not change when the next one starts", async () => {

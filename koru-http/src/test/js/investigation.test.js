@@ -77,9 +77,9 @@ test("a notification leads to the harmed robots and the onset", { timeout: 300_0
     .waitFor();
   await page
     .locator("#robot-status")
-    .getByRole("link", { name: `${SITE} /` })
+    .getByRole("link", { name: `${SITE}/` })
     .click();
-  await page.getByRole("heading", { name: /robots of one cohort/ }).waitFor();
+  await page.getByRole("heading", { name: `robots of ${SITE}/` }).waitFor();
   await page.getByRole("link", { name: "Fleet", exact: true }).click();
   await page.getByRole("heading", { name: "1,200 robots" }).waitFor();
   await page.getByLabel("Filter rows").fill(SITE);

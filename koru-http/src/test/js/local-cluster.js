@@ -68,8 +68,8 @@ export class LocalCluster {
     return this.simulation.child;
   }
 
-  async createToken(role) {
-    await this.runCommand("token", "create", role, "--role", role, "--secret-file", `${role}.token`);
+  async createToken(role, ...options) {
+    await this.runCommand("token", "create", role, "--role", role, "--secret-file", `${role}.token`, ...options);
     return readFile(join(this.directory, `${role}.token`), "utf8");
   }
 
@@ -106,7 +106,7 @@ export class LocalCluster {
   }
 
   async startSpec(spec) {
-    const file = await this.createFile("rollout.yaml", JSON.stringify({ ...spec, allow_unwatched: true }));
+    const file = await this.createFile("rollout.yaml", JSON.stringify(spec));
     return this.runCommand("rollout", "start", file);
   }
 }

@@ -1,6 +1,6 @@
 // The buttons that change a rollout, and their confirmation dialog.
 
-/** @import {RolloutStatus} from "api-types" */
+/** @import {RolloutStatus, Selector, TokenInfo} from "api-types" */
 import { ApiError, callApi, describeError } from "./api.js";
 import { getElement, getInput, setContent } from "./dom.js";
 
@@ -28,7 +28,7 @@ const ACTIONS = [
   },
   {
     name: "rollback",
-    effect: "Every robot of this rollout returns to its previous model. This cannot be undone.",
+    effect: "Every robot of these cohorts returns to its previous model. This cannot be undone.",
     isOffered: (rollout) => rollout.state !== "rolled_back" && rollout.state !== "cancelled",
   },
 ];
@@ -37,9 +37,35 @@ const ACTIONS = [
 let newestStatus;
 /** The idempotency key of the action that the dialog shows. */
 let openKey = "";
+/** @type {Selector | null} */
+let tokenSelector = null;
+/** @type {string[]} */
+let siteNames = [];
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
 getElement("cancel").onclick = () => dialog.close();
+
+/** @param {TokenInfo} token */
+export function enableActions(token) {
+  getElement("actions").hidden = token.role === "viewer";
+  tokenSelector = token.selector;
+}
+
+/** @param {string[]} names the sites that can be rolled back alone */
+export function setSiteNames(names) {
+  siteNames = names;
+}
+
+/** Offers the scopes of a rollback, and returns their selectors. The first is the default. */
+function renderScopes() {
+  const scopes = [
+    ...(tokenSelector ? [{ label: "Those of this token", selector: tokenSelector }] : []),
+    { label: "The whole rollout", selector: null },
+    ...siteNames.map((site) => ({ label: `Only site ${site}`, selector: { sites: [site] } })),
+  ];
+  getElement("scope").replaceChildren(...scopes.map(({ label }, index) => new Option(label, String(index))));
+  return scopes.map(({ selector }) => selector);
+}
 
 /** @param {RolloutStatus} rollout */
 export function renderActions(rollout) {
@@ -72,6 +98,8 @@ export function renderActions(rollout) {
 function openDialog(action, rollout) {
   const idempotencyKey = crypto.randomUUID();
   openKey = idempotencyKey;
+  const selectors = renderScopes();
+  getElement("scope-label").hidden = action !== "rollback";
   getInput("reason").value = "";
   getElement("confirm").toggleAttribute("disabled", false);
   setContent("confirmation-error");
@@ -79,6 +107,7 @@ function openDialog(action, rollout) {
     event.preventDefault();
     const body = {
       reason: getInput("reason").value || null,
+      ...(action === "rollback" && { selector: selectors[Number(getInput("scope").value)] }),
       ...(action !== "pause" && action !== "rollback" && { expected_revision: rollout.revision }),
     };
     getElement("confirm").toggleAttribute("disabled", true);

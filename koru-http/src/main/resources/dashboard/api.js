@@ -147,6 +147,14 @@ export class ApiError extends Error {
   }
 }
 
+/**
+ * Returns whether the request named something that does not exist, so that repeating it is futile.
+ * @param {unknown} error
+ */
+export function isUnknownName(error) {
+  return error instanceof ApiError && ["invalid", "not_found"].includes(error.code);
+}
+
 /** @param {unknown} error */
 export function describeError(error) {
   return error instanceof Error ? error.message : String(error);

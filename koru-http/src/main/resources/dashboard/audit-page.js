@@ -3,13 +3,13 @@ import { describeError, fetchForView } from "./api.js";
 import { createTable, getElement, setContent } from "./dom.js";
 import { formatTime } from "./format.js";
 
-const PAGE_SIZE = 500;
+const PAGE_SIZE = 100;
 
 /** @param {AbortSignal} signal */
 export function openAuditPage(signal) {
   const form = /** @type {HTMLFormElement} */ (getElement("audit-filter"));
-  /** @param {number} afterSequence */
-  const showEntries = async (afterSequence) => {
+  /** @param {number} [beforeSequence] */
+  const showEntries = async (beforeSequence) => {
     const filters = Object.fromEntries(
       [...form.querySelectorAll("input")].map(({ name, type, value }) => [
         name,
@@ -20,14 +20,15 @@ export function openAuditPage(signal) {
       /** @type {{items: AuditEntry[]}} */
       const { items } = await fetchForView("audit", signal, {
         ...filters,
-        after_sequence: afterSequence,
+        before_sequence: beforeSequence,
+        newest_first: "true",
         limit: PAGE_SIZE,
       });
       const rows = items.map((entry) => [
         formatTime(entry.saved_at),
         entry.actor,
         entry.action,
-        entry.target,
+        entry.target_name,
         entry.detail,
       ]);
       setContent("audit-entries", createTable(["Time", "Actor", "Action", "Target", "Detail"], rows));
@@ -39,7 +40,7 @@ export function openAuditPage(signal) {
   };
   form.onsubmit = (event) => {
     event.preventDefault();
-    showEntries(0);
+    showEntries();
   };
-  showEntries(0);
+  showEntries();
 }

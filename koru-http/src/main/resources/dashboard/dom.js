@@ -96,3 +96,12 @@ export function createFigure(label, value, className = "") {
 export function showPage(id) {
   document.querySelectorAll("main").forEach((page) => (page.hidden = page.id !== id));
 }
+
+/**
+ * Shows `text` in place of a page.
+ * @param {string} text
+ */
+export function showMissing(text) {
+  setContent("missing-text", text);
+  showPage("missing");
+}

@@ -1,6 +1,6 @@
-/** @import {Decision, Evidence, Explanation} from "api-types" */
+/** @import {Evidence, Explanation} from "api-types" */
 import { createElement, createMeter, createSegment, createTable, getElement, setContent } from "./dom.js";
-import { formatConstant, formatCount, formatRatio, formatSeconds, formatTime } from "./format.js";
+import { formatConstant, formatRatio, formatSeconds, formatTime, formatValue } from "./format.js";
 
 /** The interval plot has a logarithmic axis from the inverse of this rate ratio to this rate ratio. */
 const MAX_PLOTTED_RATIO = 20;
@@ -11,22 +11,6 @@ const NOTABLE_EVIDENCE = 0.01;
 /** @param {Evidence} test */
 export function getTestKey(test) {
   return JSON.stringify([test.metric, test.scope, test.scope_name]);
-}
-
-/**
- * Adds the tests that caused a rollback, which the gate no longer runs while the rest of the rollout continues.
- * @param {Explanation} explanation
- * @param {Decision[]} decisions
- * @returns {Explanation}
- */
-export function addSavedAlarms(explanation, decisions) {
-  const alarms = decisions
-    .filter(({ kind }) => kind.endsWith("rollback"))
-    .flatMap(({ evidence }) => evidence.filter((test) => test.rule));
-  return {
-    ...explanation,
-    evidence: [...new Map([...explanation.evidence, ...alarms].map((test) => [getTestKey(test), test])).values()],
-  };
 }
 
 /**
@@ -84,8 +68,8 @@ function createCells(test) {
   return [
     button,
     test.scope_name || test.scope,
-    `${test.canary_value?.toPrecision(3) ?? formatCount(test.canary_event_count)} in ${formatSeconds(test.canary_exposure_seconds)}`,
-    `${test.control_value?.toPrecision(3) ?? formatCount(test.control_event_count)} in ${formatSeconds(test.control_exposure_seconds)}`,
+    `${formatValue(test.canary_value ?? test.canary_event_count)} in ${formatSeconds(test.canary_exposure_seconds)}`,
+    `${formatValue(test.control_value ?? test.control_event_count)} in ${formatSeconds(test.control_exposure_seconds)}`,
     createIntervalPlot(test),
     createMeter("bad", test.rollback_evidence),
     test.advance_evidence === null ? "" : createMeter("good", test.advance_evidence),

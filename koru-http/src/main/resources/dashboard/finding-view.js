@@ -1,9 +1,9 @@
 /** @import {Contribution, Decision, Evidence, Explanation, WorstRobot} from "api-types" */
-import { ApiError, fetchForView } from "./api.js";
+import { fetchForView, isUnknownName } from "./api.js";
 import { createChart } from "./chart.js";
 import { createElement, createFigure, createTable, getElement, setContent } from "./dom.js";
 import { getTestKey, rankTests } from "./evidence-view.js";
-import { formatConstant, formatCount, formatRatio, formatTimeOfDay } from "./format.js";
+import { formatCohort, formatConstant, formatCount, formatRatio, formatTimeOfDay, formatValue } from "./format.js";
 import { pollOnChange } from "./poller.js";
 import { createLink } from "./routes.js";
 
@@ -17,7 +17,7 @@ export class FindingView {
   /** @type {Decision[]} */
   #decisions = [];
   #selectedKey = "";
-  #rankedMetric = "";
+  #rankedKey = "";
   #ranking = new AbortController();
   #rolloutId;
   #signal;
@@ -63,15 +63,15 @@ export class FindingView {
       );
       setContent("worst-sites", createContributions("Worst sites", test.worst_sites));
       setContent("worst-cohorts", createContributions("Worst cohorts", test.worst_cohorts));
-      if (test.metric !== this.#rankedMetric) {
-        this.#pollWorstRobots(test.metric);
+      if (getTestKey(test) !== this.#rankedKey) {
+        this.#pollWorstRobots(test);
       }
     }
   }
 
-  /** @param {string} metric */
-  #pollWorstRobots(metric) {
-    this.#rankedMetric = metric;
+  /** @param {Evidence} test */
+  #pollWorstRobots(test) {
+    this.#rankedKey = getTestKey(test);
     this.#ranking.abort();
     this.#ranking = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#ranking.signal]);
@@ -79,21 +79,19 @@ export class FindingView {
     const refresh = async () => {
       /** @type {{items: WorstRobot[]}} */
       const { items } = await fetchForView(`rollouts/${this.#rolloutId}/robots`, signal, {
-        metric,
+        metric: test.metric,
+        scope: test.scope,
+        scope_name: test.scope_name,
         limit: WORST_ROBOT_COUNT,
       })
         // Only metrics that count events have a ranking.
-        .catch((error) =>
-          error instanceof ApiError && ["invalid", "not_found"].includes(error.code)
-            ? { items: [] }
-            : Promise.reject(error),
-        );
+        .catch((error) => (isUnknownName(error) ? { items: [] } : Promise.reject(error)));
       const rows = items.map((robot) => [
         createLink(robot.robot_id, "robot", robot.robot_id),
-        robot.site,
+        formatCohort(robot),
         formatCount(robot.event_count),
       ]);
-      setContent("worst-robots", rows.length > 0 ? createTable(["Worst robots", "Site", "Reported"], rows) : "");
+      setContent("worst-robots", rows.length > 0 ? createTable(["Worst robots", "Cohort", "On this model"], rows) : "");
     };
     pollOnChange("worst robots", () => String(Math.floor(Date.now() / WORST_ROBOT_PERIOD_MILLIS)), refresh, signal);
   }
@@ -104,7 +102,7 @@ function createFigures(test) {
   /** @type {(arm: string, value: number | null, rawCount: number | null, count: number) => HTMLElement} */
   const createArmFigure = (arm, value, rawCount, count) =>
     value !== null
-      ? createFigure(`${arm} value`, value.toPrecision(3))
+      ? createFigure(`${arm} value`, formatValue(value))
       : createFigure(`${arm} events, ${formatCount(count)} counted`, `${formatCount(rawCount ?? count)} reported`);
   const ratio = test.rate_ratio_since_onset ?? test.rate_ratio;
   return [

@@ -2,7 +2,7 @@
 import { fetchForView } from "./api.js";
 import { createElement, createTable, getElement, getInput, setContent } from "./dom.js";
 import { formatCohort, formatCount } from "./format.js";
-import { startPolling } from "./poller.js";
+import { pollNamedSubject } from "./poller.js";
 import { createRobotTable } from "./robot-page.js";
 import { createLink, formatRoute } from "./routes.js";
 
@@ -26,7 +26,10 @@ export function openFleetPage(signal, site = "", cohortId = "") {
     groups = (await fetchForView("fleet/live", signal, { site })).items;
     renderCounts(groups);
   };
-  startPolling("fleet", refresh, signal);
+  getElement("fleet-groups").hidden = cohortId !== "";
+  if (cohortId === "") {
+    pollNamedSubject("fleet", refresh, signal);
+  }
   pollRobots({ site, cohort_id: cohortId }, signal);
 }
 
@@ -75,11 +78,11 @@ function pollRobots(parameters, viewSignal) {
     });
     setContent(
       "robots-title",
-      `${formatCount(page.match_count)} robots${parameters.cohort_id ? " of one cohort" : ""}`,
+      `${formatCount(page.match_count)} robots${parameters.cohort_id && page.robots.length > 0 ? ` of ${formatCohort(page.robots[0])}` : ""}`,
     );
     setContent("robots", createRobotTable(page.robots));
     getElement("next-robots").hidden = page.next_cursor === null;
     getElement("next-robots").onclick = () => selectPage(page.next_cursor);
   };
-  startPolling("robots", refresh, signal);
+  pollNamedSubject("robots", refresh, signal);
 }

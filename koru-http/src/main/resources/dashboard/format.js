@@ -5,6 +5,11 @@ export function formatCount(count) {
   return COUNT_FORMAT.format(count);
 }
 
+/** @param {number} value a count or a measured value */
+export function formatValue(value) {
+  return Math.abs(value) < 100 ? String(Number(value.toPrecision(3))) : formatCount(Math.round(value));
+}
+
 /** @param {string} constant such as `rolled_back` */
 export function formatConstant(constant) {
   return constant.replaceAll("_", " ");
@@ -49,5 +54,5 @@ export function formatModel(models, digest) {
 
 /** @param {{site: string, hardware_revision: string | null, task: string | null}} cohort */
 export function formatCohort(cohort) {
-  return `${cohort.site} / ${cohort.hardware_revision} / ${cohort.task}`;
+  return `${cohort.site}/${cohort.hardware_revision}/${cohort.task}`;
 }

@@ -1,5 +1,5 @@
-import { describeError, hasToken } from "./api.js";
-import { getElement, setContent } from "./dom.js";
+import { describeError, hasToken, isUnknownName } from "./api.js";
+import { getElement, setContent, showMissing } from "./dom.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 /** A panel whose refresh takes longer is marked as out of date. */
@@ -51,6 +51,21 @@ export function pollOnChange(subject, getVersion, refresh, signal) {
     }
   };
   return startPolling(subject, refreshIfChanged, signal);
+}
+
+/**
+ * Like {@link startPolling}, for a page about a robot or site that the URL names, which may not exist.
+ * @param {string} subject
+ * @param {() => Promise<void>} refresh
+ * @param {AbortSignal} signal
+ */
+export function pollNamedSubject(subject, refresh, signal) {
+  /** @param {unknown} error */
+  const handleError = (error) =>
+    isUnknownName(error) && !signal.aborted
+      ? showMissing(`Not found: ${describeError(error)}.`)
+      : Promise.reject(error);
+  return startPolling(subject, () => refresh().catch(handleError), signal);
 }
 
 /** Shows either the sign-in form or the application. */

@@ -2,7 +2,7 @@
 import { fetchForView } from "./api.js";
 import { createElement, createTable, setContent } from "./dom.js";
 import { formatAge, formatCohort, formatConstant, formatTime } from "./format.js";
-import { startPolling } from "./poller.js";
+import { pollNamedSubject } from "./poller.js";
 import { createLink } from "./routes.js";
 
 /** @param {AbortSignal} signal */
@@ -26,7 +26,7 @@ export function openRobotPage(signal, robotId = "") {
       createTable(["From", "Until", "Model", "Rollout", "Decision", "Approved by"], rows.toReversed()),
     );
   };
-  startPolling("robot", refresh, signal);
+  pollNamedSubject("robot", refresh, signal);
 }
 
 /** @param {LiveRobot[]} robots */

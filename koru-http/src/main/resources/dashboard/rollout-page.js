@@ -1,9 +1,9 @@
-/** @import {Decision, FleetSummary, ModelInfo, RolloutStatus} from "api-types" */
-import { renderActions } from "./actions.js";
+/** @import {Cohort, Decision, FleetSummary, ModelInfo, RolloutStatus} from "api-types" */
+import { renderActions, setSiteNames } from "./actions.js";
 import { fetchForView } from "./api.js";
 import { CohortMap } from "./cohort-map.js";
-import { setContent, showPage } from "./dom.js";
-import { addSavedAlarms, renderExplanation } from "./evidence-view.js";
+import { setContent, showMissing, showPage } from "./dom.js";
+import { renderExplanation } from "./evidence-view.js";
 import { FindingView } from "./finding-view.js";
 import { pollOnChange, startPolling } from "./poller.js";
 import { renderProgress } from "./progress-view.js";
@@ -45,8 +45,7 @@ export function pollRollouts(signal, name) {
       }
       selected = rollout;
     } else if (name) {
-      setContent("missing-text", `No rollout is named '${name}'.`);
-      showPage("missing");
+      showMissing(`No rollout is named '${name}'.`);
     }
   };
   startPolling("rollouts", refresh, signal);
@@ -68,7 +67,7 @@ function pollDetails(getStatus, getFleetVersion, signal) {
   cohortMap.setDecisions([]);
 
   const refreshEvidence = async () => {
-    const explanation = addSavedAlarms(await fetchForView(`rollouts/${id}/explanation`, signal), decisions);
+    const explanation = await fetchForView(`rollouts/${id}/explanation`, signal);
     renderExplanation(explanation, (key) => finding.selectTest(key));
     finding.setExplanation(explanation);
   };
@@ -85,8 +84,14 @@ function pollDetails(getStatus, getFleetVersion, signal) {
     }
   };
   const refreshCohorts = async () => {
-    models = (await fetchForView("models", signal)).items;
-    cohortMap.setCohorts((await fetchForView("cohorts", signal)).items, models);
+    /** @type {[{items: ModelInfo[]}, {items: Cohort[]}]} */
+    const [modelList, { items: cohorts }] = await Promise.all([
+      fetchForView("models", signal),
+      fetchForView("cohorts", signal),
+    ]);
+    models = modelList.items;
+    cohortMap.setCohorts(cohorts, models);
+    setSiteNames([...new Set(cohorts.map(({ site }) => site))].sort());
   };
   startPolling("evidence", refreshEvidence, signal);
   startPolling("decisions", refreshDecisions, signal);

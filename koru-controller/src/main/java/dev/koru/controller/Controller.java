@@ -1,5 +1,6 @@
 package dev.koru.controller;
 
+import dev.koru.controller.api.RankingRecorder;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.cluster.NodeContext;
@@ -154,7 +155,8 @@ public final class Controller {
         RequestExecutor requests = new RequestExecutor(environment, replica);
 
         new RolloutAdopter(replica, partitions, requests.getBulkWorker()).start();
-        ModelCopies modelCopies = new ModelCopies(nodes, replica);
+        RankingRecorder.start(requests, partitions);
+ ModelCopies modelCopies = new ModelCopies(nodes, replica);
         return new Controller(
                 replica,
                 new ApiServices(

@@ -1,5 +1,6 @@
 package dev.koru.tools;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.cli.common.ExitCodes;
@@ -28,10 +29,9 @@ class PolicyCommandsIT {
         }
     }
 
-    /** The fleet has no history, so every rollout needs {@code allow_unwatched}. */
     @BeforeEach
     void resetPolicy() throws IOException {
-        setPolicy("override_tokens: [author, lyon]");
+        setPolicy("{}");
     }
 
     @ParameterizedTest
@@ -43,7 +43,6 @@ class PolicyCommandsIT {
             author   | metrics: [stuck]                                                  | metrics must include [takeover]
             author   | watch_seconds: 0                                                  | watch_seconds must be at least
             author   | warm_up_seconds: 86400                                            | warm_up_seconds must be at most
-            reviewer | seed: 1                                                           | allow_unwatched needs
             lyon     | seed: 1                                                           | such as riga/rev-a/pick
             """)
     void refusesASpecificationThatSkipsTheGate(String token, String field, String expectedMessage) throws IOException {
@@ -90,6 +89,32 @@ class PolicyCommandsIT {
             assertForbidden("lyon", command, "limited by a selector");
         }
         runAs("lyon", "rollout rollback lyon");
+    }
+
+    @Test
+    void tokenWithASelectorRollsBackItsSiteInAWiderRollout() throws IOException {
+        cluster.runCommand("token create riga --role operator --site riga --secret-file ./riga.token", 0);
+        setPolicy("required_stages: [{max_percent: 50}]");
+        writeSpec("{name: wide, model: riga, selector: {sites: [riga, rome]}, stages: [{percent: 50, pilot_sites: [rome]}, {percent: 100}]}");
+        runAs("author", "rollout start ./spec.yaml");
+
+        assertForbidden("riga", "rollout rollback wide", "for example with --site");
+        assertForbidden("riga", "rollout rollback wide --site rome", "such as rome/rev-a/pick");
+        cluster.runCommand("rollout rollback wide --site bonn", ExitCodes.INVALID_INPUT);
+        runAs("riga", "rollout rollback wide --site riga");
+
+        JsonNode status = cluster.runCommand("rollout status wide --json", 0).parseJson();
+        assertThat(status.get("state").asText()).isEqualTo("running");
+        runAs("author", "rollout rollback " + status.get("id").asText());
+        assertThat(cluster.runCommand("audit --json --target wide --newest-first --limit 2", 0).parseJson().findValuesAsText("target_name"))
+                .containsExactly("wide", "wide cohorts riga/rev-a/pick, riga/rev-a/tote");
+    }
+
+    @Test
+    void refusesAPolicyWithAnUndefinedMetric() throws IOException {
+        Files.writeString(cluster.resolvePath("policy.yaml"), "required_metrics: [takeovers]");
+
+        assertThat(cluster.runCommand("policy set ./policy.yaml", ExitCodes.INVALID_INPUT).errors()).contains("'takeovers' is not defined");
     }
 
     @Test

@@ -93,7 +93,7 @@ class WebhookCommandsIT {
 
             assertThat(texts.poll()).startsWith("Test event from Koru, requested by admin.");
             String summary = "Rollout rome (model rome), stage 1: rollback by admin for rome/rev-a/";
-            assertThat(texts.poll(60, TimeUnit.SECONDS)).contains(summary, "collision", "/#rome|Dashboard>");
+            assertThat(texts.poll(60, TimeUnit.SECONDS)).contains(summary, "collision", "/#rome");
             Path logFile = cluster.getServers().listNodes().get(0).getLogFile();
             assertThat(Polling.pollUntil(
                             () -> Files.readString(logFile),

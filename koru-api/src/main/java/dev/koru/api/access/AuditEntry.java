@@ -8,7 +8,8 @@ import java.time.Instant;
  *
  * @param sequence position in the audit log, counted from 1
  * @param action subject and verb, such as {@code token.create} or {@code rollout.override}
- * @param target name of the affected object
+ * @param target the affected object, as the request identified it
+ * @param targetName the target with names in place of ids and digests
  */
 public record AuditEntry(
-        long sequence, Stamp stamp, Instant savedAt, String actor, String action, String target, String detail) {}
+        long sequence, Stamp stamp, Instant savedAt, String actor, String action, String target, String detail, String targetName) {}

@@ -1,22 +1,29 @@
 package dev.koru.api.robot;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import dev.koru.api.Validation;
-import java.util.Objects;
+import dev.koru.api.rollout.Evidence;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What to rank robots by.
+ * The test whose robots to rank, as in the rollout's evidence.
  *
- * @param metric a metric of incidents or failures; {@code takeover} if absent
- * @param limit number of robots; 0 selects {@link #DEFAULT_LIMIT}
+ * @param metric a metric of incidents or failures; if absent, that of the latest saved alarm, or else {@code takeover}
+ * @param scope the kind of cohort set; the fleet if absent
+ * @param scopeName the hardware revision, task, site or cohort
+ * @param limit number of robots; 0 selects 20
  */
-public record WorstRobotQuery(@JsonSetter(nulls = Nulls.SET) String metric, int limit) {
+public record WorstRobotQuery(@Nullable String metric, Evidence.@Nullable Scope scope, @Nullable String scopeName, int limit) {
     public static final int DEFAULT_LIMIT = 20;
 
     public WorstRobotQuery {
         Validation.requireRange("limit", limit, 0, LiveRobotQuery.MAX_LIMIT);
-        metric = Objects.requireNonNullElse(metric, "takeover");
+        Validation.require(
+                (scope == null || scope == Evidence.Scope.FLEET) == (scopeName == null || scopeName.isEmpty()),
+                "scope and scope_name must be given together, except that the fleet has no name");
         limit = limit == 0 ? DEFAULT_LIMIT : limit;
+    }
+
+    public static WorstRobotQuery forTest(Evidence test, int limit) {
+        return new WorstRobotQuery(test.metric(), test.scope(), test.scopeName(), limit);
     }
 }

@@ -17,9 +17,11 @@ public final class AuditCommand extends ApiCommand {
     @Option(names = "--after", paramLabel = "SEQUENCE", description = "Only entries after this sequence number.")
     long afterSequence;
 
-    @Option(names = "--limit", paramLabel = "N", description = "At most N entries, oldest first.")
-    @Nullable
-    Integer limit;
+    @Option(names = "--limit", paramLabel = "N", description = "At most N entries.")
+    @Nullable Integer limit;
+
+    @Option(names = "--newest-first", description = "Start with the newest entry instead of the oldest.")
+    boolean newestFirst;
 
     @Option(names = "--from", paramLabel = "TIME", description = "Only entries at or after this ISO 8601 time.")
     @Nullable
@@ -51,12 +53,12 @@ public final class AuditCommand extends ApiCommand {
                 .addColumn("TIME", AuditEntry::savedAt)
                 .addColumn("ACTOR", AuditEntry::actor)
                 .addColumn("ACTION", AuditEntry::action)
-                .addColumn("TARGET", AuditEntry::target)
+                .addColumn("TARGET", AuditEntry::targetName)
                 .addColumn("DETAIL", AuditEntry::detail);
         output.printResult(
                 client.call(
                         AccessEndpoints.LIST_AUDIT_ENTRIES,
-                        new AuditQuery(afterSequence, limit, from, to, actor, action, target)),
+                        new AuditQuery(afterSequence, limit, from, to, actor, action, target, null, newestFirst)),
                 table::formatItems);
     }
 }

@@ -65,7 +65,7 @@ public final class TokenCommand {
                             role,
                             TokenSecrets.computeDigest(secret),
                             expiresAt,
-                            selector.toSelector().equals(Selector.ALL) ? null : selector.toSelector())));
+                            selector.findSelector().orElse(null))));
             output.printResult(
                     created, token -> "Created token " + token.name() + "; its secret is in " + secretFile.getFile());
         }

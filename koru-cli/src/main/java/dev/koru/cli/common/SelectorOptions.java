@@ -1,5 +1,6 @@
 package dev.koru.cli.common;
 
+import java.util.Optional;
 import dev.koru.api.fleet.Selector;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,11 @@ public final class SelectorOptions {
 
     public Selector toSelector() {
         return new Selector(sites, hardwareRevisions, tasks, labels, List.of());
+    }
+
+    /** Returns empty if no option was given. */
+    public Optional<Selector> findSelector() {
+        return Optional.of(toSelector()).filter(selector -> !selector.equals(Selector.ALL));
     }
 
     /** Returns the values of all conditions of {@code selector}, for display. */

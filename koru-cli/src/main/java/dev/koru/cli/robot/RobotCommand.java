@@ -1,5 +1,6 @@
 package dev.koru.cli.robot;
 
+import dev.koru.api.rollout.Evidence;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ItemList;
 import dev.koru.api.endpoint.RobotEndpoints;
@@ -83,7 +84,7 @@ public final class RobotCommand {
         @Nullable
         String site;
 
-        @Option(names = "--hardware-revision", paramLabel = "REVISION", description = "Only this hardware revision.")
+        @Option(names = "--hardware", paramLabel = "REVISION", description = "Only this hardware revision.")
         @Nullable
         String hardwareRevision;
 
@@ -142,9 +143,11 @@ public final class RobotCommand {
         @Option(
                 names = "--metric",
                 paramLabel = "NAME",
-                defaultValue = "takeover",
-                description = "Metric to rank by (default: ${DEFAULT-VALUE}).")
-        String metric;
+                description = "Metric to rank by (default: that of the latest alarm, or takeover).")
+        @Nullable String metric;
+
+        @Option(names = "--site", paramLabel = "SITE", description = "Only this site.")
+        @Nullable String site;
 
         @Option(names = "--limit", paramLabel = "N", description = "Number of robots (default: ${DEFAULT-VALUE}).")
         int limit = WorstRobotQuery.DEFAULT_LIMIT;
@@ -155,9 +158,9 @@ public final class RobotCommand {
                     .addColumn("ROBOT", WorstRobot::robotId)
                     .addColumn(
                             "COHORT", robot -> String.join("/", robot.site(), robot.hardwareRevision(), robot.task()))
-                    .addColumn("EVENTS", WorstRobot::eventCount);
+                    .addColumn("METRIC", WorstRobot::metric).addColumn("EVENTS", WorstRobot::eventCount);
             output.printResult(
-                    client.call(RobotEndpoints.LIST_WORST_ROBOTS.forName(rollout), new WorstRobotQuery(metric, limit)),
+                    client.call(RobotEndpoints.LIST_WORST_ROBOTS.forName(rollout), new WorstRobotQuery(metric, site == null ? null : Evidence.Scope.SITE, site, limit)),
                     table::formatItems);
         }
     }

@@ -1,5 +1,13 @@
 package dev.koru.cli.rollout;
 
+import java.time.Duration;
+import java.util.stream.Stream;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
+import dev.koru.api.endpoint.RobotEndpoints;
+import dev.koru.api.robot.WorstRobotQuery;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.koru.api.client.KoruClient;
@@ -19,7 +27,10 @@ final class ExplainCommand extends RolloutTargetCommand {
     /** Class and cohort tests with less evidence than this share of the rollback threshold need {@code --all}. */
     private static final double NOTABLE_EVIDENCE = 0.5;
 
-    private static final String LEGEND = """
+    private static final int MAX_DETAILED_ALARM_COUNT = 5;
+ private static final int WORST_ROBOT_COUNT = 5;
+
+ private static final String LEGEND = """
 
             CANARY and CONTROL are counted (and reported) events in working robot-time, or the metric's value. RATE RATIO
             is canary over control, each relative to its baseline, with a descriptive 99% INTERVAL. The gate rolls back when
@@ -31,10 +42,10 @@ final class ExplainCommand extends RolloutTargetCommand {
 
     @Override
     protected void execute(KoruClient client) {
-        output.printResult(client.rollouts().explainRollout(rollout), this::formatExplanation);
+        output.printResult(client.rollouts().explainRollout(rollout), explanation -> formatExplanation(explanation, client));
     }
 
-    private String formatExplanation(Explanation explanation) {
+    private String formatExplanation(Explanation explanation, KoruClient client) {
         List<Evidence> shown = explanation.evidence().stream()
                 .filter(test -> all
                         || test.rule() != null
@@ -54,9 +65,8 @@ final class ExplainCommand extends RolloutTargetCommand {
                         RolloutText.truncateList(explanation.probes().stream()
                                 .map(ExplainCommand::formatProbe)
                                 .toList()))
-                + shown.stream()
-                        .filter(test -> test.rule() != null)
-                        .map(ExplainCommand::formatAlarm)
+                + Stream.concat(explanation.probes().stream().map(Explanation.Probe::evidence), shown.stream().filter(test -> test.rule() != null))
+ .limit(MAX_DETAILED_ALARM_COUNT).map(test -> formatAlarm(test, client))
                         .collect(Collectors.joining())
                 + (shown.isEmpty() ? "" : "\n" + formatEvidence(shown) + LEGEND);
     }
@@ -93,7 +103,7 @@ final class ExplainCommand extends RolloutTargetCommand {
     private static String formatArm(
             @Nullable Double value, long eventCount, @Nullable Long rawEventCount, double exposureSeconds) {
         return value != null
-                ? TextFormats.formatNumber("%.4g", value)
+                ? new BigDecimal(value, new MathContext(4)).toPlainString()
                 : eventCount + (rawEventCount == null ? "" : " (" + rawEventCount + ")") + " in "
                         + TextFormats.formatSeconds(exposureSeconds);
     }
@@ -104,16 +114,30 @@ final class ExplainCommand extends RolloutTargetCommand {
                 + probe.cohortCount() + " cohorts on the old model";
     }
 
-    private static String formatAlarm(Evidence test) {
-        return TextFormats.formatSection("Worst sites for " + test.metric(), formatContributions(test.worstSites()))
-                + TextFormats.formatSection(
-                        "Worst cohorts for " + test.metric(), formatContributions(test.worstCohorts()));
+    private String formatAlarm(Evidence test, KoruClient client) {
+        String subject = " for " + test.metric() + " in " + TextFormats.formatValue(formatScope(test));
+        return TextFormats.formatSection("Worst sites" + subject, formatContributions(test.worstSites()))
+                + TextFormats.formatSection("Worst cohorts" + subject, formatContributions(test.worstCohorts()))
+                + TextFormats.formatSection("Worst robots" + subject, listWorstRobots(test, client));
+    }
+
+    /** Only metrics that count events have a ranking. An unavailable one does not hide the verdict. */
+    private List<String> listWorstRobots(Evidence test, KoruClient client) {
+        try {
+            return client.withRetryTimeout(Duration.ZERO)
+                    .call(RobotEndpoints.LIST_WORST_ROBOTS.forName(rollout), WorstRobotQuery.forTest(test, WORST_ROBOT_COUNT))
+                    .items().stream()
+                    .map(robot -> robot.robotId() + " at " + robot.site() + ": " + robot.eventCount() + " reported on this model")
+                    .toList();
+        } catch (ApiException e) {
+            return e.code() == ErrorCode.INVALID ? List.of() : List.of("unavailable: " + e.getMessage());
+        }
     }
 
     private static List<String> formatContributions(List<Evidence.Contribution> contributions) {
         return contributions.stream()
                 .map(item -> item.name() + ": " + item.eventCount() + " events, "
-                        + TextFormats.formatNumber("%.1f expected", item.expectedCount()))
+                        + TextFormats.formatNumber("%.2f expected", item.expectedCount()))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package dev.koru.cli.rollout;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.cli.common.SelectorOptions;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutState;
@@ -25,7 +26,10 @@ final class RollbackCommand extends DecisionCommand {
     List<String> cohorts = new ArrayList<>();
 
     @Mixin
-    WaitOptions wait;
+ SelectorOptions selector;
+
+ @Mixin
+ WaitOptions wait;
 
     @Override
     protected void execute(KoruClient client) throws InterruptedException {
@@ -37,8 +41,7 @@ final class RollbackCommand extends DecisionCommand {
                         .toList(),
                 reason.getText(),
                 cohorts.stream()
-                        .filter(cohort -> !FleetNames.isCohortId(cohort))
-                        .toList());
+                        .filter(cohort -> !FleetNames.isCohortId(cohort)).toList(), selector.findSelector().orElse(null));
         if (!wait.isEnabled()) {
             RolloutStatus status = client.rollouts().rollBack(rollout, body);
             output.printResult(status, RolloutText::formatStatus);
@@ -71,7 +74,7 @@ final class RollbackCommand extends DecisionCommand {
 
     /** A rollback omits the cohorts that it would leave without a model. */
     private void checkCoverage(RolloutStatus status) {
-        if (cohorts.isEmpty() && status.state() != RolloutState.ROLLED_BACK) {
+        if (cohorts.isEmpty() && selector.findSelector().isEmpty() && status.state() != RolloutState.ROLLED_BACK) {
             output.printProgress(
                     "error: cohorts without a fallback keep model %1$s. Roll out another model, or stop them with: koru model recall %1$s --confirm"
                             .formatted(status.modelName()));

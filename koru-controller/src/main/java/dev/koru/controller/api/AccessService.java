@@ -99,12 +99,7 @@ public final class AccessService implements AccessApi {
 
     @Override
     public CompletableFuture<List<AuditEntry>> listAuditEntries(AuditQuery query) {
-        return requests.readState()
-                .thenApply(state -> AuditLog.streamRecords(state)
-                        .map(AccessService::describeAuditRecord)
-                        .filter(query::matches)
-                        .limit(Objects.requireNonNullElse(query.limit(), Integer.MAX_VALUE))
-                        .toList());
+        return requests.readState().thenApply(state -> new AuditReader(state).listEntries(query));
     }
 
     private CompletableFuture<TokenInfo> saveToken(String name, Command.Builder command) {
@@ -128,17 +123,5 @@ public final class AccessService implements AccessApi {
                         token.getSelectorJson().isEmpty()
                                 ? null
                                 : StoredJson.parseDocument(token.getSelectorJson(), Selector.class)));
-    }
-
-    private static AuditEntry describeAuditRecord(AuditRecord record) {
-        Operation operation = record.getOperation();
-        return new AuditEntry(
-                record.getSequence(),
-                Decisions.toApiStamp(record.getStamp()),
-                Instant.ofEpochMilli(record.getOrigin().getEpochMillis()),
-                record.getOrigin().getActor(),
-                operation.getAction(),
-                operation.getTarget(),
-                operation.getDetail());
     }
 }

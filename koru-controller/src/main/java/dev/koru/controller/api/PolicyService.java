@@ -1,5 +1,6 @@
 package dev.koru.controller.api;
 
+import dev.koru.controller.state.Metrics;
 import com.google.protobuf.ByteString;
 import dev.koru.api.MutationContext;
 import dev.koru.api.Validation;
@@ -51,10 +52,7 @@ public final class PolicyService implements PolicyApi {
                 .setChangeAccess(ChangeAccess.newBuilder().setPolicyJson(json));
         return requests.checkAndSave(
                         command,
-                        state -> Stream.concat(policy.overrideTokens().stream(), policy.shadowTokens().stream())
-                                .forEach(name -> Validation.require(
-                                        AccessControl.findToken(state, name).isPresent(),
-                                        "token " + Validation.quote(name) + " does not exist")))
+                        state -> checkNames(state, policy))
                 .thenApply(saved -> policy);
     }
 
@@ -97,6 +95,12 @@ public final class PolicyService implements PolicyApi {
                 .thenApply(state -> state.getAccess().getSigningKeysList().stream()
                         .map(record -> describeKey(state, record.getKey().getName()))
                         .toList());
+    }
+
+    private static void checkNames(ControllerState state, Policy policy) {
+        policy.requiredMetrics().forEach(name -> Metrics.getDefinition(state, name));
+        Stream.concat(policy.overrideTokens().stream(), policy.shadowTokens().stream())
+                .forEach(name -> Validation.require(AccessControl.findToken(state, name).isPresent(), "token " + Validation.quote(name) + " does not exist"));
     }
 
     private static SigningKeyInfo describeKey(ControllerState state, String name) {

@@ -72,9 +72,7 @@ public final class RobotService implements RobotApi {
             BitSet cohortIds =
                     Cohorts.toSet(selectCohorts(state, query.site(), query.hardwareRevision(), query.task()).stream()
                             .filter(cohortId -> query.cohortId() == null || query.cohortId() == cohortId));
-            return sendByCohort(
-                            state,
-                            cohortIds,
+            return partitions.sendByCohort(state, cohortIds,
                             ids -> IngestRequest.newBuilder()
                                     .setRobotStatusQuery(convertQuery(query).addAllCohortIds(ids)))
                     .thenApply(responses -> mergePages(
@@ -110,45 +108,8 @@ public final class RobotService implements RobotApi {
 
     @Override
     public CompletableFuture<List<WorstRobot>> listWorstRobots(String rolloutName, WorstRobotQuery query) {
-        return requests.readState().thenCompose(state -> {
-            RolloutRecord rollout = Rollouts.getRollout(state, rolloutName);
-            WorstRobotsQuery converted = WorstRobotsQuery.newBuilder()
-                    .setModelId(ModelDigests.toModelId(rollout.getModel().getDigest()))
-                    .setMetricId(
-                            Metrics.getEventDefinition(state, query.metric()).getId())
-                    .setLimit(query.limit())
-                    .build();
-            RobotDescriber describer = new RobotDescriber(state);
-            return sendByCohort(
-                            state,
-                            Rollouts.getTargetCohorts(rollout),
-                            ids -> IngestRequest.newBuilder()
-                                    .setWorstRobotsQuery(converted.toBuilder().addAllCohortIds(ids)))
-                    .thenApply(responses -> responses.stream()
-                            .flatMap(response -> response.getWorstRobots().getRobotsList().stream())
-                            .sorted(Comparator.comparingInt(robot -> -robot.getEventCount()))
-                            .limit(query.limit())
-                            .map(robot -> describer.describeWorstRobot(robot, query.metric()))
-                            .toList());
-        });
-    }
-
-    /** Asks only the partitions that have one of {@code cohortIds}, each about its own. */
-    private CompletableFuture<List<IngestResponse>> sendByCohort(
-            ControllerState state, BitSet cohortIds, Function<List<Integer>, IngestRequest.Builder> requestFactory) {
-        Map<Integer, List<Integer>> idsByPartition = cohortIds.stream()
-                .boxed()
-                .collect(Collectors.groupingBy(id ->
-                        Cohorts.getSite(state.getInventory().getTable(), id).getPartitionId()));
-        return Futures.collectResults(
-                List.copyOf(idsByPartition.entrySet()),
-                entry -> partitions.sendRequest(
-                        entry.getKey(),
-                        requestFactory
-                                .apply(entry.getValue())
-                                .setMinStamp(state.getStamp())
-                                .build(),
-                        PartitionCaller.QUERY_TIMEOUT));
+        return requests.readState()
+                .thenCompose(state -> new RobotRanker(partitions, state, Rollouts.getRollout(state, rolloutName)).listWorstRobots(query));
     }
 
     private static BitSet selectCohorts(

@@ -65,29 +65,10 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
                 Rollouts.isWatched(rollout) ? Instant.ofEpochMilli(rollout.getWatchEndEpochMillis()) : null);
     }
 
-    /** An ended rollout is explained by its last decision. */
     Explanation explainRollout(String nameOrId) {
         RolloutRecord rollout = Rollouts.getRollout(state, nameOrId);
+        SavedFindings findings = new SavedFindings(state, rollout);
         Explanation current = explanations.get(rollout.getId());
-        if (current != null) {
-            return current;
-        }
-        List<Decision> decisions = Decisions.selectDecisions(state, DecisionQuery.forRollout(nameOrId));
-        Decision last = decisions.get(decisions.size() - 1);
-        String reason = last.actor().equals(Decision.GATE_ACTOR)
-                ? last.reason()
-                : "Decision '%s' by %s. %s"
-                        .formatted(Json.formatEnum(last.kind()), last.actor(), last.reason())
-                        .strip();
-        boolean promoted = rollout.getState() == RolloutRecord.State.PROMOTED;
-        return new Explanation(
-                rollout.getName(),
-                RolloutState.valueOf(rollout.getState().name()),
-                last.stage(),
-                promoted ? Explanation.Verdict.ADVANCE : Explanation.Verdict.ROLL_BACK,
-                List.of(reason),
-                null,
-                last.evidence(),
-                List.of());
+        return current == null ? findings.explainOutcome() : findings.addAlarms(current);
     }
 }

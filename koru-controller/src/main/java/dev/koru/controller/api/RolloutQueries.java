@@ -25,6 +25,7 @@ final class RolloutQueries {
     private final GateRunner gateRunner;
     private final PartitionCaller partitions;
     private final PartitionTracker tracker;
+ private final QueryCache<RolloutProgress> progressCache;
 
     RolloutQueries(
             RequestExecutor requests, GateRunner gateRunner, PartitionCaller partitions, PartitionTracker tracker) {
@@ -32,6 +33,7 @@ final class RolloutQueries {
         this.gateRunner = gateRunner;
         this.partitions = partitions;
         this.tracker = tracker;
+ progressCache = new QueryCache<>(requests.getReplica().getEventLoop());
     }
 
     CompletableFuture<List<RolloutStatus>> listRollouts(PageQuery page) {
@@ -57,11 +59,13 @@ final class RolloutQueries {
     }
 
     CompletableFuture<RolloutProgress> getProgress(String rollout) {
-        return requests.readState()
-                .thenCompose(state -> requests.callOnReplica(tracker::listObservedModels)
-                        .thenCompose(
-                                observed -> new ProgressQuery(partitions, state, Rollouts.getRollout(state, rollout))
-                                        .fetchProgress(observed)));
+        return requests.readState().thenCompose(state -> {
+            RolloutRecord record = Rollouts.getRollout(state, rollout);
+            return progressCache.getResult(
+                    List.of(record.getId(), state.getStamp()),
+                    () -> requests.callOnReplica(tracker::listObservedModels)
+                            .thenCompose(observed -> new ProgressQuery(partitions, state, record).fetchProgress(observed)));
+        });
     }
 
     CompletableFuture<Explanation> explainRollout(String rollout) {

@@ -28,6 +28,7 @@ public record EvidenceDescriber(FleetTable table) {
     Evidence describeEvidence(EvidenceOrBuilder evidence) {
         Arm canary = evidence.getCanary();
         Arm control = evidence.getControl();
+        boolean isMeasured = canary.hasValue() || canary.getEventCount() + control.getEventCount() > 0;
         return new Evidence(
                 evidence.getMetricName(),
                 convertKind(evidence.getScope()),
@@ -43,7 +44,7 @@ public record EvidenceDescriber(FleetTable table) {
                 control.getRawEventCount(),
                 control.getWorkingSeconds(),
                 control.hasValue() ? control.getValue() : null,
-                evidence.hasRatio() ? evidence.getRatio() : null,
+                evidence.hasRatio() && isMeasured ? evidence.getRatio() : null,
                 evidence.hasRatioLowerBound() ? evidence.getRatioLowerBound() : null,
                 evidence.hasRatioUpperBound() ? evidence.getRatioUpperBound() : null,
                 evidence.getHarmProgress(),

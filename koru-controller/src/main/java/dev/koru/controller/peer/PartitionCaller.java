@@ -1,5 +1,9 @@
 package dev.koru.controller.peer;
 
+import java.util.BitSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.Validation;
@@ -97,5 +101,16 @@ public final class PartitionCaller {
 
     private PartitionClient getClient(IngestRequest request) {
         return clients.computeIfAbsent(request.getPartitionId(), id -> new PartitionClient(context, eventLoop, id));
+    }
+
+    /** Asks only the partitions that have one of {@code cohortIds}, each about its own. */
+    public CompletableFuture<List<IngestResponse>> sendByCohort(
+            ControllerState state, BitSet cohortIds, Function<List<Integer>, IngestRequest.Builder> requestFactory) {
+        Map<Integer, List<Integer>> idsByPartition = cohortIds.stream()
+                .boxed()
+                .collect(Collectors.groupingBy(id -> Cohorts.getSite(state.getInventory().getTable(), id).getPartitionId()));
+        return Futures.collectResults(
+                List.copyOf(idsByPartition.entrySet()),
+                entry -> sendRequest(entry.getKey(), requestFactory.apply(entry.getValue()).setMinStamp(state.getStamp()).build(), QUERY_TIMEOUT));
     }
 }

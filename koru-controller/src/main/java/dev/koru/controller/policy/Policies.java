@@ -1,5 +1,6 @@
 package dev.koru.controller.policy;
 
+import java.util.BitSet;
 import dev.koru.api.ApiException;
 import dev.koru.api.policy.Policy;
 import dev.koru.controller.proto.Command;
@@ -40,6 +41,11 @@ public final class Policies {
                 throw refusal;
             }
         }
+    }
+
+    /** Throws {@link ApiException} unless the selector of {@code actor}, if it has one, covers {@code cohortIds}. */
+    public static void checkScope(ControllerState state, String actor, BitSet cohortIds) {
+        AccessControl.findToken(state, actor).ifPresent(token -> TokenScope.checkCohorts(state, token, cohortIds, ""));
     }
 
     static boolean hasStarted(ControllerState state, TokenRecord token, String rolloutNameOrId) {

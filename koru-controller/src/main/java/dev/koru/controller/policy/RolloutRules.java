@@ -63,7 +63,7 @@ final class RolloutRules {
         require(
                 (!spec.shadow() && spec.probes()) || policy.shadowTokens().contains(token.getName()),
                 "'shadow: true' and 'probes: false' need a token in shadow_tokens");
-        require(!spec.allowUnwatched() || mayOverride(), "allow_unwatched needs a token in override_tokens");
+        
         require(
                 spec.warmUpSeconds() <= policy.maxWarmUpSeconds(),
                 "warm_up_seconds must be at most " + policy.maxWarmUpSeconds());
@@ -79,8 +79,8 @@ final class RolloutRules {
                         .flatMap(stage -> Stream.of(stage.maxFleetRateRatio(), stage.maxClassRateRatio()))
                         .allMatch(ratio -> ratio == null || ratio <= policy.maxRateRatio()),
                 "no stage may allow a rate ratio above " + policy.maxRateRatio());
-        // The last stage has 100 percent, which no required stage permits, so a specification cannot have too few
-        // stages.
+        double maxPercent = 0;
+        // A specification cannot have too few stages: its last has 100 percent, which no required stage permits.
         for (int index = 0;
                 index < Math.min(spec.stages().size(), policy.requiredStages().size());
                 index++) {
@@ -91,19 +91,18 @@ final class RolloutRules {
                             pilotSites.contains(Cohorts.getSite(table, cohortId).getName()) ? 100 : 0)
                     .average()
                     .orElse(0);
-            checkStage(
-                    "stage " + (index + 1) + " needs ",
-                    stage,
-                    pilotPercent,
+            // Pilot sites count toward the percentage, but can exceed it together with the earlier stages.
+            maxPercent = Math.max(stage.percent(), maxPercent + pilotPercent);
+            checkStage("stage " + (index + 1) + " needs ", stage, maxPercent,
                     policy.requiredStages().get(index));
         }
     }
 
-    private void checkStage(String prefix, StageSpec stage, double pilotPercent, Policy.RequiredStage required) {
+    private void checkStage(String prefix, StageSpec stage, double percent, Policy.RequiredStage required) {
         require(
-                stage.percent() + pilotPercent <= required.maxPercent(),
+                percent <= required.maxPercent(),
                 prefix + "a percent of at most " + required.maxPercent()
-                        + (pilotPercent > 0 ? ", including its pilot sites" : ""));
+                        + (percent > stage.percent() ? ", including its pilot sites" : ""));
         require(
                 requireNonNullElse(stage.minSoakSeconds(), 0L) >= required.minSoakSeconds(),
                 prefix + "min_soak_seconds of at least " + required.minSoakSeconds());

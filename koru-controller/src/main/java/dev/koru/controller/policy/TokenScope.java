@@ -28,17 +28,27 @@ final class TokenScope {
                                 state, token, command.getRollBack().getRollout()))) {
             return;
         }
-        String prefix = "token '" + token.getName() + "' is limited by a selector, ";
-        BitSet affected = findAffectedCohorts(state, command)
-                .orElseThrow(() -> ApiException.forbidden(prefix + "but this request applies to the whole fleet"));
-        BitSet outside = Cohorts.subtract(
-                affected,
-                Cohorts.matchCohorts(
-                        state.getInventory(), StoredJson.parseDocument(token.getSelectorJson(), Selector.class)));
-        if (!outside.isEmpty()) {
-            throw ApiException.forbidden(
-                    prefix + "which excludes " + Cohorts.describeSet(state.getInventory(), outside));
+        checkCohorts(
+                state,
+                token,
+                findAffectedCohorts(state, command)
+                        .orElseThrow(() -> createRefusal(token, "but this request applies to the whole fleet")),
+                command.hasRollBack() ? ". Select its own cohorts, for example with --site" : "");
+    }
+
+    static void checkCohorts(ControllerState state, TokenRecord token, BitSet cohortIds, String advice) {
+        if (token.getSelectorJson().isEmpty()) {
+            return;
         }
+        Selector selector = StoredJson.parseDocument(token.getSelectorJson(), Selector.class);
+        BitSet outside = Cohorts.subtract(cohortIds, Cohorts.matchCohorts(state.getInventory(), selector));
+        if (!outside.isEmpty()) {
+            throw createRefusal(token, "which excludes " + Cohorts.describeSet(state.getInventory(), outside) + advice);
+        }
+    }
+
+    private static ApiException createRefusal(TokenRecord token, String cause) {
+        return ApiException.forbidden("token '" + token.getName() + "' is limited by a selector, " + cause);
     }
 
     /** Returns empty for a command that is not confined to cohorts. */

@@ -1,5 +1,7 @@
 package dev.koru.controller.state;
 
+import java.util.HexFormat;
+import dev.koru.controller.proto.SaveRobotRankings;
 import dev.koru.api.ApiException;
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.ControllerState;
@@ -215,6 +217,15 @@ final class RolloutControl {
                             decisionIndex,
                             transaction.getState().getDecisions(decisionIndex).toBuilder()
                                     .setNoticeKey(key));
+        }
+    }
+
+    /** The first rankings are final. */
+    static void saveRankings(Transaction transaction, SaveRobotRankings command) {
+        ControllerState.Builder state = transaction.getState();
+        int index = Rollouts.getIndex(state, HexFormat.of().toHexDigits(command.getRolloutId()));
+        if (!state.getRollouts(index).hasRobotRankings()) {
+            state.setRollouts(index, state.getRollouts(index).toBuilder().setRobotRankings(command.getRankings()));
         }
     }
 }

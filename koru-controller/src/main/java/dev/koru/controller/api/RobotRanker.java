@@ -1,0 +1,115 @@
+package dev.koru.controller.api;
+
+import dev.koru.api.Validation;
+import dev.koru.api.json.Json;
+import dev.koru.api.robot.WorstRobot;
+import dev.koru.api.robot.WorstRobotQuery;
+import dev.koru.api.rollout.Evidence;
+import dev.koru.controller.peer.Futures;
+import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Metrics;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.RobotRankings;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.IngestRequest;
+import dev.koru.protocol.wire.MetricDefinition;
+import dev.koru.protocol.wire.WorstRobots;
+import dev.koru.protocol.wire.WorstRobotsQuery;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Ranks the robots of one rollout by their events on its model: from its saved rankings, or else from the partitions. */
+record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRecord rollout) {
+    private static final String DEFAULT_METRIC = "takeover";
+
+    CompletableFuture<List<WorstRobot>> listWorstRobots(WorstRobotQuery query) {
+        String metric = Objects.requireNonNullElseGet(
+                query.metric(), () -> streamAlarms().map(Evidence::metric).findFirst().orElse(DEFAULT_METRIC));
+        BitSet cohortIds = selectCohorts(query);
+        Validation.require(
+                !cohortIds.isEmpty(),
+                "rollout '%s' has no %s %s".formatted(rollout.getName(), Json.formatEnum(getScope(query)), Validation.quote(String.valueOf(query.scopeName()))));
+        List<RobotRankings.Ranking> saved = rollout.getRobotRankings().getRankingsList().stream()
+                .filter(ranking -> ranking.getMetric().equals(metric))
+                .toList();
+        CompletableFuture<List<WorstRobots.Robot>> robots = saved.isEmpty()
+                ? fetchRobots(metric, cohortIds, query.limit())
+                : CompletableFuture.completedFuture(selectWorst(
+                        saved.stream().flatMap(ranking -> ranking.getRobotsList().stream()).filter(robot -> cohortIds.get(robot.getCohortId())),
+                        query.limit()));
+        RobotDescriber describer = new RobotDescriber(state);
+        return robots.thenApply(worst -> worst.stream().map(robot -> describer.describeWorstRobot(robot, metric)).toList());
+    }
+
+    /** Ranks the whole rollout by each metric that counts events, and the scope of each saved alarm by its metric. */
+    CompletableFuture<RobotRankings> fetchRankings() {
+        List<WorstRobotQuery> queries = Stream.concat(
+                        listEventMetrics().stream().map(metric -> new WorstRobotQuery(metric, null, null, 0)),
+                        streamAlarms().filter(alarm -> alarm.scope() != Evidence.Scope.FLEET).map(alarm -> WorstRobotQuery.forTest(alarm, 0)))
+                .toList();
+        return Futures.collectResults(queries, query -> {
+                    String metric = Objects.requireNonNull(query.metric());
+                    return fetchRobots(metric, selectCohorts(query), query.limit())
+                            .thenApply(robots -> RobotRankings.Ranking.newBuilder().setMetric(metric).addAllRobots(robots).build());
+                })
+                .thenApply(rankings -> RobotRankings.newBuilder().addAllRankings(rankings).build());
+    }
+
+    private Stream<Evidence> streamAlarms() {
+        List<String> metrics = listEventMetrics();
+        return new SavedFindings(state, rollout).listAlarms().stream().filter(alarm -> metrics.contains(alarm.metric()));
+    }
+
+    private List<String> listEventMetrics() {
+        return Metrics.listDefinitions(state).stream()
+                .filter(definition -> Metrics.getKind(definition).countsEvents())
+                .map(MetricDefinition::getName)
+                .toList();
+    }
+
+    private BitSet selectCohorts(WorstRobotQuery query) {
+        FleetTable table = state.getInventory().getTable();
+        BitSet members = Cohorts.unite(Rollouts.getTargetCohorts(rollout), Rollouts.getMonitoredCohorts(state, rollout));
+        return Cohorts.toSet(members.stream().filter(cohortId -> switch (getScope(query)) {
+            case FLEET -> true;
+            case SITE -> Cohorts.getSite(table, cohortId).getName().equals(query.scopeName());
+            case HARDWARE_REVISION -> table.getCohorts(cohortId).getHardwareRevision().equals(query.scopeName());
+            case TASK -> table.getCohorts(cohortId).getTask().equals(query.scopeName());
+            case COHORT -> Cohorts.formatName(table, cohortId).equals(query.scopeName());
+        }));
+    }
+
+    private static Evidence.Scope getScope(WorstRobotQuery query) {
+        return Objects.requireNonNullElse(query.scope(), Evidence.Scope.FLEET);
+    }
+
+    private CompletableFuture<List<WorstRobots.Robot>> fetchRobots(String metric, BitSet cohortIds, int limit) {
+        WorstRobotsQuery query = WorstRobotsQuery.newBuilder()
+                .setModelId(ModelDigests.toModelId(rollout.getModel().getDigest()))
+                .setMetricId(Metrics.getEventDefinition(state, metric).getId())
+                .setLimit(limit)
+                .build();
+        return partitions
+                .sendByCohort(state, cohortIds, ids -> IngestRequest.newBuilder().setWorstRobotsQuery(query.toBuilder().addAllCohortIds(ids)))
+                .thenApply(responses -> selectWorst(responses.stream().flatMap(response -> response.getWorstRobots().getRobotsList().stream()), limit));
+    }
+
+    /** A robot can be in several rankings, which were not read at the same instant. */
+    private static List<WorstRobots.Robot> selectWorst(Stream<WorstRobots.Robot> robots, int limit) {
+        Set<Integer> listedIds = new HashSet<>();
+        return robots.sorted(Comparator.comparingInt(robot -> -robot.getEventCount()))
+                .filter(robot -> listedIds.add(robot.getRobotId()))
+                .limit(limit)
+                .toList();
+    }
+}

@@ -1,0 +1,121 @@
+package dev.koru.controller.api;
+
+import dev.koru.api.json.Json;
+import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.Evidence;
+import dev.koru.api.rollout.Explanation;
+import dev.koru.api.rollout.RolloutState;
+import dev.koru.controller.gate.EvidenceDescriber;
+import dev.koru.controller.state.Rollouts;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.DecisionRecord.Kind;
+import dev.koru.controller.proto.RolloutRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** What the saved decisions of one rollout say about its outcome and its alarms. They outlast the gate and the reports. */
+final class SavedFindings {
+    private static final Set<Kind> ROLLBACK_KINDS = EnumSet.of(Kind.ROLLBACK, Kind.SUSPEND, Kind.RECALL);
+    private static final Set<Kind> SUSPICION_KINDS = EnumSet.of(Kind.PROBE_START, Kind.PROBE_UNDECIDED, Kind.PAGE, Kind.ALARM);
+
+    private final RolloutRecord rollout;
+    private final List<DecisionRecord> decisions;
+    private final EvidenceDescriber describer;
+
+    SavedFindings(ControllerState state, RolloutRecord rollout) {
+        this.rollout = rollout;
+        int index = Rollouts.getIndex(state, Rollouts.formatId(rollout));
+        decisions = state.getDecisionsList().stream().filter(decision -> decision.getRolloutIndex() == index).toList();
+        describer = new EvidenceDescriber(state.getInventory().getTable());
+    }
+
+    /** Explains a rollout that has no gate by the decision that ended it, which later notices do not replace. */
+    Explanation explainOutcome() {
+        DecisionRecord outcome = decisions.stream()
+                .filter(decision -> switch (rollout.getState()) {
+                    case ROLLED_BACK -> ROLLBACK_KINDS.contains(decision.getKind());
+                    case PROMOTED -> decision.getKind() == Kind.PROMOTE;
+                    default -> false;
+                })
+                .findFirst()
+                .orElse(decisions.get(decisions.size() - 1));
+        return addAlarms(new Explanation(
+                rollout.getName(),
+                RolloutState.valueOf(rollout.getState().name()),
+                outcome.getStageIndex() + 1,
+                switch (rollout.getState()) {
+                    case PROMOTED -> Explanation.Verdict.ADVANCE;
+                    case ROLLED_BACK -> Explanation.Verdict.ROLL_BACK;
+                    default -> Explanation.Verdict.HOLD;
+                },
+                decisions.stream()
+                        .filter(decision -> decision.getRevision() == outcome.getRevision()
+                                || (decision.getRevision() > outcome.getRevision() && decision.getKind() == Kind.PAGE))
+                        .map(SavedFindings::formatReason)
+                        .toList(),
+                null,
+                describer.describeDecision(outcome),
+                List.of()));
+    }
+
+    /** Puts the saved alarms first in the evidence. Each replaces the row of its test. */
+    Explanation addAlarms(Explanation explanation) {
+        Map<List<Object>, Evidence> tests = new LinkedHashMap<>();
+        listAlarms().forEach(alarm -> tests.put(getTestKey(alarm), alarm));
+        return new Explanation(
+                explanation.rollout(),
+                explanation.state(),
+                explanation.stage(),
+                explanation.verdict(),
+                explanation.reasons(),
+                explanation.dataAgeMillis(),
+                Stream.concat(
+                                tests.values().stream(),
+                                explanation.evidence().stream().filter(test -> !tests.containsKey(getTestKey(test))))
+                        .toList(),
+                explanation.probes());
+    }
+
+    /**
+     * Returns the tests that caused rollbacks, newest first. A rollout that was rolled back also has the suspicions that
+     * no probe had cleared, because an operator may have acted on them.
+     */
+    List<Evidence> listAlarms() {
+        Map<List<Object>, Evidence> alarms = new LinkedHashMap<>();
+        for (DecisionRecord decision : decisions) {
+            Kind kind = decision.getKind();
+            boolean changesSuspicion = SUSPICION_KINDS.contains(kind) || kind == Kind.PROBE_CLEAR;
+            if (kind == Kind.ROLLBACK
+                    || kind == Kind.COHORT_ROLLBACK
+                    || (changesSuspicion && rollout.getState() == RolloutRecord.State.ROLLED_BACK)) {
+                for (Evidence test : describer.describeDecision(decision)) {
+                    alarms.remove(getTestKey(test));
+                    if (test.rule() != null && kind != Kind.PROBE_CLEAR) {
+                        alarms.put(getTestKey(test), test);
+                    }
+                }
+            }
+        }
+        List<Evidence> newestFirst = new ArrayList<>(alarms.values());
+        Collections.reverse(newestFirst);
+        return newestFirst;
+    }
+
+    private static List<Object> getTestKey(Evidence test) {
+        return List.of(test.metric(), test.scope(), test.scopeName());
+    }
+
+    private static String formatReason(DecisionRecord decision) {
+        String actor = decision.getOrigin().getActor();
+        return actor.equals(Decision.GATE_ACTOR)
+                ? decision.getReason()
+                : "Decision '%s' by %s. %s".formatted(Json.formatEnum(decision.getKind()), actor, decision.getReason()).strip();
+    }
+}
