@@ -1,5 +1,8 @@
 package dev.koru.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
@@ -78,6 +81,25 @@ class ApiServerTest {
         assertThat(result.getMessages()).isEmpty();
         assertThat(result.getOpenAPI().getComponents().getSchemas())
                 .containsKeys("RolloutSpec", "DecisionList", "Evidence");
+    }
+
+    @Test
+    void describesEveryFieldAndParameter() throws Exception {
+        JsonNode document = Json.MAPPER.readTree(node.send("GET", "/openapi.json", null, "").body());
+        Map<String, String> descriptions = new TreeMap<>();
+        for (Map.Entry<String, JsonNode> schema : document.at("/components/schemas").properties()) {
+            schema.getValue().get("properties").properties().forEach(field ->
+                    descriptions.put(schema.getKey() + "." + field.getKey(), field.getValue().path("description").asText()));
+        }
+        for (JsonNode operation : document.get("paths").findParents("operationId")) {
+            operation.get("parameters").forEach(parameter -> descriptions.put(
+                    operation.get("operationId").asText() + "." + parameter.get("name").asText(), parameter.path("description").asText()));
+        }
+
+        assertThat(descriptions.keySet()).filteredOn(name -> descriptions.get(name).isEmpty()).isEmpty();
+        assertThat(descriptions)
+                .containsEntry("Decision.cohorts", "Names of the first 20 of `cohort_ids`")
+                .containsEntry("get_reports.cursor", "`next_cursor` of the previous page");
     }
 
     @Test

@@ -4,7 +4,15 @@ import dev.koru.api.fleet.Selector;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** An API token without its secret. Its name is the actor of its mutations. */
+/**
+ * An API token without its secret. Its name is the actor of its mutations.
+ *
+ * @param name the actor in the audit log
+ * @param role what the token may do
+ * @param expiresAt absent if the token does not expire
+ * @param revoked whether an admin has revoked the token
+ * @param selector the cohorts that the token may change; all if absent
+ */
 public record TokenInfo(
         String name,
         Role role,

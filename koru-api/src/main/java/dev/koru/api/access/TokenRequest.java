@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A new token. The client generates the secret, so the request can be retried and the log holds only a digest.
  *
+ * @param name the actor in the audit log; never reused
+ * @param role what the token may do
  * @param secretSha256 see {@link TokenSecrets#computeDigest}
  * @param expiresAt absent for a token that is valid until it is revoked; an enroller token then expires after 30 days
  * @param selector the cohorts that an operator or enroller token may change; absent for all

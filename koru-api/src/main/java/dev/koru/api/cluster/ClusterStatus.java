@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param respondingNode name of the controller that answered
  * @param leader name of the leader, if one is known
+ * @param majorityAvailable whether decisions can be saved
  * @param stamp stamp of the last entry that the responding node applied
  * @param featureLevel the committed feature level, which rises once every node runs a later release
+ * @param nodes every member of the cluster
+ * @param partitions the ingest partitions
  * @param warnings conditions that need an operator, each with the command that resolves it
  */
 public record ClusterStatus(
@@ -40,8 +43,10 @@ public record ClusterStatus(
     /**
      * The state of one node.
      *
+     * @param node its name, address and roles
      * @param reachable absent if the responding node has no information
      * @param controllerState absent for a node without the controller role
+     * @param connectedRobotCount active connections of its gateway; absent if unknown
      */
     public record NodeStatus(
             NodeSpec node,
@@ -52,6 +57,9 @@ public record ClusterStatus(
     /**
      * The state of one ingest partition.
      *
+     * @param id number of the partition
+     * @param replicas names of the nodes that store it
+     * @param leader name of the node that leads it, if one is known
      * @param dataAgeMillis age of the partition's last scores; absent if none has arrived
      */
     public record PartitionStatus(

@@ -7,7 +7,10 @@ import java.util.List;
 /**
  * The name, address and roles of a node.
  *
+ * @param name unique in the cluster
+ * @param host host name or IP address
  * @param basePort first of the consecutive ports that the node uses; it serves the HTTP API
+ * @param roles the roles that the node runs
  */
 public record NodeSpec(String name, String host, int basePort, List<NodeRole> roles) {
     static final int MAX_BASE_PORT = 65_500;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param grantTtlMillis validity of a grant; a new leader waits slightly longer than this before it saves a decision
  * @param siteActivationsPerSecond 0 for no limit; reverts are never limited
  * @param siteDownloadBytesPerSecond 0 for no limit
+ * @param reportRetentionDays how long raw reports are kept
  * @param siteCaches a change lists only the caches to add, move or remove
  */
 public record Settings(

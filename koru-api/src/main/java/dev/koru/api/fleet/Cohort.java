@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The robots of one site, hardware revision and task, with their last saved decision.
  *
+ * @param id dense identifier that the controller assigned
+ * @param siteId dense identifier of the site
  * @param desiredModel digest of the model that the cohort should run
  * @param knownGoodModel digest of the model that the cohort reverts to
  * @param rollout name of the active rollout of which the cohort is a canary

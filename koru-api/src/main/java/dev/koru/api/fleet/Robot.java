@@ -5,5 +5,6 @@ package dev.koru.api.fleet;
  *
  * @param id dense identifier that the controller assigned
  * @param robotId the robot's name in the inventory and in its certificate
+ * @param revoked whether its certificates are refused
  */
 public record Robot(int id, String robotId, int cohortId, boolean revoked) {}

@@ -4,7 +4,11 @@ import dev.koru.api.Validation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The removal of robots from the inventory. A later import that lists one of them brings it back. */
+/**
+ * The removal of robots from the inventory. A later import that lists one of them brings it back.
+ *
+ * @param robotIds the robots to retire
+ */
 public record RobotRetirement(
         List<String> robotIds, @Nullable String reason) {
     private static final int MAX_ROBOT_COUNT = 1000;

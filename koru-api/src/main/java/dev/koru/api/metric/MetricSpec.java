@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The definition of a metric.
  *
  * @param name the name under which robots report it
+ * @param kind how readings are counted and compared
+ * @param unit for display only
  * @param worse the direction of harm; lower for completions and otherwise higher if absent
  * @param toleratedChange the relative worsening that is no harm, such as 0.03; the default of the kind if absent
  * @param limit if present, measured values are judged by the share that is beyond it

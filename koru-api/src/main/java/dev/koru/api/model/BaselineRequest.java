@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * The cohorts that get a baseline. The lists are those of {@link Selector}.
  *
+ * @param exclude sets of cohorts to leave out
  * @param confirm whether robots that report another model may be switched
  */
 public record BaselineRequest(

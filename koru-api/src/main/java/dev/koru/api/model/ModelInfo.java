@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A registered model.
  *
+ * @param name the name by which rollouts refer to the model
+ * @param registeredAt time of the registration
+ * @param registeredBy name of the token
+ * @param baseline whether it was registered as the known-good model
+ * @param recalled whether it is revoked everywhere
  * @param deleted whether its files were removed; the name, the digest and any recall remain
  * @param files empty unless the model is a release of several files
  */
@@ -24,6 +29,7 @@ public record ModelInfo(
     /**
      * One file of a release.
      *
+     * @param path relative to the release's directory
      * @param hardwareRevision absent if every robot receives the file
      */
     public record ModelFile(String path, @Nullable String hardwareRevision, String digest, long sizeBytes) {}

@@ -1,30 +1,25 @@
 package dev.koru.api.model;
 
-import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import dev.koru.api.Validation;
 
-/** The description of a model to register. */
+/**
+ * The description of a model to register.
+ *
+ * @param name the name by which rollouts refer to the model
+ * @param digest SHA-256 of the content, or of the listing of a release, in lowercase hex
+ * @param sizeBytes length of the whole content
+ * @param signature Base64 of the DER ECDSA/SHA-256 signature of {@code koru-model-v1}, a newline and the digest
+ * @param baseline whether the model becomes the known-good model of all cohorts that have none
+ * @param confirm whether the baseline may switch robots that report another model
+ * @param listingBytes for a release, the length of the listing that precedes its files in the content
+ */
 public record ModelRegistration(
-        @JsonPropertyDescription("The name by which rollouts refer to the model")
         String name,
-
-        @JsonPropertyDescription("SHA-256 of the content, or of the listing of a release, in lowercase hex")
         String digest,
-
-        @JsonPropertyDescription("The length of the whole content")
         long sizeBytes,
-
-        @JsonPropertyDescription(
-                "Base64 of the DER ECDSA/SHA-256 signature of 'koru-model-v1', a newline and the digest")
         String signature,
-
-        @JsonPropertyDescription("Whether the model becomes the known-good model of all cohorts that have none")
         boolean baseline,
-
-        @JsonPropertyDescription("Whether the baseline may switch robots that report another model")
         boolean confirm,
-
-        @JsonPropertyDescription("For a release, the length of the listing that precedes its files in the content")
         int listingBytes) {
     public static final long MAX_SIZE_BYTES = 16L << 30;
     private static final int MAX_LISTING_BYTES = 8192;

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param requiredStages conditions on the first stages, in order; by default, a first stage of at most 50 percent
  * @param requiredMetrics metrics that must be gated; by default {@code takeover}
  * @param maxRateRatio upper limit of every rate ratio that a stage states
- * @param overrideTokens tokens that may advance against the gate or a freeze, and allow unwatched canaries
+ * @param maxWarmUpSeconds upper limit of a specification's {@code warmUpSeconds}
+ * @param minWatchSeconds lower limit of a specification's {@code watchSeconds}
+ * @param overrideTokens tokens that may advance against the gate or a freeze
  * @param shadowTokens tokens that may start a rollout in shadow mode or without probes
  * @param allowSelfApproval whether the token that started a rollout may approve its stages
  * @param appliesToAdmins whether admins are bound too. They can always change the policy
@@ -37,7 +39,9 @@ public record Policy(
     /**
      * The conditions on one stage.
      *
+     * @param maxPercent upper limit of the stage's share of the cohorts, including pilot sites
      * @param minSoakSeconds if positive, the stage must state a soak of at least this duration
+     * @param requireApproval whether the stage must require an approval
      * @param maxFleetRateRatio if present, the stage must state a limit of at most this value
      */
     public record RequiredStage(

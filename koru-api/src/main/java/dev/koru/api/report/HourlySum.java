@@ -5,7 +5,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The sums over the reports of one cohort and model that ended in one hour. */
+/**
+ * The sums over the reports of one cohort and model that ended in one hour.
+ *
+ * @param group the hour, cohort and model
+ * @param workingMillis working time, summed over the robots
+ * @param metrics the named metrics
+ */
 public record HourlySum(
         Group group,
         long reportCount,
@@ -13,7 +19,12 @@ public record HourlySum(
         long workingMillis,
         EventCounts events,
         List<MetricTotal> metrics) {
-    /** The hardware revision and the task are those that the robots have now, and empty if they have left the site. */
+    /**
+     * The hardware revision and the task are those that the robots have now, and empty if they have left the site.
+     *
+     * @param startTime start of the hour
+     * @param modelId first 16 hex digits of the model's digest
+     */
     public record Group(Instant startTime, String site, String hardwareRevision, String task, String modelId) {
         public static final Comparator<Group> ORDER = Comparator.comparing(Group::startTime)
                 .thenComparing(Group::site)

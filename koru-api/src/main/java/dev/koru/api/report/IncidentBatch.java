@@ -3,7 +3,11 @@ package dev.koru.api.report;
 import dev.koru.api.Validation;
 import java.util.List;
 
-/** Incidents to count. */
+/**
+ * Incidents to count.
+ *
+ * @param incidents the incidents to count
+ */
 public record IncidentBatch(List<Incident> incidents) {
     public static final int MAX_INCIDENT_COUNT = 1000;
 

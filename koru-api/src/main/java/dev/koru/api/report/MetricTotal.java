@@ -11,7 +11,10 @@ import java.util.stream.Stream;
 /**
  * The readings of one name and kind.
  *
+ * @param name the name under which robots report the metric
  * @param counter whether the readings are increments of a counter, or else measured values
+ * @param readingCount number of readings
+ * @param sum sum of the readings
  * @param lastReceivedAt the last arrival, from any robot
  */
 public record MetricTotal(String name, boolean counter, long readingCount, double sum, Instant lastReceivedAt) {

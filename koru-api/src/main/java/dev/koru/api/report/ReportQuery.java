@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from inclusive lower bound of the arrival time
  * @param to exclusive upper bound of the arrival time
+ * @param lateOnly whether to select only the late reports
  * @param cursor {@link ReportPage#nextCursor} of the previous page
  * @param limit maximum page size; 0 selects {@link #DEFAULT_LIMIT}
  */

@@ -8,6 +8,7 @@ import java.util.List;
  * @param reportCount includes the late reports
  * @param gapReportCount reports that robots declared lost because their spool was full or their agent was not running
  * @param metrics the named metrics and the posted incidents
+ * @param robots empty unless the query asks for totals per robot
  */
 public record ReportTotals(
         long reportCount,
@@ -16,7 +17,11 @@ public record ReportTotals(
         EventCounts events,
         List<MetricTotal> metrics,
         List<RobotTotals> robots) {
-    /** The totals of one robot. */
+    /**
+     * The totals of one robot.
+     *
+     * @param gapReportCount reports that the robot declared lost
+     */
     public record RobotTotals(
             String robotId,
             long reportCount,

@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  * A raw report, identified by robot, session and sequence number.
  *
  * @param sessionId random id of the agent's process start, as 16 hex digits
+ * @param sequence position within the session
+ * @param receivedAt arrival time
  * @param ageMillis age on arrival; absent for a report from an earlier boot
+ * @param intervalMillis the time that the report covers
  * @param modelId first 16 hex digits of the digest of the model that was running
+ * @param working whether the robot worked in that time
+ * @param late whether the report was over 10 s old on arrival
  * @param counters the named counters
  * @param values the named measured values, to three significant digits
  * @param posted the row is no report, but an incident that a server posted. It has one counter, the sequence number 0 and

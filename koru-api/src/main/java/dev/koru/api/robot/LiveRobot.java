@@ -6,7 +6,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last state that a robot reported.
  *
+ * @param state whether the robot is connected and makes progress
+ * @param model name of the model that it last reported
+ * @param desiredModel name of the model that its cohort should run
+ * @param condition what the agent last reported, such as {@code normal} or {@code downloading}
  * @param cause why the robot makes no progress
+ * @param lastContactAgeMillis absent if it has never connected
+ * @param agentVersion absent if the agent has not reported one
+ * @param certificateExpiresAt absent if the agent has not reported it
  */
 public record LiveRobot(
         String robotId,

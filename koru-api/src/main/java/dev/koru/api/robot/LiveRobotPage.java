@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One page of robots.
  *
+ * @param robots the robots of this page
  * @param matchCount the matches on all pages
  * @param nextCursor absent on the last page
  */

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * The robots of a site or a cohort by state. A site has no hardware revision, task or cohort id.
  *
  * @param connectedCount includes the stuck robots
+ * @param offlineCount robots that have connected before
+ * @param neverConnectedCount robots without any report
+ * @param stuckCount connected robots that make no progress
  * @param models what the robots ran when they were last connected
  */
 public record RobotCounts(

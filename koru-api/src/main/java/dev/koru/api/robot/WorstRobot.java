@@ -1,5 +1,9 @@
 package dev.koru.api.robot;
 
-/** A robot, and the raw number of its events on a model. */
+/**
+ * A robot, and the raw number of its events on a model.
+ *
+ * @param eventCount events that the robot reported while it ran the model, in any rollout of it
+ */
 public record WorstRobot(
         String robotId, String site, String hardwareRevision, String task, String metric, int eventCount) {}

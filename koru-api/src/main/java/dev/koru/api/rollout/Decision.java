@@ -9,12 +9,17 @@ import org.jspecify.annotations.Nullable;
  * A saved decision. Every field is identical on all replicas.
  *
  * @param sequence position among the decisions of all rollouts, counted from 1
+ * @param stamp position in the decision log
  * @param savedAt the leader's wall time when it appended the entry; informational only
+ * @param kind what was decided
  * @param actor a token name, or {@link #GATE_ACTOR}
+ * @param idempotencyKey that of the request, if it had one
+ * @param rolloutId the rollout's id, as 16 hex digits
  * @param revision the rollout's revision after the decision
  * @param stage the rollout's stage after the decision, counted from 1
  * @param modelDigest the rollout's candidate
  * @param cohortIds cohorts whose desired or known-good model the decision changed
+ * @param evidence the tests behind a decision of the gate
  * @param cohorts names of the first {@link #MAX_NAMED_COHORT_COUNT} of {@code cohortIds}
  */
 public record Decision(

@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param rule the rule that raised an alarm, such as {@code look} or {@code probe}; absent if none did
  * @param canaryEventCount counted events; a burst from one robot counts once
  * @param canaryRawEventCount events as the robots reported them
+ * @param canaryExposureSeconds working time, summed over the canaries
  * @param canaryValue completions per working hour, the mean value, or the share beyond the limit; absent for incidents
+ * @param controlEventCount as for the canaries
+ * @param controlRawEventCount as for the canaries
+ * @param controlExposureSeconds as for the canaries
+ * @param controlValue as for the canaries
  * @param rateRatio canary over control, each relative to its baseline; without controls, canary over baseline
  * @param rateRatioLower lower end of a descriptive 99% interval, which no decision uses
  * @param rateRatioUpper upper end of that interval; absent while unbounded
@@ -20,9 +25,11 @@ import org.jspecify.annotations.Nullable;
  * @param advanceEvidence evidence of no harm, scaled so that the test passes at 1; absent if there is no such test
  * @param rateRatioLimit the ratio that the test of no harm must exclude
  * @param onsetAt the estimated start of the harm
+ * @param rateRatioSinceOnset the ratio without the time before the onset
  * @param worstSites at most 5, worst first
  * @param worstCohorts at most 5, worst first
  * @param series canary against control over time, oldest first
+ * @param notes further findings, for people
  */
 public record Evidence(
         String metric,
@@ -62,12 +69,25 @@ public record Evidence(
     /**
      * The events on the candidate in one site or cohort since the onset.
      *
+     * @param name name of the site or cohort
      * @param cohortId absent for a site
+     * @param eventCount counted events
+     * @param expectedCount events expected without harm
+     * @param rateRatio counted over expected
      */
     public record Contribution(
             String name, @Nullable Integer cohortId, long eventCount, double expectedCount, double rateRatio) {}
 
-    /** One interval of a chart. A ratio is observed over baseline, and is absent if no robot of the arm worked. */
+    /**
+     * One interval of a chart. A ratio is observed over baseline, and is absent if no robot of the arm worked.
+     *
+     * @param startAt start of the interval
+     * @param endAt end of the interval
+     * @param canaryRatio observed over baseline on the candidate
+     * @param controlRatio observed over baseline on the old model
+     * @param canaryEventCount counted events on the candidate
+     * @param controlEventCount counted events on the old model
+     */
     public record Point(
             Instant startAt,
             Instant endAt,

@@ -7,7 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The gate's current verdict on a rollout, or its last one if the rollout has ended.
  *
+ * @param state state of the rollout
+ * @param stage counted from 1
+ * @param verdict what the gate recommends, or how the rollout ended; {@code hold} if it was cancelled
  * @param reasons the cause of a rollback or what a hold is waiting for, and any further findings
+ * @param dataAgeMillis age of the gate's oldest input; absent if the gate has none
+ * @param evidence the saved alarms, newest first, and then the other tests
+ * @param probes the open probes
  */
 public record Explanation(
         String rollout,
@@ -23,6 +29,7 @@ public record Explanation(
      * An open probe: a temporary revert of random cohorts that confirms or clears a suspicion.
      *
      * @param oldModelCohortCount how many of the cohorts run the old model now
+     * @param evidence the test that raised the suspicion
      */
     public record Probe(Instant startedAt, int cohortCount, int oldModelCohortCount, Evidence evidence) {}
     /** What the gate recommends. */

@@ -21,7 +21,9 @@ import java.util.function.UnaryOperator;
  * clock change repeats a local time, the window starts at the first occurrence and ends at the second.
  *
  * @param sites all sites if empty
+ * @param timeZone an IANA name such as {@code Europe/Berlin}
  * @param days days on which a recurring window starts; every day if empty
+ * @param start a time of day, a date, or a date with a time
  * @param end a time of day is exclusive, and falls on the next day unless it is after {@code start}; a date without a
  *     time includes that day
  */

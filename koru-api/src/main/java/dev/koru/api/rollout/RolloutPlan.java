@@ -6,6 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The assignment of cohorts to stages, and what the gate expects to detect.
  *
+ * @param name name of the rollout
+ * @param seed reproduces the first stage's draw
+ * @param targetRobotCount robots of the target cohorts
+ * @param stages the stages, in order
  * @param unwatchedCohorts cohorts that a plan of feature level 1 left out; otherwise empty
  * @param testsLeftToWatch tests that have too few events for any stage to certify
  * @param estimatedFalseRollbackRate the probability of rolling back a good model that the randomization tests share
@@ -28,7 +32,10 @@ public record RolloutPlan(
      * @param stage counted from 1
      * @param addedCohortIds cohorts that receive the candidate when the stage begins; empty if they are drawn only then
      * @param cohortCount canary cohorts, including those of earlier stages
+     * @param expectedDurationSeconds for a good model
      * @param detectableRateRatio smallest fleet-wide takeover rate ratio that the stage is expected to detect
+     * @param detections expected delays for typical harms
+     * @param limits the tests that must pass before the rollout leaves the stage
      */
     public record PlannedStage(
             int stage,
@@ -55,6 +62,7 @@ public record RolloutPlan(
     /**
      * The expected time to detect a takeover rate multiplied by {@code rateRatio} in a typical scope of one kind.
      *
+     * @param rateRatio the factor on the takeover rate
      * @param expectedDelaySeconds absent if the effect cannot be distinguished from drift
      */
     public record Detection(
@@ -62,6 +70,11 @@ public record RolloutPlan(
             double rateRatio,
             @Nullable Double expectedDelaySeconds) {}
 
-    /** A cohort with no controls or no history. */
+    /**
+     * A cohort with no controls or no history.
+     *
+     * @param cohort its name
+     * @param reason why it was left out
+     */
     public record UnwatchedCohort(int cohortId, String cohort, String reason) {}
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param desiredCandidateCount robots whose cohort's last decision is the candidate
  * @param observedCandidateCount robots that last reported the candidate
+ * @param unreachableCount robots that are not connected
  * @param unrevertedCount robots of rolled-back cohorts that have not confirmed the rollback
  * @param expiredLeaseCount the unreverted robots that hold no lease: they have never connected, or the model was never promoted and they have been silent for longer than a lease
  * @param divergentRobots at most {@link #MAX_LISTED_ROBOTS} robots: the unreverted ones first, and those that lack the candidate last
@@ -38,7 +39,9 @@ public record RolloutProgress(
     /**
      * A robot that has not confirmed its desired model.
      *
+     * @param desiredModel digest of the model that its cohort should run
      * @param observedModel digest or digest prefix; absent if the robot has never reported
+     * @param lastReportAgeMillis absent if the robot has never reported
      * @param condition {@code offline}, {@code retired}, {@code revoked}, {@code duplicate_id}, {@code assigned_by_other_decision}, or what the agent last reported, such as {@code downloading} or {@code missing_grants}
      */
     public record DivergentRobot(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What to roll out, where and in which stages.
  *
+ * @param name unique name of the rollout
  * @param model name or digest of a registered model
  * @param selector target cohorts; all of them by default
  * @param stages {@link StageSpec#DEFAULT_STAGES} if empty
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param seed seed of the canary selection; random if absent
  * @param shadow whether the gate only records its verdicts, leaving advances and rollbacks to the operator
  * @param allowUnwatched has no effect, because the gate watches every cohort
+ * @param freezeWindows periods in which no cohort receives the candidate
  * @param warmUpSeconds time after a switch in which the model is expected to perform worse; the gate does not count it
  * @param probes whether the gate may return cohorts to the old model to test a suspicion; true if absent
  * @param watchSeconds time for which the gate monitors the model after its promotion; 7 days if absent

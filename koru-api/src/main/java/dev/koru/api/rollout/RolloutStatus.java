@@ -9,12 +9,20 @@ import org.jspecify.annotations.Nullable;
  * The saved state of a rollout.
  *
  * @param id the 64-bit rollout id, as 16 hex digits
+ * @param name unique name of the rollout
+ * @param state whether the rollout is active, or how it ended
  * @param revision increases with every decision
  * @param stage current stage, counted from 1
+ * @param stages the stages of the specification
+ * @param shadow whether the gate only records its verdicts
  * @param canaryCohortCount cohorts whose last decision is the candidate
+ * @param canaryRobotCount robots of the canary cohorts
+ * @param rolledBackCohortCount cohorts from which the model was withdrawn
+ * @param awaitingApproval whether the stage still needs an approval
  * @param overdue whether the stage has exceeded its timeout
  * @param holdReasons what the next advance is waiting for
  * @param dataAgeMillis age of the gate's oldest input; absent if the gate has none
+ * @param stageStartedAt start of the current stage
  * @param stamp stamp of the last decision
  * @param excludedCohortCount cohorts that left the rollout without a verdict
  * @param oldArmCohortCount cohorts that run the old model at present for a probe or a swap

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 /**
  * A receiver of decisions.
  *
+ * @param name identifies the webhook
+ * @param url the receiver, an HTTP or HTTPS URL
  * @param secret HMAC-SHA256 key that signs each delivery
  * @param format {@link Format#JSON} if absent
  * @param events the events to deliver; all if empty

@@ -47,8 +47,12 @@ final class SchemaRegistry {
     }
 
     static String getFieldName(RecordComponent component) {
-        return NAMING.translate(component.getName());
-    }
+        return toFieldName(component.getName());
+}
+
+static String toFieldName(String javaName) {
+return NAMING.translate(javaName);
+}
 
     ObjectNode describeType(Type genericType) {
         JavaType type = Json.MAPPER.constructType(genericType);
@@ -93,7 +97,7 @@ final class SchemaRegistry {
         if (recordSchemas.putIfAbsent(name, schema) != null) {
             return name;
         }
-        ObjectNode properties = schema.putObject("properties");
+        ObjectNode properties = schema.put("description", Descriptions.describeType(type.getRawClass())).putObject("properties");
         for (RecordComponent component : type.getRawClass().getRecordComponents()) {
             ObjectNode property = describeType(
                     Json.MAPPER.getTypeFactory().resolveMemberType(component.getGenericType(), type.getBindings()));
@@ -107,7 +111,8 @@ final class SchemaRegistry {
             } else {
                 properties.set(getFieldName(component), property);
             }
-            if (!requestRecords.contains(type.getRawClass()) || RequiredFields.isRequired(component)) {
+            properties.withObjectProperty(getFieldName(component)).put("description", Descriptions.describeField(component));
+ if (!requestRecords.contains(type.getRawClass()) || RequiredFields.isRequired(component)) {
                 schema.withArrayProperty("required").add(getFieldName(component));
             }
         }
