@@ -25,8 +25,9 @@ export async function measureSideLoad(cluster, client, rollout) {
     const command = cluster.startCommand("report", "export", `export-${index}.csv`);
     // Real clients do not compete with the servers for processors.
     setPriority(command.child.pid, constants.priority.PRIORITY_LOW);
-    await command;
-    await rm(join(cluster.directory, `export-${index}.csv`));
+    const timer = globalThis.setTimeout(() => command.child.kill(), deadline - performance.now());
+    await command.catch((error) => error.killed || Promise.reject(error)).finally(() => clearTimeout(timer));
+    await rm(join(cluster.directory, `export-${index}.csv`), { force: true });
   };
   const polledPaths = [
     "cluster",

@@ -32,6 +32,14 @@ public record Explanation(
      * @param evidence the test that raised the suspicion
      */
     public record Probe(Instant startedAt, int cohortCount, int oldModelCohortCount, Evidence evidence) {}
+    public Explanation withDataAge(@Nullable Long ageMillis) {
+        return new Explanation(rollout, state, stage, verdict, reasons, ageMillis, evidence, probes);
+    }
+
+    public Explanation withEvidence(List<Evidence> tests) {
+        return new Explanation(rollout, state, stage, verdict, reasons, dataAgeMillis, tests, probes);
+    }
+
     /** What the gate recommends. */
     public enum Verdict {
         ADVANCE,

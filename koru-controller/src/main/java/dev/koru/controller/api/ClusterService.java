@@ -52,6 +52,7 @@ public final class ClusterService implements ClusterApi {
     private final PartitionCaller partitions;
     private final ModelCopies modelCopies;
     private final ModelStore modelStore;
+ private final QueryCache<ClusterStatus> statusCache;
 
     /** {@code observer} runs on the replica's event loop. */
     public ClusterService(
@@ -69,10 +70,15 @@ public final class ClusterService implements ClusterApi {
         this.nodes = nodes;
         this.partitions = partitions;
         this.modelCopies = modelCopies;
+ statusCache = new QueryCache<>(requests.getReplica().getEventLoop());
     }
 
     @Override
     public CompletableFuture<ClusterStatus> getStatus() {
+        return statusCache.getResult(requests.getReplica().getState().getStamp(), this::queryStatus);
+    }
+
+    private CompletableFuture<ClusterStatus> queryStatus() {
         Topology topology = nodeContext.directory().getTopology();
         var replicas = NodeReplicas.queryNodes(nodes, topology);
         var leaders = Futures.collectResults(PartitionCaller.listPartitionIds(topology), this::queryPartitionLeader);
@@ -89,7 +95,7 @@ public final class ClusterService implements ClusterApi {
         return requests.saveCommand(
                         requests.createCommand(context, "node.add", node.name(), StoredJson.formatDocument(node))
                                 .setChangeNodes(ChangeNodes.newBuilder().setAddedNode(NodeSpecs.toTopologyNode(node))))
-                .thenCompose(saved -> getStatus());
+                .thenCompose(saved -> queryStatus());
     }
 
     @Override
@@ -174,7 +180,7 @@ public final class ClusterService implements ClusterApi {
         return requests.callOnReplica(observer)
                 .thenCompose(local -> NodeReplicas.queryNodes(nodes, topology)
                         .thenCompose(cluster -> repair.apply(new ReplicaRepairs(nodes, topology, cluster, local))))
-                .thenCompose(repaired -> getStatus());
+                .thenCompose(repaired -> queryStatus());
     }
 
     private CompletableFuture<ClusterStatus> saveRemoval(Command.Builder command, ChangeNodes.Builder change) {
@@ -183,7 +189,7 @@ public final class ClusterService implements ClusterApi {
                         state -> modelCopies
                                 .checkRemoval(state, change.getRemovedNodeName())
                                 .thenApply(checked -> command.setChangeNodes(change)))
-                .thenCompose(saved -> getStatus());
+                .thenCompose(saved -> queryStatus());
     }
 
     private CompletableFuture<Optional<PartitionStatus>> queryPartitionLeader(int partitionId) {

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
- * Shares a query of the partitions among the requests of a short period, so that its cost does not grow with the number
+ * Shares a query of other nodes among the requests of a short period, so that its cost does not grow with the number
  * of pollers. A key includes the stamp of the state, so a result reflects every earlier mutation. Thread-safe.
  */
 final class QueryCache<R> {

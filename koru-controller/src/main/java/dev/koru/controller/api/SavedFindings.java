@@ -69,18 +69,7 @@ final class SavedFindings {
     Explanation addAlarms(Explanation explanation) {
         Map<List<Object>, Evidence> tests = new LinkedHashMap<>();
         listAlarms().forEach(alarm -> tests.put(getTestKey(alarm), alarm));
-        return new Explanation(
-                explanation.rollout(),
-                explanation.state(),
-                explanation.stage(),
-                explanation.verdict(),
-                explanation.reasons(),
-                explanation.dataAgeMillis(),
-                Stream.concat(
-                                tests.values().stream(),
-                                explanation.evidence().stream().filter(test -> !tests.containsKey(getTestKey(test))))
-                        .toList(),
-                explanation.probes());
+        return explanation.withEvidence(Stream.concat(tests.values().stream(), explanation.evidence().stream().filter(test -> !tests.containsKey(getTestKey(test)))).toList());
     }
 
     /**

@@ -18,10 +18,13 @@ import java.util.Map;
 
 /** Explains the current verdict of one rollout's gate. Not thread-safe. */
 final class VerdictExplainer {
-    /** An explanation is reused for this long, so that its cost does not grow with the number of pollers. */
-    private static final long CACHE_MILLIS = 250;
+    /** An explanation is reused for this multiple of its computation time, which delays the evidence on the same thread. */
+    private static final long REUSE_FACTOR = 20;
 
-    private record CachedExplanation(long revision, long stepCount, long timeMillis, Explanation explanation) {}
+    private static final long MIN_REUSE_MILLIS = 250;
+    private static final long MAX_REUSE_MILLIS = 10_000;
+
+    private record CachedExplanation(long revision, long stepCount, long expiryMillis, Explanation explanation) {}
 
     private final GateInputs inputs;
     private final RolloutGate gate;
@@ -36,20 +39,23 @@ final class VerdictExplainer {
 
     Explanation explainVerdict(boolean needsEvidence) {
         RolloutRecord rollout = gate.getRollout();
-        long nowMillis = inputs.clock().getTimeMillis();
-        return cache.compute(
-                        needsEvidence,
-                        (withEvidence, cached) -> cached != null
-                                        && cached.revision == rollout.getRevision()
-                                        && cached.stepCount == rollout.getGateStepCount()
-                                        && nowMillis - cached.timeMillis < CACHE_MILLIS
-                                ? cached
-                                : new CachedExplanation(
-                                        rollout.getRevision(),
-                                        rollout.getGateStepCount(),
-                                        nowMillis,
-                                        createExplanation(nowMillis, withEvidence)))
-                .explanation;
+        long startMillis = inputs.clock().getTimeMillis();
+        CachedExplanation cached = cache.get(needsEvidence);
+        if (cached == null
+                || cached.revision != rollout.getRevision()
+                || cached.stepCount != rollout.getGateStepCount()
+                || startMillis >= cached.expiryMillis) {
+            Explanation explanation = createExplanation(startMillis, needsEvidence);
+            // The verdict without evidence decides an operator's advance, so it is always recent.
+long reuseMillis = needsEvidence ? REUSE_FACTOR * (inputs.clock().getTimeMillis() - startMillis) : 0;
+            cached = new CachedExplanation(
+                    rollout.getRevision(),
+                    rollout.getGateStepCount(),
+                    startMillis + Math.min(MAX_REUSE_MILLIS, Math.max(MIN_REUSE_MILLIS, reuseMillis)),
+                    explanation);
+            cache.put(needsEvidence, cached);
+        }
+        return cached.explanation.withDataAge(gate.findDataAgeMillis().orElse(null));
     }
 
     private Explanation createExplanation(long nowMillis, boolean withEvidence) {
@@ -89,8 +95,7 @@ final class VerdictExplainer {
                 RolloutState.valueOf(rollout.getState().name()),
                 rollout.getStageIndex() + 1,
                 verdict,
-                reasons,
-                gate.findDataAgeMillis().orElse(null),
+                reasons, null,
                 evidence,
                 probes);
     }

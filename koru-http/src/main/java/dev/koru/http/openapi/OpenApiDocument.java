@@ -70,10 +70,7 @@ public final class OpenApiDocument {
                 responses.putObject("200").put("description", "Success"),
                 endpoint.getResponseContentType(),
                 endpoint.getResponseType());
-        if (kind == Endpoint.Kind.REVERT) {
-describeContent(responses.putObject("202").put("description", "Reverting, not yet saved"), "application/json", ErrorResponse.class);
-}
-describeContent(responses.putObject("default").put("description", "Failure"), "application/json", ErrorResponse.class);
+        describeContent(responses.putObject("default").put("description", "Failure"), "application/json", ErrorResponse.class);
     }
 
     private void describeParameters(ArrayNode parameters, Endpoint<?, ?> endpoint) {

@@ -40,7 +40,7 @@ final class EndpointRouter {
     private final HttpsTransport leaderTransport;
     private final MeterRegistry registry;
     private final Semaphore slowRequestPermits = new Semaphore(MAX_SLOW_REQUEST_COUNT);
-    private final Lock exportLock = new ReentrantLock(true);
+    private final ExportThrottle exportThrottle = new ExportThrottle();
     private final List<Endpoint<?, ?>> endpoints = new ArrayList<>();
 
     /** Executes a call on a request thread. */
@@ -110,7 +110,7 @@ final class EndpointRouter {
                 ControllerCalls.awaitResult(authorizer.access().confirmToken(caller.name()));
                 hasReadUpload = true;
             }
-            return endpoint.kind() == Endpoint.Kind.EXPORT ? exportPage(handler, call) : executeCall(endpoint, handler, call);
+            return executeCall(endpoint, handler, call);
         } catch (ApiException e) {
             if (e.leaderUrl() != null && !hasReadUpload && context.header(ApiHeaders.NO_FORWARD) == null) {
                 if (call == null) {
@@ -127,17 +127,10 @@ final class EndpointRouter {
         }
     }
 
-    /** Any number of exports share one core. The lock excludes the transmission, so a slow client delays no other. */
-    private <Q, R> byte[] exportPage(Handler<Q, R> handler, ApiCall<Q> call) throws IOException {
-        exportLock.lock();
-        try {
-            return Json.encode(ControllerCalls.awaitResult(handler.handle(call), ControllerCalls.SLOW_TIMEOUT));
-        } finally {
-            exportLock.unlock();
-        }
-    }
-
-    private <Q, R> R executeCall(Endpoint<Q, R> endpoint, Handler<Q, R> handler, ApiCall<Q> call) throws IOException {
+    private <Q, R> Object executeCall(Endpoint<Q, R> endpoint, Handler<Q, R> handler, ApiCall<Q> call) throws IOException {
+if (endpoint.kind() == Endpoint.Kind.EXPORT) {
+return exportThrottle.encodePage(() -> ControllerCalls.awaitResult(handler.handle(call), getTimeout(endpoint)));
+}
         int permitCount = endpoint.kind().isSlow() ? 1 : 0;
         if (!slowRequestPermits.tryAcquire(permitCount)) {
             throw new ApiException(
@@ -172,7 +165,9 @@ final class EndpointRouter {
     private static void writeResponse(Context context, Object response) throws IOException {
         if (response instanceof byte[] content) {
             context.result(content);
-        } else {
+} else if (response instanceof ExportThrottle.ChunkedOutput page) {
+page.writeTo(context.outputStream());
+} else {
             // Streamed, because a list of all robots can exceed 100 MB.
             Json.MAPPER
                     .writer()

@@ -1,5 +1,8 @@
 package dev.koru.server.local;
 
+import java.net.Socket;
+import java.net.Proxy;
+import java.net.InetSocketAddress;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.server.config.ClusterSpec;
@@ -61,7 +64,17 @@ public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
         return ClusterSpec.toAddress(spec);
     }
 
-    public Path getLogFile() {
+    /** Returns whether the API port accepts connections. It opens after the node has joined its peers. */
+boolean isListening() {
+try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+socket.connect(new InetSocketAddress(getAddress().host(), getAddress().basePort()), 1000);
+return true;
+} catch (IOException refused) {
+return false;
+}
+}
+
+public Path getLogFile() {
         return layout.root().resolve("server.log");
     }
 
