@@ -1,6 +1,5 @@
 package dev.koru.controller;
 
-import dev.koru.controller.api.RankingRecorder;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.cluster.NodeContext;
@@ -14,6 +13,7 @@ import dev.koru.controller.api.FleetService;
 import dev.koru.controller.api.MetricService;
 import dev.koru.controller.api.ModelService;
 import dev.koru.controller.api.PolicyService;
+import dev.koru.controller.api.RankingRecorder;
 import dev.koru.controller.api.ReportService;
 import dev.koru.controller.api.RequestExecutor;
 import dev.koru.controller.api.RobotService;
@@ -156,7 +156,7 @@ public final class Controller {
 
         new RolloutAdopter(replica, partitions, requests.getBulkWorker()).start();
         RankingRecorder.start(requests, partitions);
- ModelCopies modelCopies = new ModelCopies(nodes, replica);
+        ModelCopies modelCopies = new ModelCopies(nodes, replica);
         return new Controller(
                 replica,
                 new ApiServices(

@@ -1,6 +1,5 @@
 package dev.koru.http;
 
-import java.util.function.Predicate;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.pathmap.PathSpec;
@@ -88,7 +88,8 @@ final class RequestLanes {
 
     /** A chunked body can have any size. */
     private boolean isLargeRevert(Request request) {
-        return (request.getLength() > BUFFERED_BODY_BYTES || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING))
+        return (request.getLength() > BUFFERED_BODY_BYTES
+                        || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING))
                 && selectLane(request) == Lane.REVERTS;
     }
 

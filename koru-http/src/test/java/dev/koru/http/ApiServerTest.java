@@ -1,10 +1,8 @@
 package dev.koru.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
 import dev.koru.api.endpoint.ClusterEndpoints;
@@ -15,6 +13,8 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,18 +85,30 @@ class ApiServerTest {
 
     @Test
     void describesEveryFieldAndParameter() throws Exception {
-        JsonNode document = Json.MAPPER.readTree(node.send("GET", "/openapi.json", null, "").body());
+        JsonNode document =
+                Json.MAPPER.readTree(node.send("GET", "/openapi.json", null, "").body());
         Map<String, String> descriptions = new TreeMap<>();
-        for (Map.Entry<String, JsonNode> schema : document.at("/components/schemas").properties()) {
-            schema.getValue().get("properties").properties().forEach(field ->
-                    descriptions.put(schema.getKey() + "." + field.getKey(), field.getValue().path("description").asText()));
+        for (Map.Entry<String, JsonNode> schema :
+                document.at("/components/schemas").properties()) {
+            schema.getValue()
+                    .get("properties")
+                    .properties()
+                    .forEach(field -> descriptions.put(
+                            schema.getKey() + "." + field.getKey(),
+                            field.getValue().path("description").asText()));
         }
         for (JsonNode operation : document.get("paths").findParents("operationId")) {
-            operation.get("parameters").forEach(parameter -> descriptions.put(
-                    operation.get("operationId").asText() + "." + parameter.get("name").asText(), parameter.path("description").asText()));
+            operation
+                    .get("parameters")
+                    .forEach(parameter -> descriptions.put(
+                            operation.get("operationId").asText() + "."
+                                    + parameter.get("name").asText(),
+                            parameter.path("description").asText()));
         }
 
-        assertThat(descriptions.keySet()).filteredOn(name -> descriptions.get(name).isEmpty()).isEmpty();
+        assertThat(descriptions.keySet())
+                .filteredOn(name -> descriptions.get(name).isEmpty())
+                .isEmpty();
         assertThat(descriptions)
                 .containsEntry("Decision.cohorts", "Names of the first 20 of `cohort_ids`")
                 .containsEntry("get_reports.cursor", "`next_cursor` of the previous page");

@@ -32,7 +32,8 @@ class ExportIsolationTest {
             startedPages.acquire();
 
             boolean hasSecondPageStarted = startedPages.tryAcquire(1, TimeUnit.SECONDS);
-            String startResponse = node.send("POST", "/v1/rollouts", "operator", "{\"name\": \"a\", \"model\": \"a\"}").body();
+            String startResponse = node.send("POST", "/v1/rollouts", "operator", "{\"name\": \"a\", \"model\": \"a\"}")
+                    .body();
             page.complete(new ReportPage(List.of(), null));
 
             assertThat(hasSecondPageStarted).isFalse();

@@ -1,6 +1,5 @@
 package dev.koru.http;
 
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -8,12 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.api.MutationContext;
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.endpoint.RolloutEndpoints;
-import dev.koru.api.json.Json;
 import dev.koru.api.rollout.RollbackRequest;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -79,7 +77,9 @@ class RollbackIsolationTest {
     }
 
     private Socket openConnection() throws IOException {
-        Socket socket = StubNode.TLS.getSocketFactory().createSocket(node.getUrl().getHost(), node.getUrl().getPort());
+        Socket socket = StubNode.TLS
+                .getSocketFactory()
+                .createSocket(node.getUrl().getHost(), node.getUrl().getPort());
         sockets.add(socket);
         socket.setTcpNoDelay(true);
         return socket;
@@ -87,7 +87,9 @@ class RollbackIsolationTest {
 
     private void assertOldestConnectionEnds() throws IOException {
         sockets.get(0).setSoTimeout(10_000);
-        assertThatCode(sockets.get(0).getInputStream()::readAllBytes).as("end of the oldest connection").doesNotThrowAnyException();
+        assertThatCode(sockets.get(0).getInputStream()::readAllBytes)
+                .as("end of the oldest connection")
+                .doesNotThrowAnyException();
     }
 
     /** The second rollback has a body of about 500 KiB. */
@@ -95,7 +97,8 @@ class RollbackIsolationTest {
         KoruClient client = StubNode.connect("admin", node.getUrl());
         for (int cohortCount : List.of(0, 100_000)) {
             RollbackRequest request = new RollbackRequest(Collections.nCopies(cohortCount, 1234), null);
-            assertThatThrownBy(() -> client.rollouts().rollBack("picker", request)).hasMessage("no answer is scripted");
+            assertThatThrownBy(() -> client.rollouts().rollBack("picker", request))
+                    .hasMessage("no answer is scripted");
         }
         assertThat(node.getMutations()).extracting(MutationContext::actor).containsExactly("admin", "admin");
     }

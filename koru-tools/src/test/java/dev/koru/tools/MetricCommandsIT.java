@@ -151,7 +151,7 @@ class MetricCommandsIT {
                 .isNotEmpty()
                 .allSatisfy(report -> assertThat(report.values()).containsEntry("grip_force", List.of(35.5)));
         List<String> sums = Files.readAllLines(cluster.resolvePath("hourly.csv"));
-        assertThat(sums.get(0)).endsWith("grip_force.count,grip_force.mean");
+        assertThat(sums.get(0)).contains(",model_id,model,").endsWith("grip_force.count,grip_force.mean");
         assertThat(sums.subList(1, sums.size()))
                 .hasSizeGreaterThanOrEqualTo(10)
                 .allMatch(line -> line.contains(",hub-1,rev-") && line.endsWith(",35.5"));

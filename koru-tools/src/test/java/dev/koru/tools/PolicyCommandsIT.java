@@ -1,11 +1,12 @@
 package dev.koru.tools;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.koru.cli.common.ExitCodes;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,12 +81,22 @@ class PolicyCommandsIT {
     }
 
     @Test
-    void tokenWithASelectorChangesOnlyItsCohorts() {
+    void tokenWithASelectorChangesOnlyItsCohorts() throws IOException {
+        for (String site : List.of("lyon", "oslo")) {
+            Files.writeString(
+                    cluster.resolvePath(site + ".csv"),
+                    "robot_id,metric,time,idempotency_key\n%s-pick,takeover,%s,key\n".formatted(site, Instant.now()));
+        }
+        runAs("lyon", "report post-incidents ./lyon.csv");
         cluster.runCommand("rollout start ./oslo.yaml", 0);
         runAs("lyon", "rollout start ./lyon.yaml");
 
         for (String command : List.of(
-                "rollout pause oslo", "rollout rollback oslo", "model recall oslo", "fleet import ./fleet.csv")) {
+                "rollout pause oslo",
+                "rollout rollback oslo",
+                "model recall oslo",
+                "fleet import ./fleet.csv",
+                "report post-incidents ./oslo.csv")) {
             assertForbidden("lyon", command, "limited by a selector");
         }
         runAs("lyon", "rollout rollback lyon");
@@ -95,7 +106,8 @@ class PolicyCommandsIT {
     void tokenWithASelectorRollsBackItsSiteInAWiderRollout() throws IOException {
         cluster.runCommand("token create riga --role operator --site riga --secret-file ./riga.token", 0);
         setPolicy("required_stages: [{max_percent: 50}]");
-        writeSpec("{name: wide, model: riga, selector: {sites: [riga, rome]}, stages: [{percent: 50, pilot_sites: [rome]}, {percent: 100}]}");
+        writeSpec(
+                "{name: wide, model: riga, selector: {sites: [riga, rome]}, stages: [{percent: 50, pilot_sites: [rome]}, {percent: 100}]}");
         runAs("author", "rollout start ./spec.yaml");
 
         assertForbidden("riga", "rollout rollback wide", "for example with --site");
@@ -106,7 +118,9 @@ class PolicyCommandsIT {
         JsonNode status = cluster.runCommand("rollout status wide --json", 0).parseJson();
         assertThat(status.get("state").asText()).isEqualTo("running");
         runAs("author", "rollout rollback " + status.get("id").asText());
-        assertThat(cluster.runCommand("audit --json --target wide --newest-first --limit 2", 0).parseJson().findValuesAsText("target_name"))
+        assertThat(cluster.runCommand("audit --json --target wide --newest-first --limit 2", 0)
+                        .parseJson()
+                        .findValuesAsText("target_name"))
                 .containsExactly("wide", "wide cohorts riga/rev-a/pick, riga/rev-a/tote");
     }
 
@@ -114,7 +128,9 @@ class PolicyCommandsIT {
     void refusesAPolicyWithAnUndefinedMetric() throws IOException {
         Files.writeString(cluster.resolvePath("policy.yaml"), "required_metrics: [takeovers]");
 
-        assertThat(cluster.runCommand("policy set ./policy.yaml", ExitCodes.INVALID_INPUT).errors()).contains("'takeovers' is not defined");
+        assertThat(cluster.runCommand("policy set ./policy.yaml", ExitCodes.INVALID_INPUT)
+                        .errors())
+                .contains("'takeovers' is not defined");
     }
 
     @Test

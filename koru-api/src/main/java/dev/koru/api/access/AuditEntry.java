@@ -16,4 +16,11 @@ import java.time.Instant;
  * @param targetName the target with names in place of ids and digests
  */
 public record AuditEntry(
-        long sequence, Stamp stamp, Instant savedAt, String actor, String action, String target, String detail, String targetName) {}
+        long sequence,
+        Stamp stamp,
+        Instant savedAt,
+        String actor,
+        String action,
+        String target,
+        String detail,
+        String targetName) {}

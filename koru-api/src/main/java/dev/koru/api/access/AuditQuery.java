@@ -24,7 +24,9 @@ public record AuditQuery(
         @Nullable Instant to,
         @Nullable String actor,
         @Nullable String action,
-        @Nullable String target, @Nullable Long beforeSequence, boolean newestFirst) {
+        @Nullable String target,
+        @Nullable Long beforeSequence,
+        boolean newestFirst) {
     public AuditQuery {
         Validation.requireRange("limit", limit, 1, Validation.MAX_PAGE_SIZE);
     }
@@ -35,7 +37,9 @@ public record AuditQuery(
     }
 
     public boolean matches(AuditEntry entry) {
-        return entry.sequence() > afterSequence && (beforeSequence == null || entry.sequence() < beforeSequence) && (from == null || !entry.savedAt().isBefore(from))
+        return entry.sequence() > afterSequence
+                && (beforeSequence == null || entry.sequence() < beforeSequence)
+                && (from == null || !entry.savedAt().isBefore(from))
                 && (to == null || entry.savedAt().isBefore(to))
                 && (actor == null || entry.actor().equals(actor))
                 && (action == null
@@ -43,6 +47,7 @@ public record AuditQuery(
                         || entry.action().startsWith(action + "."))
                 && (target == null
                         || entry.target().equals(target)
-                        || entry.targetName().equals(target) || entry.targetName().startsWith(target + " cohorts "));
+                        || entry.targetName().equals(target)
+                        || entry.targetName().startsWith(target + " cohorts "));
     }
 }

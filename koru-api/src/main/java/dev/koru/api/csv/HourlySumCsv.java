@@ -17,6 +17,7 @@ public final class HourlySumCsv {
             "hardware_revision",
             "task",
             "model_id",
+            "model",
             "report_count",
             "late_report_count",
             "working_seconds");
@@ -43,6 +44,7 @@ public final class HourlySumCsv {
                         ReportCsv.escapeFormula(group.hardwareRevision()),
                         ReportCsv.escapeFormula(group.task()),
                         group.modelId(),
+                        group.model(),
                         sum.reportCount(),
                         sum.lateReportCount(),
                         BigDecimal.valueOf(sum.workingMillis(), 3)),

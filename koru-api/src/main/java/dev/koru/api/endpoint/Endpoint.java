@@ -74,16 +74,16 @@ public record Endpoint<Q, R>(
         }
 
         public long getMaxBodyBytes() {
- return switch (this) {
+            return switch (this) {
                 case CSV_UPLOAD -> 128L << 20;
                 case MODEL_UPLOAD -> ModelRegistration.MAX_SIZE_BYTES;
                 default -> 1L << 20;
             };
-            }
+        }
 
-/** Throws {@link ApiException} if a body of {@code sizeBytes} exceeds the limit of this kind. */
-public void checkBodySize(long sizeBytes) {
-if (sizeBytes > getMaxBodyBytes()) {
+        /** Throws {@link ApiException} if a body of {@code sizeBytes} exceeds the limit of this kind. */
+        public void checkBodySize(long sizeBytes) {
+            if (sizeBytes > getMaxBodyBytes()) {
                 throw new ApiException(
                         ErrorCode.TOO_LARGE, "the request body exceeds the limit of " + getMaxBodyBytes() + " bytes");
             }

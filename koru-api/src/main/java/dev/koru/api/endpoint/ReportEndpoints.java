@@ -1,10 +1,10 @@
 package dev.koru.api.endpoint;
 
-import static dev.koru.api.endpoint.Endpoint.Kind.EXPORT;
 import static dev.koru.api.access.Role.ADMIN;
 import static dev.koru.api.access.Role.OPERATOR;
 import static dev.koru.api.access.Role.VIEWER;
 import static dev.koru.api.endpoint.Endpoint.Kind.CSV_UPLOAD;
+import static dev.koru.api.endpoint.Endpoint.Kind.EXPORT;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_ACTION;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
 
@@ -28,7 +28,8 @@ public final class ReportEndpoints {
             CSV_UPLOAD, "/history", OPERATOR, NoParameters.class, HistorySummary.class, "Import baseline history");
 
     public static final Endpoint<ReportQuery, HourlySumPage> SUM_REPORTS = Endpoint.of(
-            EXPORT, "/reports/hourly",
+            EXPORT,
+            "/reports/hourly",
             VIEWER,
             ReportQuery.class,
             HourlySumPage.class,

@@ -24,8 +24,10 @@ public record HourlySum(
      *
      * @param startTime start of the hour
      * @param modelId first 16 hex digits of the model's digest
+     * @param model name of the model, or its id if it is not registered
      */
-    public record Group(Instant startTime, String site, String hardwareRevision, String task, String modelId) {
+    public record Group(
+            Instant startTime, String site, String hardwareRevision, String task, String modelId, String model) {
         public static final Comparator<Group> ORDER = Comparator.comparing(Group::startTime)
                 .thenComparing(Group::site)
                 .thenComparing(Group::hardwareRevision)

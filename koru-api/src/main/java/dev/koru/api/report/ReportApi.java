@@ -15,7 +15,7 @@ public interface ReportApi {
     CompletableFuture<HourlySumPage> sumReports(ReportQuery query);
 
     /** Counts each incident whose idempotency key is new. After a failure, repeat the whole call. */
-    CompletableFuture<IncidentSummary> postIncidents(IncidentBatch batch);
+    CompletableFuture<IncidentSummary> postIncidents(MutationContext context, IncidentBatch batch);
 
     /** Completes once every partition serves its sites. */
     CompletableFuture<SplitRequest> splitPartitions(MutationContext context, SplitRequest request);

@@ -21,6 +21,7 @@ public record ReportTotals(
      * The totals of one robot.
      *
      * @param gapReportCount reports that the robot declared lost
+     * @param metrics its named metrics and posted incidents
      */
     public record RobotTotals(
             String robotId,

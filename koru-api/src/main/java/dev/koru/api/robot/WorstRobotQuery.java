@@ -2,6 +2,7 @@ package dev.koru.api.robot;
 
 import dev.koru.api.Validation;
 import dev.koru.api.rollout.Evidence;
+import dev.koru.api.rollout.Evidence.Scope;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +13,23 @@ import org.jspecify.annotations.Nullable;
  * @param scopeName the hardware revision, task, site or cohort
  * @param limit number of robots; 0 selects 20
  */
-public record WorstRobotQuery(@Nullable String metric, Evidence.@Nullable Scope scope, @Nullable String scopeName, int limit) {
+public record WorstRobotQuery(
+        @Nullable String metric,
+        @Nullable Scope scope,
+        @Nullable String scopeName,
+        int limit) {
     public static final int DEFAULT_LIMIT = 20;
 
     public WorstRobotQuery {
         Validation.requireRange("limit", limit, 0, LiveRobotQuery.MAX_LIMIT);
         Validation.require(
-                (scope == null || scope == Evidence.Scope.FLEET) == (scopeName == null || scopeName.isEmpty()),
+                (scope == null || scope == Scope.FLEET) == (scopeName == null || scopeName.isEmpty()),
                 "scope and scope_name must be given together, except that the fleet has no name");
         limit = limit == 0 ? DEFAULT_LIMIT : limit;
+    }
+
+    public static WorstRobotQuery forFleet(String metric) {
+        return new WorstRobotQuery(metric, Scope.FLEET, "", 0);
     }
 
     public static WorstRobotQuery forTest(Evidence test, int limit) {

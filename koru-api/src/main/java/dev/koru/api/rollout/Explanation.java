@@ -32,6 +32,7 @@ public record Explanation(
      * @param evidence the test that raised the suspicion
      */
     public record Probe(Instant startedAt, int cohortCount, int oldModelCohortCount, Evidence evidence) {}
+
     public Explanation withDataAge(@Nullable Long ageMillis) {
         return new Explanation(rollout, state, stage, verdict, reasons, ageMillis, evidence, probes);
     }

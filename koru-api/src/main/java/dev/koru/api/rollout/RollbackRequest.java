@@ -1,7 +1,7 @@
 package dev.koru.api.rollout;
 
-import dev.koru.api.fleet.Selector;
 import dev.koru.api.Validation;
+import dev.koru.api.fleet.Selector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param selector selects further cohorts among those of the rollout
  */
 public record RollbackRequest(
-        List<Integer> cohortIds, @Nullable String reason, List<String> cohortNames, @Nullable Selector selector) {
+        List<Integer> cohortIds,
+        @Nullable String reason,
+        List<String> cohortNames,
+        @Nullable Selector selector) {
     public RollbackRequest {
         Validation.requireReason(reason);
     }

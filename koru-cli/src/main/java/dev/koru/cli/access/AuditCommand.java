@@ -18,7 +18,8 @@ public final class AuditCommand extends ApiCommand {
     long afterSequence;
 
     @Option(names = "--limit", paramLabel = "N", description = "At most N entries.")
-    @Nullable Integer limit;
+    @Nullable
+    Integer limit;
 
     @Option(names = "--newest-first", description = "Start with the newest entry instead of the oldest.")
     boolean newestFirst;

@@ -7,7 +7,6 @@ import dev.koru.api.access.TokenRequest;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.AccessEndpoints;
-import dev.koru.api.fleet.Selector;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.SecretFileOption;
 import dev.koru.cli.common.SelectorOptions;

@@ -1,9 +1,9 @@
 package dev.koru.cli.common;
 
-import java.util.Optional;
 import dev.koru.api.fleet.Selector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 

@@ -1,6 +1,5 @@
 package dev.koru.cli.robot;
 
-import dev.koru.api.rollout.Evidence;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ItemList;
 import dev.koru.api.endpoint.RobotEndpoints;
@@ -14,6 +13,7 @@ import dev.koru.api.robot.RobotTimeline;
 import dev.koru.api.robot.TimelineQuery;
 import dev.koru.api.robot.WorstRobot;
 import dev.koru.api.robot.WorstRobotQuery;
+import dev.koru.api.rollout.Evidence;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
@@ -144,10 +144,12 @@ public final class RobotCommand {
                 names = "--metric",
                 paramLabel = "NAME",
                 description = "Metric to rank by (default: that of the latest alarm, or takeover).")
-        @Nullable String metric;
+        @Nullable
+        String metric;
 
         @Option(names = "--site", paramLabel = "SITE", description = "Only this site.")
-        @Nullable String site;
+        @Nullable
+        String site;
 
         @Option(names = "--limit", paramLabel = "N", description = "Number of robots (default: ${DEFAULT-VALUE}).")
         int limit = WorstRobotQuery.DEFAULT_LIMIT;
@@ -158,9 +160,13 @@ public final class RobotCommand {
                     .addColumn("ROBOT", WorstRobot::robotId)
                     .addColumn(
                             "COHORT", robot -> String.join("/", robot.site(), robot.hardwareRevision(), robot.task()))
-                    .addColumn("METRIC", WorstRobot::metric).addColumn("EVENTS", WorstRobot::eventCount);
+                    .addColumn("METRIC", WorstRobot::metric)
+                    .addColumn("EVENTS", WorstRobot::eventCount);
             output.printResult(
-                    client.call(RobotEndpoints.LIST_WORST_ROBOTS.forName(rollout), new WorstRobotQuery(metric, site == null ? null : Evidence.Scope.SITE, site, limit)),
+                    client.call(
+                            RobotEndpoints.LIST_WORST_ROBOTS.forName(rollout),
+                            new WorstRobotQuery(
+                                    metric, site == null ? Evidence.Scope.FLEET : Evidence.Scope.SITE, site, limit)),
                     table::formatItems);
         }
     }

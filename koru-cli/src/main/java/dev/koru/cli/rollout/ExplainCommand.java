@@ -1,23 +1,23 @@
 package dev.koru.cli.rollout;
 
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import dev.koru.api.ApiException;
-import dev.koru.api.ErrorCode;
-import dev.koru.api.endpoint.RobotEndpoints;
-import dev.koru.api.robot.WorstRobotQuery;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.endpoint.RobotEndpoints;
+import dev.koru.api.robot.WorstRobotQuery;
 import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,9 +28,9 @@ final class ExplainCommand extends RolloutTargetCommand {
     private static final double NOTABLE_EVIDENCE = 0.5;
 
     private static final int MAX_DETAILED_ALARM_COUNT = 5;
- private static final int WORST_ROBOT_COUNT = 5;
+    private static final int WORST_ROBOT_COUNT = 5;
 
- private static final String LEGEND = """
+    private static final String LEGEND = """
 
             CANARY and CONTROL are counted (and reported) events in working robot-time, or the metric's value. RATE RATIO
             is canary over control, each relative to its baseline, with a descriptive 99% INTERVAL. The gate rolls back when
@@ -42,7 +42,8 @@ final class ExplainCommand extends RolloutTargetCommand {
 
     @Override
     protected void execute(KoruClient client) {
-        output.printResult(client.rollouts().explainRollout(rollout), explanation -> formatExplanation(explanation, client));
+        output.printResult(
+                client.rollouts().explainRollout(rollout), explanation -> formatExplanation(explanation, client));
     }
 
     private String formatExplanation(Explanation explanation, KoruClient client) {
@@ -65,8 +66,11 @@ final class ExplainCommand extends RolloutTargetCommand {
                         RolloutText.truncateList(explanation.probes().stream()
                                 .map(ExplainCommand::formatProbe)
                                 .toList()))
-                + Stream.concat(explanation.probes().stream().map(Explanation.Probe::evidence), shown.stream().filter(test -> test.rule() != null))
- .limit(MAX_DETAILED_ALARM_COUNT).map(test -> formatAlarm(test, client))
+                + Stream.concat(
+                                explanation.probes().stream().map(Explanation.Probe::evidence),
+                                shown.stream().filter(test -> test.rule() != null))
+                        .limit(MAX_DETAILED_ALARM_COUNT)
+                        .map(test -> formatAlarm(test, client))
                         .collect(Collectors.joining())
                 + (shown.isEmpty() ? "" : "\n" + formatEvidence(shown) + LEGEND);
     }
@@ -124,10 +128,15 @@ final class ExplainCommand extends RolloutTargetCommand {
     /** Only metrics that count events have a ranking. An unavailable one does not hide the verdict. */
     private List<String> listWorstRobots(Evidence test, KoruClient client) {
         try {
-            return client.withRetryTimeout(Duration.ZERO)
-                    .call(RobotEndpoints.LIST_WORST_ROBOTS.forName(rollout), WorstRobotQuery.forTest(test, WORST_ROBOT_COUNT))
-                    .items().stream()
-                    .map(robot -> robot.robotId() + " at " + robot.site() + ": " + robot.eventCount() + " reported on this model")
+            return client
+                    .withRetryTimeout(Duration.ZERO)
+                    .call(
+                            RobotEndpoints.LIST_WORST_ROBOTS.forName(rollout),
+                            WorstRobotQuery.forTest(test, WORST_ROBOT_COUNT))
+                    .items()
+                    .stream()
+                    .map(robot -> robot.robotId() + " at " + robot.site() + ": " + robot.eventCount()
+                            + " reported on this model")
                     .toList();
         } catch (ApiException e) {
             return e.code() == ErrorCode.INVALID ? List.of() : List.of("unavailable: " + e.getMessage());

@@ -2,13 +2,13 @@ package dev.koru.cli.rollout;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
-import dev.koru.cli.common.SelectorOptions;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.FleetNames;
+import dev.koru.cli.common.SelectorOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,10 +26,10 @@ final class RollbackCommand extends DecisionCommand {
     List<String> cohorts = new ArrayList<>();
 
     @Mixin
- SelectorOptions selector;
+    SelectorOptions selector;
 
- @Mixin
- WaitOptions wait;
+    @Mixin
+    WaitOptions wait;
 
     @Override
     protected void execute(KoruClient client) throws InterruptedException {
@@ -41,7 +41,9 @@ final class RollbackCommand extends DecisionCommand {
                         .toList(),
                 reason.getText(),
                 cohorts.stream()
-                        .filter(cohort -> !FleetNames.isCohortId(cohort)).toList(), selector.findSelector().orElse(null));
+                        .filter(cohort -> !FleetNames.isCohortId(cohort))
+                        .toList(),
+                selector.findSelector().orElse(null));
         if (!wait.isEnabled()) {
             RolloutStatus status = client.rollouts().rollBack(rollout, body);
             output.printResult(status, RolloutText::formatStatus);

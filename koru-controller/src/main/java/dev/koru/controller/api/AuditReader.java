@@ -2,13 +2,13 @@ package dev.koru.controller.api;
 
 import dev.koru.api.access.AuditEntry;
 import dev.koru.api.access.AuditQuery;
+import dev.koru.controller.proto.AuditRecord;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Operation;
 import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.FleetTable;
-import dev.koru.controller.proto.AuditRecord;
-import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.proto.Operation;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,12 +30,16 @@ final class AuditReader {
 
     AuditReader(ControllerState state) {
         this.state = state;
-        state.getRolloutsList().forEach(rollout -> namesByIdOrDigest.put(Rollouts.formatId(rollout), rollout.getName()));
-        state.getModelsList().forEach(model -> namesByIdOrDigest.put(model.getManifest().getDigest(), model.getManifest().getName()));
+        state.getRolloutsList()
+                .forEach(rollout -> namesByIdOrDigest.put(Rollouts.formatId(rollout), rollout.getName()));
+        state.getModelsList()
+                .forEach(model -> namesByIdOrDigest.put(
+                        model.getManifest().getDigest(), model.getManifest().getName()));
     }
 
     List<AuditEntry> listEntries(AuditQuery query) {
-        List<AuditRecord> records = new ArrayList<>(AuditLog.streamRecords(state).toList());
+        List<AuditRecord> records =
+                new ArrayList<>(AuditLog.streamRecords(state).toList());
         if (query.newestFirst()) {
             Collections.reverse(records);
         }
@@ -78,7 +82,8 @@ final class AuditReader {
         FleetTable table = state.getInventory().getTable();
         return Stream.of(cohortIds.split(", "))
                 .map(Integer::valueOf)
-                .map(cohortId -> cohortId < table.getCohortsCount() ? Cohorts.formatName(table, cohortId) : "#" + cohortId)
+                .map(cohortId ->
+                        cohortId < table.getCohortsCount() ? Cohorts.formatName(table, cohortId) : "#" + cohortId)
                 .collect(Collectors.joining(", "));
     }
 }

@@ -52,7 +52,7 @@ public final class ClusterService implements ClusterApi {
     private final PartitionCaller partitions;
     private final ModelCopies modelCopies;
     private final ModelStore modelStore;
- private final QueryCache<ClusterStatus> statusCache;
+    private final QueryCache<ClusterStatus> statusCache;
 
     /** {@code observer} runs on the replica's event loop. */
     public ClusterService(
@@ -70,7 +70,7 @@ public final class ClusterService implements ClusterApi {
         this.nodes = nodes;
         this.partitions = partitions;
         this.modelCopies = modelCopies;
- statusCache = new QueryCache<>(requests.getReplica().getEventLoop());
+        statusCache = new QueryCache<>(requests.getReplica().getEventLoop());
     }
 
     @Override

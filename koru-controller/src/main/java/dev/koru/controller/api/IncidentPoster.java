@@ -7,6 +7,7 @@ import dev.koru.api.report.Incident;
 import dev.koru.api.report.IncidentSummary;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Metrics;
@@ -30,7 +31,7 @@ record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
     private static final Duration MAX_AGE = Duration.ofDays(30);
 
-    CompletableFuture<IncidentSummary> postIncidents(List<Incident> incidents) {
+    CompletableFuture<IncidentSummary> postIncidents(String actor, List<Incident> incidents) {
         FleetTable table = state.getInventory().getTable();
         Map<String, Integer> cohortIds =
                 findCohortIds(table, incidents.stream().map(Incident::robotId).collect(Collectors.toSet()));
@@ -45,6 +46,8 @@ record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant
                     .addIncidents(convertIncident(incident)
                             .setSiteId(table.getCohorts(cohortId).getSiteId()));
         }
+        // Incidents can roll a model back.
+        Policies.checkScope(state, actor, Cohorts.toSet(List.copyOf(cohortIds.values())));
         return Futures.collectResults(
                         List.copyOf(postings.entrySet()),
                         entry -> partitions.sendRequest(

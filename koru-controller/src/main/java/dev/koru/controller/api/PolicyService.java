@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.controller.state.Metrics;
 import com.google.protobuf.ByteString;
 import dev.koru.api.MutationContext;
 import dev.koru.api.Validation;
@@ -16,6 +15,7 @@ import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.proto.SigningKeyRecord;
 import dev.koru.controller.state.AccessControl;
 import dev.koru.controller.state.Enrollments;
+import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.SigningKeys;
 import dev.koru.controller.state.StoredJson;
 import dev.koru.protocol.ModelDigests;
@@ -50,9 +50,7 @@ public final class PolicyService implements PolicyApi {
         String json = StoredJson.formatDocument(policy);
         Command.Builder command = requests.createCommand(context, "policy.set", "policy", json)
                 .setChangeAccess(ChangeAccess.newBuilder().setPolicyJson(json));
-        return requests.checkAndSave(
-                        command,
-                        state -> checkNames(state, policy))
+        return requests.checkAndSave(command, state -> checkNames(state, policy))
                 .thenApply(saved -> policy);
     }
 
@@ -100,7 +98,9 @@ public final class PolicyService implements PolicyApi {
     private static void checkNames(ControllerState state, Policy policy) {
         policy.requiredMetrics().forEach(name -> Metrics.getDefinition(state, name));
         Stream.concat(policy.overrideTokens().stream(), policy.shadowTokens().stream())
-                .forEach(name -> Validation.require(AccessControl.findToken(state, name).isPresent(), "token " + Validation.quote(name) + " does not exist"));
+                .forEach(name -> Validation.require(
+                        AccessControl.findToken(state, name).isPresent(),
+                        "token " + Validation.quote(name) + " does not exist"));
     }
 
     private static SigningKeyInfo describeKey(ControllerState state, String name) {

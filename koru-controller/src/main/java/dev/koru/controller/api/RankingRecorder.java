@@ -1,12 +1,12 @@
 package dev.koru.controller.api;
 
 import dev.koru.controller.peer.PartitionCaller;
-import dev.koru.controller.replica.Replica;
-import dev.koru.controller.state.Commands;
-import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.SaveRobotRankings;
+import dev.koru.controller.replica.Replica;
+import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.Rollouts;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,14 +36,17 @@ public final class RankingRecorder {
 
     /** Thread-safe. */
     public static void start(RequestExecutor requests, PartitionCaller partitions) {
-        requests.getReplica().getEventLoop().scheduleRepeating(REVIEW_PERIOD, new RankingRecorder(requests, partitions)::reviewRollouts);
+        requests.getReplica()
+                .getEventLoop()
+                .scheduleRepeating(REVIEW_PERIOD, new RankingRecorder(requests, partitions)::reviewRollouts);
     }
 
     private void reviewRollouts() {
         ControllerState state = replica.getState();
         List<RolloutRecord> unrecorded = state.getRolloutsList().stream()
                 .filter(rollout -> !rollout.hasRobotRankings() && !Rollouts.isMonitored(rollout))
-                .filter(rollout -> rollout.getState() == RolloutRecord.State.ROLLED_BACK || rollout.getRolledBackCohortIdsCount() > 0)
+                .filter(rollout -> rollout.getState() == RolloutRecord.State.ROLLED_BACK
+                        || rollout.getRolledBackCohortIdsCount() > 0)
                 .toList();
         if (replica.canAppend() && attempt.isDone()) {
             unrecorded.stream()
@@ -58,10 +61,15 @@ public final class RankingRecorder {
         return CompletableFuture.completedFuture(new RobotRanker(partitions, state, rollout))
                 .thenComposeAsync(RobotRanker::fetchRankings, requests.getBulkWorker())
                 .thenCompose(rankings -> requests.saveCommand(Commands.createCommand(Commands.SYSTEM_ACTOR)
-                        .setSaveRobotRankings(SaveRobotRankings.newBuilder().setRolloutId(rollout.getId()).setRankings(rankings))))
+                        .setSaveRobotRankings(SaveRobotRankings.newBuilder()
+                                .setRolloutId(rollout.getId())
+                                .setRankings(rankings))))
                 .whenComplete((saved, failure) -> {
                     if (failure != null) {
-                        LOG.warn("Cannot save the worst robots of rollout {} yet: {}", rollout.getName(), failure.getMessage());
+                        LOG.warn(
+                                "Cannot save the worst robots of rollout {} yet: {}",
+                                rollout.getName(),
+                                failure.getMessage());
                     }
                 });
     }

@@ -45,10 +45,11 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
     }
 
     CompletableFuture<HourlySumPage> readSums(ControllerState state, ReportQuery query) {
+        ModelNames models = new ModelNames(state);
         return fetchPage(state, query, true)
                 .thenApply(page -> new HourlySumPage(
                         page.content().getSumsList().stream()
-                                .map(ReportPager::convertSum)
+                                .map(sum -> convertSum(sum, models))
                                 .toList(),
                         page.nextCursor()));
     }
@@ -91,14 +92,15 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
                         : null);
     }
 
-    private static HourlySum convertSum(StoredReportPage.Sum sum) {
+    private static HourlySum convertSum(StoredReportPage.Sum sum, ModelNames models) {
         return new HourlySum(
                 new HourlySum.Group(
                         Instant.EPOCH.plus(Duration.ofHours(sum.getEpochHour())),
                         sum.getSiteName(),
                         sum.getHardwareRevision(),
                         sum.getTask(),
-                        HexFormat.of().toHexDigits(sum.getModelId())),
+                        HexFormat.of().toHexDigits(sum.getModelId()),
+                        models.getName(sum.getModelId())),
                 sum.getCounts().getReportCount(),
                 sum.getCounts().getLateReportCount(),
                 sum.getCounts().getWorkingMillis(),

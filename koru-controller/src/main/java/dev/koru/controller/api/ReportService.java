@@ -85,10 +85,10 @@ public final class ReportService implements ReportApi {
     }
 
     @Override
-    public CompletableFuture<IncidentSummary> postIncidents(IncidentBatch batch) {
+    public CompletableFuture<IncidentSummary> postIncidents(MutationContext context, IncidentBatch batch) {
         return requests.readState()
-                .thenCompose(state ->
-                        new IncidentPoster(partitions, state, requests.getWallTime()).postIncidents(batch.incidents()));
+                .thenCompose(state -> new IncidentPoster(partitions, state, requests.getWallTime())
+                        .postIncidents(context.actor(), batch.incidents()));
     }
 
     @Override

@@ -1,20 +1,20 @@
 package dev.koru.controller.api;
 
-import java.util.BitSet;
-import dev.koru.api.fleet.Selector;
-import dev.koru.controller.state.Lineages;
-import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
 import dev.koru.api.Validation;
+import dev.koru.api.fleet.Selector;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Lineages;
+import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -64,8 +64,11 @@ final class RevertService {
     private static List<Integer> selectCohorts(ControllerState state, RolloutRecord rollout, Selector selector) {
         BitSet selected = Cohorts.intersect(
                 Cohorts.selectCohorts(state.getInventory(), selector),
-                Cohorts.unite(Rollouts.getTargetCohorts(rollout), Lineages.findPromotedCohorts(state.getLineages(), rollout.getId())));
-        Validation.require(!selected.isEmpty(), "the selector matches no cohort of rollout '" + rollout.getName() + "'");
+                Cohorts.unite(
+                        Rollouts.getTargetCohorts(rollout),
+                        Lineages.findPromotedCohorts(state.getLineages(), rollout.getId())));
+        Validation.require(
+                !selected.isEmpty(), "the selector matches no cohort of rollout '" + rollout.getName() + "'");
         return Cohorts.toList(selected);
     }
 
@@ -75,7 +78,7 @@ final class RevertService {
                 .boxed()
                 .collect(Collectors.groupingBy(cohortId -> Cohorts.formatName(table, cohortId)));
         List<Integer> cohortIds = new ArrayList<>();
- for (String name : cohortNames) {
+        for (String name : cohortNames) {
             List<Integer> matches = idsByName.getOrDefault(name, List.of());
             Validation.require(
                     matches.size() == 1,

@@ -7,12 +7,12 @@ import dev.koru.api.robot.WorstRobotQuery;
 import dev.koru.api.rollout.Evidence;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
-import dev.koru.controller.state.Cohorts;
-import dev.koru.controller.state.Metrics;
-import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RobotRankings;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Metrics;
+import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
@@ -23,8 +23,8 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -34,40 +34,56 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
 
     CompletableFuture<List<WorstRobot>> listWorstRobots(WorstRobotQuery query) {
         String metric = Objects.requireNonNullElseGet(
-                query.metric(), () -> streamAlarms().map(Evidence::metric).findFirst().orElse(DEFAULT_METRIC));
+                query.metric(),
+                () -> streamAlarms().map(Evidence::metric).findFirst().orElse(DEFAULT_METRIC));
         BitSet cohortIds = selectCohorts(query);
         Validation.require(
                 !cohortIds.isEmpty(),
-                "rollout '%s' has no %s %s".formatted(rollout.getName(), Json.formatEnum(getScope(query)), Validation.quote(String.valueOf(query.scopeName()))));
+                "rollout '%s' has no %s %s"
+                        .formatted(
+                                rollout.getName(),
+                                Json.formatEnum(getScope(query)),
+                                Validation.quote(String.valueOf(query.scopeName()))));
         List<RobotRankings.Ranking> saved = rollout.getRobotRankings().getRankingsList().stream()
                 .filter(ranking -> ranking.getMetric().equals(metric))
                 .toList();
         CompletableFuture<List<WorstRobots.Robot>> robots = saved.isEmpty()
                 ? fetchRobots(metric, cohortIds, query.limit())
                 : CompletableFuture.completedFuture(selectWorst(
-                        saved.stream().flatMap(ranking -> ranking.getRobotsList().stream()).filter(robot -> cohortIds.get(robot.getCohortId())),
+                        saved.stream()
+                                .flatMap(ranking -> ranking.getRobotsList().stream())
+                                .filter(robot -> cohortIds.get(robot.getCohortId())),
                         query.limit()));
         RobotDescriber describer = new RobotDescriber(state);
-        return robots.thenApply(worst -> worst.stream().map(robot -> describer.describeWorstRobot(robot, metric)).toList());
+        return robots.thenApply(worst -> worst.stream()
+                .map(robot -> describer.describeWorstRobot(robot, metric))
+                .toList());
     }
 
     /** Ranks the whole rollout by each metric that counts events, and the scope of each saved alarm by its metric. */
     CompletableFuture<RobotRankings> fetchRankings() {
         List<WorstRobotQuery> queries = Stream.concat(
-                        listEventMetrics().stream().map(metric -> new WorstRobotQuery(metric, null, null, 0)),
-                        streamAlarms().filter(alarm -> alarm.scope() != Evidence.Scope.FLEET).map(alarm -> WorstRobotQuery.forTest(alarm, 0)))
+                        listEventMetrics().stream().map(WorstRobotQuery::forFleet),
+                        streamAlarms()
+                                .filter(alarm -> alarm.scope() != Evidence.Scope.FLEET)
+                                .map(alarm -> WorstRobotQuery.forTest(alarm, 0)))
                 .toList();
         return Futures.collectResults(queries, query -> {
                     String metric = Objects.requireNonNull(query.metric());
                     return fetchRobots(metric, selectCohorts(query), query.limit())
-                            .thenApply(robots -> RobotRankings.Ranking.newBuilder().setMetric(metric).addAllRobots(robots).build());
+                            .thenApply(robots -> RobotRankings.Ranking.newBuilder()
+                                    .setMetric(metric)
+                                    .addAllRobots(robots)
+                                    .build());
                 })
-                .thenApply(rankings -> RobotRankings.newBuilder().addAllRankings(rankings).build());
+                .thenApply(rankings ->
+                        RobotRankings.newBuilder().addAllRankings(rankings).build());
     }
 
     private Stream<Evidence> streamAlarms() {
         List<String> metrics = listEventMetrics();
-        return new SavedFindings(state, rollout).listAlarms().stream().filter(alarm -> metrics.contains(alarm.metric()));
+        return new SavedFindings(state, rollout)
+                .listAlarms().stream().filter(alarm -> metrics.contains(alarm.metric()));
     }
 
     private List<String> listEventMetrics() {
@@ -79,11 +95,13 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
 
     private BitSet selectCohorts(WorstRobotQuery query) {
         FleetTable table = state.getInventory().getTable();
-        BitSet members = Cohorts.unite(Rollouts.getTargetCohorts(rollout), Rollouts.getMonitoredCohorts(state, rollout));
+        BitSet members =
+                Cohorts.unite(Rollouts.getTargetCohorts(rollout), Rollouts.getMonitoredCohorts(state, rollout));
         return Cohorts.toSet(members.stream().filter(cohortId -> switch (getScope(query)) {
             case FLEET -> true;
             case SITE -> Cohorts.getSite(table, cohortId).getName().equals(query.scopeName());
-            case HARDWARE_REVISION -> table.getCohorts(cohortId).getHardwareRevision().equals(query.scopeName());
+            case HARDWARE_REVISION ->
+                table.getCohorts(cohortId).getHardwareRevision().equals(query.scopeName());
             case TASK -> table.getCohorts(cohortId).getTask().equals(query.scopeName());
             case COHORT -> Cohorts.formatName(table, cohortId).equals(query.scopeName());
         }));
@@ -100,8 +118,14 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
                 .setLimit(limit)
                 .build();
         return partitions
-                .sendByCohort(state, cohortIds, ids -> IngestRequest.newBuilder().setWorstRobotsQuery(query.toBuilder().addAllCohortIds(ids)))
-                .thenApply(responses -> selectWorst(responses.stream().flatMap(response -> response.getWorstRobots().getRobotsList().stream()), limit));
+                .sendByCohort(
+                        state,
+                        cohortIds,
+                        ids -> IngestRequest.newBuilder()
+                                .setWorstRobotsQuery(query.toBuilder().addAllCohortIds(ids)))
+                .thenApply(responses -> selectWorst(
+                        responses.stream().flatMap(response -> response.getWorstRobots().getRobotsList().stream()),
+                        limit));
     }
 
     /** A robot can be in several rankings, which were not read at the same instant. */

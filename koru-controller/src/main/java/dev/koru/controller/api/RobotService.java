@@ -14,27 +14,19 @@ import dev.koru.api.robot.TimelineQuery;
 import dev.koru.api.robot.WorstRobot;
 import dev.koru.api.robot.WorstRobotQuery;
 import dev.koru.controller.gate.PartitionTracker;
-import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
-import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.RobotConditions;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.RobotStatusQuery;
-import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +64,10 @@ public final class RobotService implements RobotApi {
             BitSet cohortIds =
                     Cohorts.toSet(selectCohorts(state, query.site(), query.hardwareRevision(), query.task()).stream()
                             .filter(cohortId -> query.cohortId() == null || query.cohortId() == cohortId));
-            return partitions.sendByCohort(state, cohortIds,
+            return partitions
+                    .sendByCohort(
+                            state,
+                            cohortIds,
                             ids -> IngestRequest.newBuilder()
                                     .setRobotStatusQuery(convertQuery(query).addAllCohortIds(ids)))
                     .thenApply(responses -> mergePages(
@@ -109,7 +104,8 @@ public final class RobotService implements RobotApi {
     @Override
     public CompletableFuture<List<WorstRobot>> listWorstRobots(String rolloutName, WorstRobotQuery query) {
         return requests.readState()
-                .thenCompose(state -> new RobotRanker(partitions, state, Rollouts.getRollout(state, rolloutName)).listWorstRobots(query));
+                .thenCompose(state -> new RobotRanker(partitions, state, Rollouts.getRollout(state, rolloutName))
+                        .listWorstRobots(query));
     }
 
     private static BitSet selectCohorts(

@@ -1,8 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.api.json.Json;
-import dev.koru.api.rollout.Decision;
-import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;

@@ -25,7 +25,7 @@ final class RolloutQueries {
     private final GateRunner gateRunner;
     private final PartitionCaller partitions;
     private final PartitionTracker tracker;
- private final QueryCache<RolloutProgress> progressCache;
+    private final QueryCache<RolloutProgress> progressCache;
 
     RolloutQueries(
             RequestExecutor requests, GateRunner gateRunner, PartitionCaller partitions, PartitionTracker tracker) {
@@ -33,7 +33,7 @@ final class RolloutQueries {
         this.gateRunner = gateRunner;
         this.partitions = partitions;
         this.tracker = tracker;
- progressCache = new QueryCache<>(requests.getReplica().getEventLoop());
+        progressCache = new QueryCache<>(requests.getReplica().getEventLoop());
     }
 
     CompletableFuture<List<RolloutStatus>> listRollouts(PageQuery page) {
@@ -64,7 +64,8 @@ final class RolloutQueries {
             return progressCache.getResult(
                     List.of(record.getId(), state.getStamp()),
                     () -> requests.callOnReplica(tracker::listObservedModels)
-                            .thenCompose(observed -> new ProgressQuery(partitions, state, record).fetchProgress(observed)));
+                            .thenCompose(
+                                    observed -> new ProgressQuery(partitions, state, record).fetchProgress(observed)));
         });
     }
 

@@ -6,11 +6,11 @@ import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.controller.gate.EvidenceDescriber;
-import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.DecisionRecord.Kind;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Rollouts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 /** What the saved decisions of one rollout say about its outcome and its alarms. They outlast the gate and the reports. */
 final class SavedFindings {
     private static final Set<Kind> ROLLBACK_KINDS = EnumSet.of(Kind.ROLLBACK, Kind.SUSPEND, Kind.RECALL);
-    private static final Set<Kind> SUSPICION_KINDS = EnumSet.of(Kind.PROBE_START, Kind.PROBE_UNDECIDED, Kind.PAGE, Kind.ALARM);
+    private static final Set<Kind> SUSPICION_KINDS =
+            EnumSet.of(Kind.PROBE_START, Kind.PROBE_UNDECIDED, Kind.PAGE, Kind.ALARM);
 
     private final RolloutRecord rollout;
     private final List<DecisionRecord> decisions;
@@ -32,7 +33,9 @@ final class SavedFindings {
     SavedFindings(ControllerState state, RolloutRecord rollout) {
         this.rollout = rollout;
         int index = Rollouts.getIndex(state, Rollouts.formatId(rollout));
-        decisions = state.getDecisionsList().stream().filter(decision -> decision.getRolloutIndex() == index).toList();
+        decisions = state.getDecisionsList().stream()
+                .filter(decision -> decision.getRolloutIndex() == index)
+                .toList();
         describer = new EvidenceDescriber(state.getInventory().getTable());
     }
 
@@ -69,7 +72,10 @@ final class SavedFindings {
     Explanation addAlarms(Explanation explanation) {
         Map<List<Object>, Evidence> tests = new LinkedHashMap<>();
         listAlarms().forEach(alarm -> tests.put(getTestKey(alarm), alarm));
-        return explanation.withEvidence(Stream.concat(tests.values().stream(), explanation.evidence().stream().filter(test -> !tests.containsKey(getTestKey(test)))).toList());
+        return explanation.withEvidence(Stream.concat(
+                        tests.values().stream(),
+                        explanation.evidence().stream().filter(test -> !tests.containsKey(getTestKey(test))))
+                .toList());
     }
 
     /**
@@ -105,6 +111,8 @@ final class SavedFindings {
         String actor = decision.getOrigin().getActor();
         return actor.equals(Decision.GATE_ACTOR)
                 ? decision.getReason()
-                : "Decision '%s' by %s. %s".formatted(Json.formatEnum(decision.getKind()), actor, decision.getReason()).strip();
+                : "Decision '%s' by %s. %s"
+                        .formatted(Json.formatEnum(decision.getKind()), actor, decision.getReason())
+                        .strip();
     }
 }

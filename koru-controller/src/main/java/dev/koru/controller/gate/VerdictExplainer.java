@@ -47,7 +47,7 @@ final class VerdictExplainer {
                 || startMillis >= cached.expiryMillis) {
             Explanation explanation = createExplanation(startMillis, needsEvidence);
             // The verdict without evidence decides an operator's advance, so it is always recent.
-long reuseMillis = needsEvidence ? REUSE_FACTOR * (inputs.clock().getTimeMillis() - startMillis) : 0;
+            long reuseMillis = needsEvidence ? REUSE_FACTOR * (inputs.clock().getTimeMillis() - startMillis) : 0;
             cached = new CachedExplanation(
                     rollout.getRevision(),
                     rollout.getGateStepCount(),
@@ -95,7 +95,8 @@ long reuseMillis = needsEvidence ? REUSE_FACTOR * (inputs.clock().getTimeMillis(
                 RolloutState.valueOf(rollout.getState().name()),
                 rollout.getStageIndex() + 1,
                 verdict,
-                reasons, null,
+                reasons,
+                null,
                 evidence,
                 probes);
     }

@@ -1,15 +1,12 @@
 package dev.koru.controller.peer;
 
-import java.util.BitSet;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import dev.koru.controller.state.Cohorts;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.Validation;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.PartitionClient;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.IngestRequest;
@@ -18,10 +15,13 @@ import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Sends requests to partition leaders, through another controller if the direct route fails. Thread-safe. Futures fail with {@link ApiException}. */
@@ -108,9 +108,16 @@ public final class PartitionCaller {
             ControllerState state, BitSet cohortIds, Function<List<Integer>, IngestRequest.Builder> requestFactory) {
         Map<Integer, List<Integer>> idsByPartition = cohortIds.stream()
                 .boxed()
-                .collect(Collectors.groupingBy(id -> Cohorts.getSite(state.getInventory().getTable(), id).getPartitionId()));
+                .collect(Collectors.groupingBy(id ->
+                        Cohorts.getSite(state.getInventory().getTable(), id).getPartitionId()));
         return Futures.collectResults(
                 List.copyOf(idsByPartition.entrySet()),
-                entry -> sendRequest(entry.getKey(), requestFactory.apply(entry.getValue()).setMinStamp(state.getStamp()).build(), QUERY_TIMEOUT));
+                entry -> sendRequest(
+                        entry.getKey(),
+                        requestFactory
+                                .apply(entry.getValue())
+                                .setMinStamp(state.getStamp())
+                                .build(),
+                        QUERY_TIMEOUT));
     }
 }

@@ -1,6 +1,5 @@
 package dev.koru.controller.policy;
 
-import java.util.BitSet;
 import dev.koru.api.ApiException;
 import dev.koru.api.policy.Policy;
 import dev.koru.controller.proto.Command;
@@ -14,6 +13,7 @@ import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.SigningKeys;
 import dev.koru.controller.state.StoredJson;
 import dev.koru.protocol.wire.ModelManifest;
+import java.util.BitSet;
 import java.util.Optional;
 
 /** The one check of actor, command and state. It is a pure function, and needs no leader. */

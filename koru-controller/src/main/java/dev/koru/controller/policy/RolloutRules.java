@@ -63,7 +63,7 @@ final class RolloutRules {
         require(
                 (!spec.shadow() && spec.probes()) || policy.shadowTokens().contains(token.getName()),
                 "'shadow: true' and 'probes: false' need a token in shadow_tokens");
-        
+
         require(
                 spec.warmUpSeconds() <= policy.maxWarmUpSeconds(),
                 "warm_up_seconds must be at most " + policy.maxWarmUpSeconds());
@@ -93,7 +93,10 @@ final class RolloutRules {
                     .orElse(0);
             // Pilot sites count toward the percentage, but can exceed it together with the earlier stages.
             maxPercent = Math.max(stage.percent(), maxPercent + pilotPercent);
-            checkStage("stage " + (index + 1) + " needs ", stage, maxPercent,
+            checkStage(
+                    "stage " + (index + 1) + " needs ",
+                    stage,
+                    maxPercent,
                     policy.requiredStages().get(index));
         }
     }

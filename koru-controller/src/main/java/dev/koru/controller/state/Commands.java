@@ -80,7 +80,7 @@ public final class Commands {
             case CHANGE_ROLLOUT -> RolloutControl.changeRollout(transaction, command.getChangeRollout());
             case STEP_ROLLOUT -> GateStepControl.stepRollout(transaction, command.getStepRollout());
             case SAVE_ROBOT_RANKINGS -> RolloutControl.saveRankings(transaction, command.getSaveRobotRankings());
- case ROLL_BACK -> RollbackControl.rollBack(transaction, command.getRollBack());
+            case ROLL_BACK -> RollbackControl.rollBack(transaction, command.getRollBack());
             case CREATE_TOKEN -> AccessControl.createToken(transaction, command.getCreateToken());
             case REVOKE_TOKEN -> AccessControl.revokeToken(transaction, command.getRevokeToken());
             case REVOKE_ROBOT -> AccessControl.revokeRobot(transaction, command.getRevokeRobot());

@@ -1,16 +1,16 @@
 package dev.koru.controller.state;
 
-import java.util.HexFormat;
-import dev.koru.controller.proto.SaveRobotRankings;
 import dev.koru.api.ApiException;
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import dev.koru.controller.proto.SaveRobotRankings;
 import dev.koru.controller.proto.StartRollout;
 import dev.koru.protocol.wire.GateStep;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 
 /** Applies the commands that start a rollout and move it forward. {@link RollbackControl} has the opposite direction. */

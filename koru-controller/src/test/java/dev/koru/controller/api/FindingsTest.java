@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.controller.testing.Inventories;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -14,6 +13,7 @@ import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.controller.testing.Inventories;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.WorstRobots;
 import java.util.List;
@@ -30,7 +30,10 @@ class FindingsTest {
         cluster.startRelease();
         cluster.getEdge().harmCanaries();
         cluster.awaitRelease(status -> status.state() == RolloutState.ROLLED_BACK);
-        Decision rollback = cluster.listDecisions().stream().filter(decision -> decision.kind() == DecisionKind.ROLLBACK).findFirst().orElseThrow();
+        Decision rollback = cluster.listDecisions().stream()
+                .filter(decision -> decision.kind() == DecisionKind.ROLLBACK)
+                .findFirst()
+                .orElseThrow();
 
         Explanation explanation = cluster.call(api -> api.rollouts().explainRollout("release"));
 
@@ -44,14 +47,21 @@ class FindingsTest {
         cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);
         cluster.runSeconds(300);
         String digest = ControllerCluster.getDigest("v2");
-        cluster.getEdge().setTakeoverFactors(cohortId -> cohortId < Inventories.COHORTS_PER_SITE && cluster.getEdge().getDesiredDigest(cohortId).equals(digest) ? 12 : 1);
+        cluster.getEdge()
+                .setTakeoverFactors(cohortId -> cohortId < Inventories.COHORTS_PER_SITE
+                                && cluster.getEdge().getDesiredDigest(cohortId).equals(digest)
+                        ? 12
+                        : 1);
         cluster.awaitRelease(status -> status.oldArmCohortCount() > 0);
         cluster.await(cluster.requestRollback(cluster.awaitLeader()));
 
         Explanation explanation = cluster.call(api -> api.rollouts().explainRollout("release"));
 
         assertThat(explanation.reasons()).containsExactly("Decision 'rollback' by admin.");
-        assertThat(explanation.evidence()).filteredOn(test -> test.rule() != null).extracting(Evidence::metric).contains("takeover");
+        assertThat(explanation.evidence())
+                .filteredOn(test -> test.rule() != null)
+                .extracting(Evidence::metric)
+                .contains("takeover");
     }
 
     @Test
@@ -59,7 +69,10 @@ class FindingsTest {
         cluster.startRelease();
         setEventCounts(0);
 
-        assertThat(listWorstRobots(Evidence.Scope.SITE, "site-3")).extracting(WorstRobot::site).hasSize(4).containsOnly("site-3");
+        assertThat(listWorstRobots(Evidence.Scope.SITE, "site-3"))
+                .extracting(WorstRobot::site)
+                .hasSize(4)
+                .containsOnly("site-3");
         assertFails(ErrorCode.INVALID, "has no site 'oslo'", () -> listWorstRobots(Evidence.Scope.SITE, "oslo"));
     }
 
@@ -93,7 +106,10 @@ class FindingsTest {
         cluster.runSeconds(1);
         var rollouts = cluster.getApi(cluster.awaitLeader()).rollouts();
 
-        Stream.generate(() -> rollouts.getProgress("release")).limit(50).toList().forEach(cluster::await);
+        Stream.generate(() -> rollouts.getProgress("release"))
+                .limit(50)
+                .toList()
+                .forEach(cluster::await);
 
         assertThat(queryCount.get()).isPositive().isEqualTo(singleQueryCount);
     }
@@ -102,13 +118,18 @@ class FindingsTest {
     private void setEventCounts(int offset) {
         cluster.getEdge().setQueryHandler(request -> {
             WorstRobots.Builder worst = WorstRobots.newBuilder();
-            request.getWorstRobotsQuery().getCohortIdsList().forEach(cohortId ->
-                    worst.addRobots(WorstRobots.Robot.newBuilder().setRobotId(cohortId).setCohortId(cohortId).setEventCount(offset + cohortId)));
+            request.getWorstRobotsQuery()
+                    .getCohortIdsList()
+                    .forEach(cohortId -> worst.addRobots(WorstRobots.Robot.newBuilder()
+                            .setRobotId(cohortId)
+                            .setCohortId(cohortId)
+                            .setEventCount(offset + cohortId)));
             return IngestResponse.newBuilder().setWorstRobots(worst);
         });
     }
 
     private List<WorstRobot> listWorstRobots(Evidence.Scope scope, String scopeName) {
-        return cluster.call(api -> api.robots().listWorstRobots("release", new WorstRobotQuery(null, scope, scopeName, 0)));
+        return cluster.call(
+                api -> api.robots().listWorstRobots("release", new WorstRobotQuery(null, scope, scopeName, 0)));
     }
 }

@@ -49,7 +49,9 @@ final class Descriptions {
         if (element instanceof InlineTag tag) {
             return formatCode(tag.getValue());
         }
-        return element instanceof InlineLink link ? formatLink(link.getLink(), type) : ((CommentText) element).getValue();
+        return element instanceof InlineLink link
+                ? formatLink(link.getLink(), type)
+                : ((CommentText) element).getValue();
     }
 
     /** A link to a constant of {@code type} becomes its value. */

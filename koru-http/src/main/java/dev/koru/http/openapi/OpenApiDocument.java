@@ -70,21 +70,28 @@ public final class OpenApiDocument {
                 responses.putObject("200").put("description", "Success"),
                 endpoint.getResponseContentType(),
                 endpoint.getResponseType());
-        describeContent(responses.putObject("default").put("description", "Failure"), "application/json", ErrorResponse.class);
+        describeContent(
+                responses.putObject("default").put("description", "Failure"), "application/json", ErrorResponse.class);
     }
 
     private void describeParameters(ArrayNode parameters, Endpoint<?, ?> endpoint) {
         if (endpoint.hasNameParameter()) {
-            parameters.add(describeParameter("name", "path", String.class).put("description", "Name of the object. A rollout also has an id, and a model a digest").put("required", true));
+            parameters.add(describeParameter("name", "path", String.class)
+                    .put("description", "Name of the object. A rollout also has an id, and a model a digest")
+                    .put("required", true));
         }
         if (!endpoint.kind().isRead()) {
-            parameters.add(describeParameter(ApiHeaders.IDEMPOTENCY_KEY, "header", String.class).put("description", "A request that repeats the token and key of a saved one has no second effect"));
+            parameters.add(describeParameter(ApiHeaders.IDEMPOTENCY_KEY, "header", String.class)
+                    .put(
+                            "description",
+                            "A request that repeats the token and key of a saved one has no second effect"));
         }
         if (!endpoint.kind().hasJsonBody()) {
             for (RecordComponent component : endpoint.requestType().getRecordComponents()) {
-                parameters.add(describeParameter(SchemaRegistry.getFieldName(component), "query", component.getGenericType())
-                        .put("description", Descriptions.describeField(component))
-                        .put("required", RequiredFields.isRequired(component)));
+                parameters.add(
+                        describeParameter(SchemaRegistry.getFieldName(component), "query", component.getGenericType())
+                                .put("description", Descriptions.describeField(component))
+                                .put("required", RequiredFields.isRequired(component)));
             }
         }
     }

@@ -48,11 +48,11 @@ final class SchemaRegistry {
 
     static String getFieldName(RecordComponent component) {
         return toFieldName(component.getName());
-}
+    }
 
-static String toFieldName(String javaName) {
-return NAMING.translate(javaName);
-}
+    static String toFieldName(String javaName) {
+        return NAMING.translate(javaName);
+    }
 
     ObjectNode describeType(Type genericType) {
         JavaType type = Json.MAPPER.constructType(genericType);
@@ -97,7 +97,8 @@ return NAMING.translate(javaName);
         if (recordSchemas.putIfAbsent(name, schema) != null) {
             return name;
         }
-        ObjectNode properties = schema.put("description", Descriptions.describeType(type.getRawClass())).putObject("properties");
+        ObjectNode properties = schema.put("description", Descriptions.describeType(type.getRawClass()))
+                .putObject("properties");
         for (RecordComponent component : type.getRawClass().getRecordComponents()) {
             ObjectNode property = describeType(
                     Json.MAPPER.getTypeFactory().resolveMemberType(component.getGenericType(), type.getBindings()));
@@ -111,8 +112,10 @@ return NAMING.translate(javaName);
             } else {
                 properties.set(getFieldName(component), property);
             }
-            properties.withObjectProperty(getFieldName(component)).put("description", Descriptions.describeField(component));
- if (!requestRecords.contains(type.getRawClass()) || RequiredFields.isRequired(component)) {
+            properties
+                    .withObjectProperty(getFieldName(component))
+                    .put("description", Descriptions.describeField(component));
+            if (!requestRecords.contains(type.getRawClass()) || RequiredFields.isRequired(component)) {
                 schema.withArrayProperty("required").add(getFieldName(component));
             }
         }

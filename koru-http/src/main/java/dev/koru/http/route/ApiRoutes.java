@@ -34,7 +34,8 @@ public final class ApiRoutes {
         AccessRoutes.bindEndpoints(router, controller.access(), controller.enrollment());
         PolicyRoutes.bindEndpoints(router, controller.policy());
         WebhookRoutes.bindEndpoints(router, controller.webhooks(), webhooks);
-        routes.get("/openapi.json",
+        routes.get(
+                "/openapi.json",
                 context -> context.contentType("application/json")
                         .result(Json.encode(OpenApiDocument.generate(router.listEndpoints()))));
         return router.listEndpoints();

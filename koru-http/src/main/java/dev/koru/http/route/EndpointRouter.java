@@ -1,10 +1,7 @@
 package dev.koru.http.route;
 
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.koru.api.ApiException;
-import dev.koru.api.CountingInputStream;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.client.ApiRequest;
@@ -127,10 +124,12 @@ final class EndpointRouter {
         }
     }
 
-    private <Q, R> Object executeCall(Endpoint<Q, R> endpoint, Handler<Q, R> handler, ApiCall<Q> call) throws IOException {
-if (endpoint.kind() == Endpoint.Kind.EXPORT) {
-return exportThrottle.encodePage(() -> ControllerCalls.awaitResult(handler.handle(call), getTimeout(endpoint)));
-}
+    private <Q, R> Object executeCall(Endpoint<Q, R> endpoint, Handler<Q, R> handler, ApiCall<Q> call)
+            throws IOException {
+        if (endpoint.kind() == Endpoint.Kind.EXPORT) {
+            return exportThrottle.encodePage(
+                    () -> ControllerCalls.awaitResult(handler.handle(call), getTimeout(endpoint)));
+        }
         int permitCount = endpoint.kind().isSlow() ? 1 : 0;
         if (!slowRequestPermits.tryAcquire(permitCount)) {
             throw new ApiException(
@@ -165,9 +164,9 @@ return exportThrottle.encodePage(() -> ControllerCalls.awaitResult(handler.handl
     private static void writeResponse(Context context, Object response) throws IOException {
         if (response instanceof byte[] content) {
             context.result(content);
-} else if (response instanceof ExportThrottle.ChunkedOutput page) {
-page.writeTo(context.outputStream());
-} else {
+        } else if (response instanceof ExportThrottle.ChunkedOutput page) {
+            page.writeTo(context.outputStream());
+        } else {
             // Streamed, because a list of all robots can exceed 100 MB.
             Json.MAPPER
                     .writer()

@@ -11,7 +11,7 @@ final class ReportRoutes {
         router.bind(ReportEndpoints.QUERY_REPORTS, call -> reports.queryReports(call.request()));
         router.bind(ReportEndpoints.SUM_REPORTS, call -> reports.sumReports(call.request()));
 
-        router.bind(ReportEndpoints.POST_INCIDENTS, call -> reports.postIncidents(call.request()));
+        router.bind(ReportEndpoints.POST_INCIDENTS, call -> reports.postIncidents(call.context(), call.request()));
         router.bind(ReportEndpoints.SPLIT_PARTITIONS, call -> reports.splitPartitions(call.context(), call.request()));
         router.bind(ReportEndpoints.GET_TOTALS, call -> reports.getTotals(call.request()));
         router.bind(ReportEndpoints.IMPORT_HISTORY, uploads::importHistory);

@@ -20,7 +20,8 @@ record SlackMessage(String text, boolean mrkdwn) {
             "Held. ");
 
     static SlackMessage of(List<WebhookEvent> events) {
-        return new SlackMessage(events.stream().map(SlackMessage::formatEvent).collect(Collectors.joining("\n\n")), false);
+        return new SlackMessage(
+                events.stream().map(SlackMessage::formatEvent).collect(Collectors.joining("\n\n")), false);
     }
 
     /** The summary is escaped, so that a name or reason cannot mention a channel or forge a link. */

@@ -138,7 +138,11 @@ class WebhookDispatcherTest {
         assertThat(SlackMessage.of(List.of(event, event)).text().split("\n\n", -1))
                 .hasSize(2)
                 .containsOnly(":rotating_light: &lt;!channel&gt; &amp; more https://koru/#picker");
- assertThat(Json.MAPPER.valueToTree(SlackMessage.of(List.of(event))).get("mrkdwn").asText()).isEqualTo("false");
+        assertThat(Json.MAPPER
+                        .valueToTree(SlackMessage.of(List.of(event)))
+                        .get("mrkdwn")
+                        .asText())
+                .isEqualTo("false");
     }
 
     @Test

@@ -43,7 +43,8 @@ public record LocalCluster(ClusterDirectory directory) {
         KoruClient client = directory.connect();
         long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
         LocalNode.waitUntil(() -> {
-            boolean serving = nodes.stream().allMatch(LocalNode::isListening) && isServing(client.withRetryTimeout(Duration.ofSeconds(1)));
+            boolean serving = nodes.stream().allMatch(LocalNode::isListening)
+                    && isServing(client.withRetryTimeout(Duration.ofSeconds(1)));
             nodes.forEach(LocalCluster::requireRunning);
             if (!serving && System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("the cluster did not start within " + START_TIMEOUT.toSeconds()

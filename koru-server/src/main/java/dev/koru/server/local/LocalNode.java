@@ -1,13 +1,13 @@
 package dev.koru.server.local;
 
-import java.net.Socket;
-import java.net.Proxy;
-import java.net.InetSocketAddress;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeDirectoryLayout;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,16 +65,17 @@ public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
     }
 
     /** Returns whether the API port accepts connections. It opens after the node has joined its peers. */
-boolean isListening() {
-try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-socket.connect(new InetSocketAddress(getAddress().host(), getAddress().basePort()), 1000);
-return true;
-} catch (IOException refused) {
-return false;
-}
-}
+    boolean isListening() {
+        try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+            socket.connect(
+                    new InetSocketAddress(getAddress().host(), getAddress().basePort()), 1000);
+            return true;
+        } catch (IOException refused) {
+            return false;
+        }
+    }
 
-public Path getLogFile() {
+    public Path getLogFile() {
         return layout.root().resolve("server.log");
     }
 
