@@ -72,6 +72,16 @@ record ClusterDescriber(
                         .findFirst());
     }
 
+    /** The node's other roles can answer before its controller does. */
+    private boolean isControllerMissing(NodeReplicas replicas) {
+        ReplicaStatus.State state =
+                replicas.controller().map(ReplicaStatus::getState).orElse(ReplicaStatus.State.STATE_UNREACHABLE);
+        return replicas.node().getController()
+                && isReachable(replicas)
+                && state != ReplicaStatus.State.STATE_ACTIVE
+                && state != ReplicaStatus.State.STATE_HALTED;
+    }
+
     private boolean isReachable(NodeReplicas replicas) {
         return replicas.hasAnswered()
                 || local.heartbeats().containsKey(replicas.node().getName());
@@ -169,6 +179,9 @@ record ClusterDescriber(
                     ("Node %1$s has restarted and counts toward no majority until it hears from %2$s. If they are lost for good"
                                     + " and no disk is an older copy, run: koru node override-restart-rule --yes")
                             .formatted(name, awaitedNames));
+        } else if (isControllerMissing(replicas)) {
+            warnings.add("The controller on node " + name
+                    + " does not answer or has not caught up, so it counts toward no majority. Do not stop another node.");
         }
         String diskProblem = replicas.controller()
                 .map(ReplicaStatus::getStorageProblem)

@@ -10,6 +10,7 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.controller.testing.ControllerCluster;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +101,18 @@ class ClusterServiceTest {
 
         cluster.await(api.overrideRestartRule(cluster.createContext(), "c2"));
         assertThat(cluster.startRelease().state()).isEqualTo(RolloutState.RUNNING);
+    }
+
+    @Test
+    void statusWarnsWhileARestartedControllerLoadsItsLog() {
+        String leader = cluster.awaitLeader();
+        String follower = leader.equals("c1") ? "c2" : "c1";
+        cluster.getMachine(follower).setWorkerDelay(Duration.ofMinutes(10));
+        cluster.startController(follower);
+        cluster.runSeconds(5);
+
+        assertThat(cluster.await(cluster.getApi(leader).cluster().getStatus()).warnings())
+                .anyMatch(warning -> warning.contains(follower) && warning.contains("counts toward no majority"));
     }
 
     private void removeNode(String name) {
