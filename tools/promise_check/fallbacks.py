@@ -134,7 +134,7 @@ def change_histories(check: PromiseCheck) -> None:
         fallback_check.revert_with_majority: 2,
         fallback_check.revert_without_majority: 2,
     }
-    check.roll_back("first", check.start_rollout("first", len(FLEET)))  # Every robot is now connected.
+    check.await_fleet()
     for step in [*random.choices(list(weights), list(weights.values()), k=STEP_COUNT), fallback_check.start_agents]:
         step()
         fallback_check.check_models(fallback_check.online_robots)

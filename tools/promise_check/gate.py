@@ -10,7 +10,7 @@ import time
 import checks
 from harness import PromiseCheck, run_seeded_check
 from robot import create_periodic_events
-from timing import get_time, wait_until
+from timing import get_time, require_condition, wait_until
 
 FLEET = {f"robot-{site}-{task}": (f"site-{site}", task) for site in range(9) for task in ("pick", "pack")}
 FAULTS = ["kill leader", "pause leader", "kill follower", "pause follower"]
@@ -40,7 +40,7 @@ class GateCheck:
     def promote_good_model(self, name: str) -> str:
         """A restart of all nodes makes every robot silent, and then replay its reports."""
         stages = [{"percent": 50, "min_soak_seconds": 60}, {"percent": 100, "min_soak_seconds": 10}]
-        digest = self.check.start_rollout(name, len(FLEET) // 2, stages=stages, **SPEC)
+        digest = self.start_canaries(name, stages)
         for fault in random.sample([*FAULTS, "kill all"], 3):
             print(f"Good model: {fault}", flush=True)
             with self.check.inject_fault(fault, self.check.recover_cluster()):
@@ -52,8 +52,7 @@ class GateCheck:
         return digest
 
     def revert_bad_canaries(self, name: str, fault: str) -> None:
-        stages = [{"percent": 50}, {"percent": 100}]
-        digest = self.check.start_rollout(name, len(FLEET) // 2, stages=stages, **SPEC)
+        digest = self.start_canaries(name, [{"percent": 50}, {"percent": 100}])
         canaries = [robot for robot in self.check.robots if robot.get_running_digest() == digest]
         self.revert_bad_model(name, digest, fault)
         for robot in self.check.robots:
@@ -75,12 +74,19 @@ class GateCheck:
         print(f"{name}, {fault}: last revert after {self.check.find_last_revert_time(digest) - onset_time:.1f} s")
         self.check.recover_cluster()
 
+    def start_canaries(self, name: str, stages: list[dict]) -> str:
+        digest = self.check.start_rollout(name, 0, stages=stages, **SPEC)
+        canary_count = len(self.check.read_resource(f"/decisions?rollout={name}")["items"][0]["cohort_ids"])
+        require_condition("activation", lambda: self.check.count_robots(digest) == canary_count)
+        return digest
+
     def read_state(self, name: str) -> str:
         return self.check.read_resource(f"/rollouts/{name}")["state"]
 
 
 def check_gate(check: PromiseCheck) -> None:
     gate_check = GateCheck(check)
+    check.await_fleet()
     promoted_digest = gate_check.promote_good_model("promoted")
     gate_check.revert_bad_model("promoted", promoted_digest, random.choice(FAULTS))
     for number, fault in enumerate(random.sample(FAULTS, len(FAULTS))):

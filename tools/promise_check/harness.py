@@ -83,6 +83,10 @@ class PromiseCheck(Cluster):
         require_condition("activation", lambda: self.count_robots(digest) >= active_count)
         return digest
 
+    def await_fleet(self, name: str = "first") -> None:
+        """Return once every robot is connected, which a rollout and its rollback prove."""
+        self.roll_back(name, self.start_rollout(name, len(self.robots)))
+
     def promote_rollout(self, name: str, robots: list[Robot]) -> None:
         self.run_koru(f"rollout advance {name} --override --reason check --retry-seconds 60")
         digest = compute_digest(name)

@@ -70,7 +70,7 @@ def lose_rollback(check: PromiseCheck, name: str, promoted: bool, recover: Calla
 
 
 def lose_decisions(check: PromiseCheck) -> None:
-    check.roll_back("first", check.start_rollout("first", len(check.robots)))
+    check.await_fleet()
     check.writes.stop()  # Every backup has the confirmed writes.
     rounds = [(promoted, recover) for promoted in (False, True) for recover in (restore_backup, recover_from_old_log)]
     for number, (promoted, recover) in enumerate(random.sample(rounds, len(rounds))):

@@ -42,8 +42,7 @@ def check_model_repair(check: PromiseCheck) -> None:
 def delay_reports(check: PromiseCheck, signal_number: int) -> tuple[float, float]:
     """Return an interval whose reports are late because of their age alone."""
     check.recover_cluster()
-    name = f"outage-{signal_number:d}"
-    check.roll_back(name, check.start_rollout(name, len(check.robots)))  # Every robot is now connected.
+    check.await_fleet(f"outage-{signal_number:d}")
     check.signal_nodes(NODE_NAMES, signal_number)
     start_time = get_time()
     time.sleep(checks.LATE_SECONDS + 3)

@@ -180,8 +180,9 @@ record ClusterDescriber(
                                     + " and no disk is an older copy, run: koru node override-restart-rule --yes")
                             .formatted(name, awaitedNames));
         } else if (isControllerMissing(replicas)) {
-            warnings.add("The controller on node " + name
-                    + " does not answer or has not caught up, so it counts toward no majority. Do not stop another node.");
+            warnings.add(
+                    "The controller on node " + name
+                            + " does not answer or has not caught up, so it counts toward no majority. Do not stop another node.");
         }
         String diskProblem = replicas.controller()
                 .map(ReplicaStatus::getStorageProblem)
