@@ -109,7 +109,10 @@ public final class NodeService {
             case HEARTBEAT -> handleHeartbeat(session, request.getHeartbeat());
             case CONFIRMATION_REQUEST ->
                 confirmQuorum(session, request.getConfirmationRequest().getRequestId());
-            case PARTITION_UPDATE -> gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
+            case PARTITION_UPDATE -> {
+                recovery.checkGeneration(request.getPartitionUpdate());
+                gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
+            }
             case REVERT_ORDER -> replica.getReverter().acceptOrder(request.getRevertOrder());
             case STORED_ORDER_ID ->
                 replica.getReverter()

@@ -1,14 +1,19 @@
 package dev.koru.controller.service;
 
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Generations;
+import dev.koru.controller.state.PartitionRecoveries;
 import dev.koru.controller.state.RecoveryControl;
 import dev.koru.protocol.wire.ControllerResponse;
+import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.protocol.wire.ViewUpdate;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Saves what gateways and operators supply after a loss. Runs on the replica's event loop. */
+/** Saves what gateways, partitions and operators supply after a loss. Runs on the replica's event loop. */
 public final class RecoveryHandler {
     /** The certificate name that may create an admin token. It is no valid node name, so no server's key suffices. */
     public static final String AUTHORITY_PEER_NAME = "cluster authority";
@@ -21,10 +26,12 @@ public final class RecoveryHandler {
     }
 
     void recoverRevocations(ViewUpdate superseded) {
-        if (replica.isLeader() && pendingRecovery.isDone()) {
-            RecoveryControl.createCommand(replica.getState(), superseded)
-                    .ifPresent(command -> pendingRecovery = replica.propose(command));
-        }
+        proposeIfDue(state -> RecoveryControl.createCommand(state, superseded));
+    }
+
+    void checkGeneration(PartitionUpdate update) {
+        proposeIfDue(
+                state -> PartitionRecoveries.createCommand(state, update.getPartitionId(), update.getGeneration()));
     }
 
     void createAdminToken(NodeSession session, String secretSha256) {
@@ -36,5 +43,12 @@ public final class RecoveryHandler {
                 : CompletableFuture.completedFuture("");
         savedName.thenAccept(name -> session.sendResponse(
                 ControllerResponse.newBuilder().setAdminTokenName(name).build()));
+    }
+
+    /** The senders repeat their messages, so a skipped or failed proposal is made again. */
+    private void proposeIfDue(Function<ControllerState, Optional<Command>> commandFactory) {
+        if (replica.isLeader() && pendingRecovery.isDone()) {
+            commandFactory.apply(replica.getState()).ifPresent(command -> pendingRecovery = replica.propose(command));
+        }
     }
 }

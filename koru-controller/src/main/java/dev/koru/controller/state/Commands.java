@@ -97,6 +97,8 @@ public final class Commands {
             case LOWER_GRANT_BOUND -> ClusterControl.lowerGrantBound(transaction, command.getLowerGrantBound());
             case RECOVER_REVOCATIONS ->
                 RecoveryControl.recoverRevocations(transaction, command.getRecoverRevocations());
+            case RECORD_PARTITION_RECOVERY ->
+                PartitionRecoveries.recordRecovery(transaction, command.getRecordPartitionRecovery());
             case BODY_NOT_SET -> {}
         }
     }

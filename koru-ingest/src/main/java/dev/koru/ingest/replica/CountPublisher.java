@@ -86,6 +86,7 @@ final class CountPublisher {
         long dataAgeMillis = Math.max(0, log.getClockMillis() - state.getWatermarkMillis());
         PartitionUpdate.Builder header = PartitionUpdate.newBuilder()
                 .setPartitionId(context.partitionId())
+                .setGeneration(log.getPosition().generation())
                 .setDataAgeMillis((int) Math.min(dataAgeMillis, Integer.MAX_VALUE));
         if (nowMillis >= nextObservedModelsMillis) {
             nextObservedModelsMillis = nowMillis + OBSERVED_MODELS_PERIOD_MILLIS;

@@ -12,6 +12,7 @@ import dev.koru.api.model.RecallRequest;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.SplitRequest;
 import dev.koru.api.report.TotalsQuery;
+import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.controller.Controller;
 import dev.koru.controller.proto.ControllerState;
@@ -125,6 +126,35 @@ class RestoreTest {
                 .containsExactlyInAnyOrderElementsOf(fleet.robots().stream()
                         .map(robot -> robot.getRobot().getHistory().getReports().getProducedCount())
                         .toList());
+    }
+
+    @Test
+    void forcedRecoveryOfAPartitionRollsBackOnlyTheRolloutsThatPrecedeIt() throws IOException {
+        VirtualModel model = operator.startRollout(false);
+        runSeconds(5);
+        VirtualNode survivor = fleet.cluster().listControllers().get(0);
+        survivor.getMachine().losePower();
+
+        // The machine's clock is an hour ahead.
+        IngestNode.forceRecovery(
+                survivor.getMachine().getDisk().getRoot(),
+                survivor.getName(),
+                0,
+                Simulation.START_TIME.getEpochSecond() + 3600);
+        runSeconds(10);
+        for (VirtualNode node : fleet.cluster().listControllers()) {
+            client.mutate((api, context) -> api.cluster().rejoinNode(context, node.getName()));
+        }
+        runSeconds(20);
+
+        assertThat(client.readLog()).last().satisfies(decision -> {
+            assertThat(decision.kind()).isEqualTo(DecisionKind.ROLLBACK);
+            assertThat(decision.reason()).contains("partition 0 was recovered");
+        });
+        assertThat(fleet.robots()).noneMatch(robot -> robot.isRunning(model.getDigest()));
+        operator.startRollout(false);
+        runSeconds(10);
+        assertThat(operator.findActiveRollout()).isPresent();
     }
 
     private VirtualModel promoteModel() {

@@ -1,0 +1,56 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.PartitionRecovery;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.Topology;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Rolls back the active rollouts whose evidence the forced recovery of a partition may have lost. */
+public final class PartitionRecoveries {
+    private PartitionRecoveries() {}
+
+    /** Returns the command that records a recovery, unless {@code state} knows that generation of the partition. */
+    public static Optional<Command> createCommand(ControllerState state, int partitionId, long generation) {
+        if (!isUnknown(state, partitionId, generation)) {
+            return Optional.empty();
+        }
+        String reason = "partition " + partitionId + " was recovered by force, and may have lost evidence";
+        return Optional.of(Commands.createCommand(Commands.SYSTEM_ACTOR)
+                .setReason(reason)
+                .setRecordPartitionRecovery(PartitionRecovery.newBuilder()
+                        .setPartitionId(partitionId)
+                        .setGeneration(generation))
+                .build());
+    }
+
+    static void recordRecovery(Transaction transaction, PartitionRecovery recovery) {
+        ControllerState.Builder state = transaction.getState();
+        if (!isUnknown(state, recovery.getPartitionId(), recovery.getGeneration())) {
+            return;
+        }
+        state.putPartitionGenerations(recovery.getPartitionId(), recovery.getGeneration());
+        FleetTable table = state.getInventory().getTable();
+        // An upgrade or a restore also reveals old recoveries, which do not concern the rollouts that started later.
+        RollbackControl.rollBackMatches(
+                transaction,
+                rollout -> Rollouts.isActive(rollout)
+                        && TimeUnit.MILLISECONDS.toSeconds(rollout.getStartEpochMillis()) <= recovery.getGeneration()
+                        && Rollouts.getMemberCohorts(rollout).stream()
+                                .anyMatch(cohortId ->
+                                        Cohorts.getSite(table, cohortId).getPartitionId() == recovery.getPartitionId()),
+                DecisionRecord.Kind.ROLLBACK);
+        RolloutReconciler.reconcileRollouts(transaction);
+    }
+
+    private static boolean isUnknown(ControllerStateOrBuilder state, int partitionId, long generation) {
+        Topology topology = state.getTopology();
+        return partitionId < topology.getPartitionsCount()
+                && generation > topology.getPartitions(partitionId).getFirstGeneration()
+                && generation > state.getPartitionGenerationsOrDefault(partitionId, 1);
+    }
+}
