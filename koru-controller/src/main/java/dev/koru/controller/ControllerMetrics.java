@@ -10,7 +10,7 @@ import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
@@ -93,7 +93,7 @@ final class ControllerMetrics {
                 "Active rollouts whose stage has exceeded its timeout",
                 local -> (double) Rollouts.listActive(local.state()).stream()
                         .filter(rollout -> StageTimeouts.isOverdue(
-                                rollout, StoredJson.parseSpec(rollout), environment.getWallTime()))
+                                rollout, StoredDocuments.readSpec(rollout), environment.getWallTime()))
                         .count());
         registerGauge(
                 "canary.robots",

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.koru.api.Validation;
+import dev.koru.api.json.Json;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,8 @@ public record Policy(
 
     private static final long MAX_DURATION_SECONDS = Duration.ofDays(365).toSeconds();
     private static final long MAX_RATE_RATIO = 100;
+
+    public static final Policy DEFAULT = Json.MAPPER.convertValue(Map.of(), Policy.class);
 
     public Policy {
         requiredStages = requireNonNullElse(requiredStages, List.of(new RequiredStage(50, 0, false, null)));

@@ -14,7 +14,7 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.replica.TokenCache;
 import dev.koru.controller.state.Cohorts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -67,8 +67,8 @@ public final class AccessService implements AccessApi {
         }
         Selector selector = request.selector();
         if (selector != null) {
-            token.setSelectorJson(StoredJson.formatDocument(selector));
-            detail += ", selector " + token.getSelectorJson();
+            StoredDocuments.writeDocument(selector, token.getSelectorBuilder());
+            detail += ", selector " + StoredDocuments.formatAuditDetail(selector);
         }
         Command.Builder command = requests.createCommand(context, "token.create", request.name(), detail)
                 .setCreateToken(token);
@@ -116,8 +116,8 @@ public final class AccessService implements AccessApi {
                         token.getOrigin().getActor(),
                         token.hasExpiryEpochMillis() ? Instant.ofEpochMilli(token.getExpiryEpochMillis()) : null,
                         token.getRevoked(),
-                        token.getSelectorJson().isEmpty()
-                                ? null
-                                : StoredJson.parseDocument(token.getSelectorJson(), Selector.class)));
+                        token.hasSelector()
+                                ? StoredDocuments.readDocument(token.getSelector(), Selector.class)
+                                : null));
     }
 }

@@ -22,7 +22,7 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.StateCodec;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
@@ -92,9 +92,9 @@ public final class ClusterService implements ClusterApi {
 
     @Override
     public CompletableFuture<ClusterStatus> addNode(MutationContext context, NodeSpec node) {
-        return requests.saveCommand(
-                        requests.createCommand(context, "node.add", node.name(), StoredJson.formatDocument(node))
-                                .setChangeNodes(ChangeNodes.newBuilder().setAddedNode(NodeSpecs.toTopologyNode(node))))
+        return requests.saveCommand(requests.createCommand(
+                                context, "node.add", node.name(), StoredDocuments.formatAuditDetail(node))
+                        .setChangeNodes(ChangeNodes.newBuilder().setAddedNode(NodeSpecs.toTopologyNode(node))))
                 .thenCompose(saved -> queryStatus());
     }
 
@@ -109,7 +109,8 @@ public final class ClusterService implements ClusterApi {
     public CompletableFuture<ClusterStatus> replaceNode(
             MutationContext context, String nodeName, NodeSpec replacement) {
         return saveRemoval(
-                requests.createCommand(context, "node.replace", nodeName, StoredJson.formatDocument(replacement)),
+                requests.createCommand(
+                        context, "node.replace", nodeName, StoredDocuments.formatAuditDetail(replacement)),
                 ChangeNodes.newBuilder()
                         .setRemovedNodeName(nodeName)
                         .setAddedNode(NodeSpecs.toTopologyNode(replacement)));
@@ -143,7 +144,7 @@ public final class ClusterService implements ClusterApi {
                         .setHost(cache.parseHost())
                         .setBasePort(cache.parseBasePort()));
         return requests.saveCommand(requests.createCommand(
-                                context, "settings.change", "cluster", StoredJson.formatDocument(changes))
+                                context, "settings.change", "cluster", StoredDocuments.formatAuditDetail(changes))
                         .setChangeSettings(change))
                 .thenApply(ClusterService::describeSettings);
     }

@@ -31,7 +31,7 @@ import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.ModelChanges;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.SigningKeys;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.BlockingCall;
@@ -96,7 +96,7 @@ public final class ModelService implements ModelApi {
     @Override
     public CompletableFuture<ModelInfo> setBaseline(MutationContext context, String model, BaselineRequest request) {
         Command.Builder command = requests.createCommand(
-                        context, "model.baseline", model, StoredJson.formatDocument(request.toSelector()))
+                        context, "model.baseline", model, StoredDocuments.formatAuditDetail(request.toSelector()))
                 .setConfirmed(request.confirm());
         return describeResult(
                 model,

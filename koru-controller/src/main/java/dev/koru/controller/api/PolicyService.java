@@ -13,11 +13,12 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.proto.SigningKeyRecord;
+import dev.koru.controller.proto.StoredPolicy;
 import dev.koru.controller.state.AccessControl;
 import dev.koru.controller.state.Enrollments;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.SigningKeys;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.SigningKey;
@@ -47,9 +48,10 @@ public final class PolicyService implements PolicyApi {
 
     @Override
     public CompletableFuture<Policy> setPolicy(MutationContext context, Policy policy) {
-        String json = StoredJson.formatDocument(policy);
-        Command.Builder command = requests.createCommand(context, "policy.set", "policy", json)
-                .setChangeAccess(ChangeAccess.newBuilder().setPolicyJson(json));
+        Command.Builder command = requests.createCommand(
+                        context, "policy.set", "policy", StoredDocuments.formatAuditDetail(policy))
+                .setChangeAccess(ChangeAccess.newBuilder()
+                        .setPolicy(StoredDocuments.writeDocument(policy, StoredPolicy.newBuilder())));
         return requests.checkAndSave(command, state -> checkNames(state, policy))
                 .thenApply(saved -> policy);
     }

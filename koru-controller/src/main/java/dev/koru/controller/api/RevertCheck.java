@@ -6,7 +6,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.DepartedRobot;
 import dev.koru.controller.state.DesiredStates;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.controller.state.Withdrawal;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Stamps;
@@ -80,7 +80,7 @@ final class RevertCheck {
                         withdrawnCohorts,
                         Cohorts.matchCohorts(
                                 state.getInventory(),
-                                StoredJson.parseSpec(rollout).selector()))
+                                StoredDocuments.readSpec(rollout).selector()))
                 : withdrawnCohorts;
         BitSet assignedCohorts = DesiredStates.findAssignedCohorts(state, digest);
         reassignedCohorts = Cohorts.intersect(scope, assignedCohorts);

@@ -17,7 +17,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.concurrent.CompletableFuture;
 
@@ -87,7 +87,7 @@ final class RolloutCommands {
 
     private static StepRollout.Builder applyFreezeWindows(
             RolloutDescriber describer, RolloutRecord rollout, AdvanceRequest request, StepRollout.Builder advance) {
-        RolloutSpec spec = StoredJson.parseSpec(rollout);
+        RolloutSpec spec = StoredDocuments.readSpec(rollout);
         FleetTable table = describer.state().getInventory().getTable();
         if (request.ignoreFreeze()) {
             return advance.addAllUnfrozenSiteIds(

@@ -9,7 +9,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
@@ -26,7 +26,7 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
     }
 
     RolloutStatus describeStatus(RolloutRecord rollout) {
-        RolloutSpec spec = StoredJson.parseSpec(rollout);
+        RolloutSpec spec = StoredDocuments.readSpec(rollout);
         BitSet canaries = Rollouts.getCanaryCohorts(rollout);
         BitSet rolledBack = Cohorts.toSet(rollout.getRolledBackCohortIdsList());
         if (rollout.getState() == RolloutRecord.State.ROLLED_BACK) {

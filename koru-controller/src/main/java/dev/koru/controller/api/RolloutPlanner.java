@@ -6,11 +6,12 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.gate.GatePlans;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.proto.StoredSpec;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.StartValidator;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.protocol.wire.FleetTable;
@@ -55,7 +56,7 @@ final class RolloutPlanner {
                 .setId(rolloutId)
                 .setName(spec.name())
                 .setModel(model)
-                .setSpecJson(StoredJson.formatDocument(spec))
+                .setSpec(StoredDocuments.writeDocument(spec, StoredSpec.newBuilder()))
                 .setGatePlan(plan.toByteString())
                 .addAllTargetCohortIds(Cohorts.toList(targets))
                 .setWatchMillis(plan.getSpec().getWatchMillis());

@@ -14,7 +14,7 @@ import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -51,11 +51,11 @@ final class RolloutQueries {
     }
 
     CompletableFuture<RolloutSpec> getSpec(String rollout) {
-        return requests.readState().thenApply(state -> StoredJson.parseSpec(Rollouts.getRollout(state, rollout)));
+        return requests.readState().thenApply(state -> StoredDocuments.readSpec(Rollouts.getRollout(state, rollout)));
     }
 
     CompletableFuture<RolloutPlan> getPlan(String rollout) {
-        return requests.readState().thenApply(state -> StoredJson.parsePlan(Rollouts.getRollout(state, rollout)));
+        return requests.readState().thenApply(state -> StoredDocuments.readPlan(Rollouts.getRollout(state, rollout)));
     }
 
     CompletableFuture<RolloutProgress> getProgress(String rollout) {

@@ -16,10 +16,11 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StartRollout;
+import dev.koru.controller.proto.StoredPlan;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.proto.GatePlan;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,7 @@ final class RolloutStarter {
     CompletableFuture<RolloutPlan> planRollout(RolloutSpec spec) {
         return requests.readState()
                 .thenCompose(state -> createRollout(state, spec, false))
-                .thenApply(start -> StoredJson.parsePlan(start.getRollout()));
+                .thenApply(start -> StoredDocuments.readPlan(start.getRollout()));
     }
 
     CompletableFuture<RolloutStatus> startRollout(MutationContext context, RolloutSpec spec) {
@@ -79,7 +80,7 @@ final class RolloutStarter {
                         && original.getExcludedCohortIdsCount() == 0)) {
             throw ApiException.conflict(Rollouts.describeState(original) + ", so there is nothing to retry");
         }
-        RolloutSpec spec = Objects.requireNonNullElseGet(request.spec(), () -> StoredJson.parseSpec(original));
+        RolloutSpec spec = Objects.requireNonNullElseGet(request.spec(), () -> StoredDocuments.readSpec(original));
         Validation.require(
                 Models.getModel(state, spec.model())
                         .getManifest()
@@ -124,6 +125,7 @@ final class RolloutStarter {
     private static StartRollout.Builder addDescription(StartRollout.Builder start, GatePlan plan) {
         RolloutPlan description = PlanDescriber.describePlan(
                 start.getRollout(), plan, start.getFirstStep().getAdvance().getAddedCohortIdsList());
-        return start.setRollout(start.getRollout().toBuilder().setPlanJson(StoredJson.formatDocument(description)));
+        return start.setRollout(start.getRollout().toBuilder()
+                .setPlan(StoredDocuments.writeDocument(description, StoredPlan.newBuilder())));
     }
 }

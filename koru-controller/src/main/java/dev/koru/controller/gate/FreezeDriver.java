@@ -8,7 +8,7 @@ import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.runtime.Environment;
 import java.time.Duration;
@@ -68,7 +68,7 @@ public final class FreezeDriver {
 
     private void reviewRollout(RolloutRecord rollout, FleetTable table) {
         List<FreezeWindow> windows = windowsByRolloutId.computeIfAbsent(
-                rollout.getId(), absent -> StoredJson.parseSpec(rollout).freezeWindows());
+                rollout.getId(), absent -> StoredDocuments.readSpec(rollout).freezeWindows());
         List<Integer> siteIds = listFrozenSites(windows, table, environment.getWallTime());
         boolean isSaved =
                 siteIds.equals(rollout.getFrozenSiteIdsList()) && siteIds.containsAll(rollout.getUnfrozenSiteIdsList());

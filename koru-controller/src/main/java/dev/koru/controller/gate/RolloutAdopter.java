@@ -8,7 +8,7 @@ import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
@@ -77,7 +77,7 @@ public final class RolloutAdopter {
                         .setStep(GateStep.newBuilder().setExpectedStepCount(rollout.getGateStepCount()))
                         .setGatePlan(GatePlans.createPlan(
                                         state,
-                                        StoredJson.parseSpec(rollout),
+                                        StoredDocuments.readSpec(rollout),
                                         rollout.getModel().getDigest(),
                                         Rollouts.getTargetCohorts(rollout),
                                         history,

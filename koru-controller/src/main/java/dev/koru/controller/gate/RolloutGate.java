@@ -4,7 +4,7 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.StoredFormat;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.rollout.Conditions;
@@ -43,7 +43,7 @@ final class RolloutGate implements AutoCloseable {
         this.inputs = inputs;
         this.state = state;
         this.rollout = rollout;
-        spec = StoredJson.parseSpec(rollout);
+        spec = StoredDocuments.readSpec(rollout);
     }
 
     RolloutRecord getRollout() {

@@ -11,7 +11,7 @@ import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.SigningKeys;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
 import java.util.Optional;
@@ -21,8 +21,9 @@ public final class Policies {
     private Policies() {}
 
     public static Policy getPolicy(ControllerState state) {
-        String json = state.getAccess().getPolicyJson();
-        return StoredJson.parseDocument(json.isEmpty() ? "{}" : json, Policy.class);
+        return state.getAccess().hasPolicy()
+                ? StoredDocuments.readDocument(state.getAccess().getPolicy(), Policy.class)
+                : Policy.DEFAULT;
     }
 
     /** Throws {@link ApiException} if the actor of {@code command} may not issue it. The gate has no token and no limits. */

@@ -13,7 +13,7 @@ import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AccessControl;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +59,7 @@ final class RolloutRules {
     }
 
     private void checkStart(FleetTable table, RolloutRecord rollout) {
-        RolloutSpec spec = StoredJson.parseSpec(rollout);
+        RolloutSpec spec = StoredDocuments.readSpec(rollout);
         require(
                 (!spec.shadow() && spec.probes()) || policy.shadowTokens().contains(token.getName()),
                 "'shadow: true' and 'probes: false' need a token in shadow_tokens");

@@ -10,7 +10,7 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredJson;
+import dev.koru.controller.state.StoredDocuments;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -21,7 +21,7 @@ final class TokenScope {
     private TokenScope() {}
 
     static void checkCommand(ControllerState state, TokenRecord token, Command command) {
-        if (token.getSelectorJson().isEmpty()
+        if (!token.hasSelector()
                 // Labels can change after the start.
                 || (command.hasRollBack()
                         && Policies.hasStarted(
@@ -37,10 +37,10 @@ final class TokenScope {
     }
 
     static void checkCohorts(ControllerState state, TokenRecord token, BitSet cohortIds, String advice) {
-        if (token.getSelectorJson().isEmpty()) {
+        if (!token.hasSelector()) {
             return;
         }
-        Selector selector = StoredJson.parseDocument(token.getSelectorJson(), Selector.class);
+        Selector selector = StoredDocuments.readDocument(token.getSelector(), Selector.class);
         BitSet outside = Cohorts.subtract(cohortIds, Cohorts.matchCohorts(state.getInventory(), selector));
         if (!outside.isEmpty()) {
             throw createRefusal(token, "which excludes " + Cohorts.describeSet(state.getInventory(), outside) + advice);

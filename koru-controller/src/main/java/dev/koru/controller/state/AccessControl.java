@@ -36,7 +36,7 @@ public final class AccessControl {
     static void changeAccess(Transaction transaction, ChangeAccess command) {
         AccessState.Builder access = transaction.getState().getAccess().toBuilder();
         switch (command.getChangeCase()) {
-            case POLICY_JSON -> access.setPolicyJson(command.getPolicyJson());
+            case POLICY -> access.setPolicy(command.getPolicy());
             case CREATE_SIGNING_KEY ->
                 SigningKeys.createKey(access, command.getCreateSigningKey(), transaction.getOrigin());
             case REVOKE_SIGNING_KEY -> SigningKeys.revokeKey(access, command.getRevokeSigningKey());

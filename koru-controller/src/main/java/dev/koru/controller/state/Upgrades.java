@@ -1,12 +1,17 @@
 package dev.koru.controller.state;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.koru.api.json.Json;
 import dev.koru.consensus.UnreadableDataException;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.proto.StoredPlan;
+import dev.koru.controller.proto.StoredSpec;
 import dev.koru.protocol.FeatureLevels;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -17,8 +22,12 @@ import java.util.Set;
 /** Refuses data of later feature levels, and migrates the state from earlier ones. */
 final class Upgrades {
     /** Level 1 stored the default, all metrics, as this list. */
-    private static final String FIRST_LEVEL_DEFAULT_METRICS =
-            "\"metrics\":[\"takeover\",\"stuck\",\"safety_stop\",\"pick_failure\"]";
+    private static final List<String> FIRST_LEVEL_DEFAULT_METRICS =
+            List.of("takeover", "stuck", "safety_stop", "pick_failure");
+
+    // Level 1 had neither setting.
+    private static final Duration FIRST_LEVEL_WATCH = Duration.ofDays(7);
+    private static final int FIRST_LEVEL_MAX_SWITCHES = 60;
 
     private Upgrades() {}
 
@@ -54,16 +63,44 @@ final class Upgrades {
                 .build();
     }
 
+    static StoredSpec getSpec(RolloutRecord rollout) {
+        if (rollout.hasSpec()) {
+            return rollout.getSpec();
+        }
+        StoredSpec.Builder spec = mergeJson(rollout.getSpecJson(), StoredSpec.newBuilder())
+                .setProbes(true)
+                .setWatchSeconds(FIRST_LEVEL_WATCH.toSeconds())
+                .setMaxSwitches(FIRST_LEVEL_MAX_SWITCHES);
+        return (spec.getMetricsList().equals(FIRST_LEVEL_DEFAULT_METRICS) ? spec.clearMetrics() : spec).build();
+    }
+
+    static StoredPlan getPlan(RolloutRecord rollout) {
+        return rollout.hasPlan()
+                ? rollout.getPlan()
+                : mergeJson(rollout.getPlanJson(), StoredPlan.newBuilder()).build();
+    }
+
+    private static <B extends Message.Builder> B mergeJson(String json, B builder) {
+        try {
+            return MessageTrees.mergeTree(Json.MAPPER.readTree(json), builder);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Level 1 selected the canaries of all stages at the start, and its gate had other formats. */
     private static RolloutRecord.Builder migrateRollout(ControllerState state, RolloutRecord rollout) {
         RolloutRecord.Builder migrated = rollout.toBuilder()
                 .addAllTargetCohortIds(Cohorts.toList(Rollouts.getTargetCohorts(rollout)))
                 .setCanaryRobotCount(Cohorts.countRobots(state.getInventory(), Rollouts.getCanaryCohorts(rollout)))
-                .setSpecJson(rollout.getSpecJson().replace(FIRST_LEVEL_DEFAULT_METRICS, "\"metrics\":[]"))
+                .setSpec(getSpec(rollout))
+                .setPlan(getPlan(rollout))
+                .clearSpecJson()
+                .clearPlanJson()
                 .clearGatePlan()
                 .clearGateCheckpoint();
         if (Rollouts.isActive(rollout)) {
-            migrated.setWatchMillis(Duration.ofDays(7).toMillis());
+            migrated.setWatchMillis(FIRST_LEVEL_WATCH.toMillis());
             migrated.getStagesBuilderList().stream()
                     .skip(rollout.getStageIndex() + 1L)
                     .forEach(RolloutRecord.Stage.Builder::clearAddedCohortIds);
