@@ -17,8 +17,16 @@ A client that says `loaded` needs no check.
 
 The parser skipped a damaged record silently. A second copy of each record would double the writes, and would not help files of the
 first release. The existing CRC-32C locates one flipped bit, so the parser now corrects it; `RecordFileTest` loses no record in 500
-flips. Worse damage becomes a gap between the neighbouring records. At the end of a run's records it cannot be told from an
-interrupted write, and its report count is unknown, so it is only logged.
+flips. Worse damage becomes a gap between the neighbouring records.
+
+Damage at the end of a run's records has no later neighbour. It looked like an interrupted write, so confirmed reports vanished
+without a gap, and a truncated file left no log line either.
+
+- *Bound the count by the damaged bytes.* That misses truncation, and declares a gap for reports that the cluster has.
+- *A high-water mark in the file's header.* It shares the fsync, but can reach the disk before its records, and a small spool has
+  both in one sector.
+- *An index file of sequence ranges, synced after the records* (chosen). The gap is exact. It costs a second fsync a second, of one
+  sector that is overwritten in place. A torn index is harmless, because each of its records was true once.
 
 ## Downloads
 

@@ -1,27 +1,24 @@
 package dev.koru.agent.storage;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Storage in two checksummed files. Acknowledgements are not written: acknowledged blocks stay in the spool file until
+ * Storage in checksummed files. Acknowledgements are not written: acknowledged blocks stay in the spool file until
  * its next compaction, and the cluster deduplicates them if a crash makes the agent send them again.
  */
 public final class DiskStorage implements AgentStorage {
     static final String STATE_FILE_NAME = "state";
-    static final String SPOOL_FILE_NAME = "spool";
 
     private static final String ADDRESS_FILE_NAME = "addresses";
     private static final Logger LOG = LoggerFactory.getLogger(DiskStorage.class);
@@ -29,10 +26,10 @@ public final class DiskStorage implements AgentStorage {
 
     private final Environment environment;
     private final EventLoop eventLoop;
-    private final RecordWriter stateWriter;
-    private final RecordWriter spoolWriter;
+    private final RecordWriter<MessageLite> stateWriter;
+    private final RecordWriter<SpoolRecord> spoolWriter;
     private final RecordFile addressFile;
-    private final RecordWriter addressWriter;
+    private final RecordWriter<MessageLite> addressWriter;
     private final Optional<AgentState> initialState;
     private List<SpoolBlock> initialBlocks = new ArrayList<>();
     private boolean spoolCompacted;
@@ -44,21 +41,16 @@ public final class DiskStorage implements AgentStorage {
         this.eventLoop = eventLoop;
 
         RecordFile stateFile = new RecordFile(environment.getDisk(), STATE_FILE_NAME);
-        RecordFile spoolFile = new RecordFile(environment.getDisk(), SPOOL_FILE_NAME);
-        stateWriter = new RecordWriter(stateFile, eventLoop, worker);
-        spoolWriter = new RecordWriter(spoolFile, eventLoop, worker);
+        SpoolFile spoolFile = new SpoolFile(environment.getDisk());
+        stateWriter = new RecordWriter<>(stateFile, eventLoop, worker);
+        spoolWriter = new RecordWriter<>(spoolFile, eventLoop, worker);
         addressFile = new RecordFile(environment.getDisk(), ADDRESS_FILE_NAME);
-        addressWriter = new RecordWriter(addressFile, eventLoop, worker);
+        addressWriter = new RecordWriter<>(addressFile, eventLoop, worker);
         initialState = readState(stateFile);
         long epochOffsetMillis = getEpochOffsetMillis();
-        RecordFile.Content spool = spoolFile.readRecords().orElse(new RecordFile.Content(List.of(), 0, 0, 0));
-        for (ByteString payload : spool.records()) {
-            SpoolRecord record = SpoolRecord.parseFrom(payload);
-            long endMillis = Math.min(eventLoop.getTimeMillis(), record.getEndEpochMillis() - epochOffsetMillis);
-            initialBlocks.add(SpoolBlock.fromWire(record.getBlock(), endMillis, record.getDurationMillis()));
-        }
-        if (spool.skippedBytes() > 0) {
-            initialBlocks = insertGaps(initialBlocks);
+        for (SpoolBlock block : spoolFile.readBlocks()) {
+            initialBlocks.add(
+                    block.withEndMillis(Math.min(eventLoop.getTimeMillis(), block.endMillis() - epochOffsetMillis)));
         }
     }
 
@@ -127,28 +119,8 @@ public final class DiskStorage implements AgentStorage {
         return Optional.of(AgentState.parseFrom(records.get().get(0)));
     }
 
-    /** Declares the missing sequence numbers before each block as lost. The cluster ignores those that it has stored. */
-    private static List<SpoolBlock> insertGaps(List<SpoolBlock> blocks) {
-        List<SpoolBlock> result = new ArrayList<>(blocks);
-        Map<Long, Long> nextSequencesByBoot = new HashMap<>();
-        for (SpoolBlock block : blocks.stream()
-                .sorted(Comparator.comparingLong(SpoolBlock::firstSequence))
-                .toList()) {
-            long nextSequence = nextSequencesByBoot.getOrDefault(block.bootId(), 1L);
-            if (nextSequence < block.firstSequence()) {
-                result.add(result.indexOf(block), block.createPrecedingGap(block.firstSequence() - nextSequence));
-            }
-            nextSequencesByBoot.merge(block.bootId(), block.firstSequence() + block.reportCount(), Math::max);
-        }
-        return result;
-    }
-
     private SpoolRecord toRecord(SpoolBlock block) {
-        return SpoolRecord.newBuilder()
-                .setBlock(block.toWire(block.endMillis()))
-                .setEndEpochMillis(block.endMillis() + getEpochOffsetMillis())
-                .setDurationMillis(block.durationMillis())
-                .build();
+        return block.toRecord(getEpochOffsetMillis());
     }
 
     private long getEpochOffsetMillis() {

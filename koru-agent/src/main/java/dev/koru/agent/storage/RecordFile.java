@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * A file of protobuf records. It starts with a magic number and a format version, and each record with its length and
  * CRC-32C; all four are 32-bit big-endian. Methods block, and one thread calls them at a time.
  */
-final class RecordFile {
+final class RecordFile implements RecordWriter.Target<MessageLite> {
     private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
     private static final int MAGIC = 0x4b4f5255;
 
@@ -26,7 +26,9 @@ final class RecordFile {
     static final int HEADER_BYTES = 8;
 
     /** The readable records. Unreadable bytes between them are damage; those at the end can be an interrupted write. */
-    record Content(List<ByteString> records, int repairedCount, int skippedBytes, int tailBytes) {}
+    record Content(List<ByteString> records, int repairedCount, int skippedBytes, int tailBytes) {
+        static final Content EMPTY = new Content(List.of(), 0, 0, 0);
+    }
 
     private final Disk disk;
     private final String name;
@@ -43,7 +45,8 @@ final class RecordFile {
     }
 
     /** Replaces the content atomically and durably. */
-    void replaceRecords(List<? extends MessageLite> records) throws IOException {
+    @Override
+    public void replaceRecords(List<? extends MessageLite> records) throws IOException {
         String temporaryName = name + ".tmp";
         try (DiskFile file = disk.openFile(temporaryName)) {
             file.truncate(0);
@@ -53,29 +56,43 @@ final class RecordFile {
                             .putInt(MAGIC)
                             .putInt(FORMAT_VERSION)
                             .flip());
-            appendRecords(file, records);
+            writeRecords(file, HEADER_BYTES, records);
         }
         disk.rename(temporaryName, name);
         disk.sync();
     }
 
     /** Appends durably to a file that {@link #replaceRecords} created. */
-    void appendRecords(List<? extends MessageLite> records) throws IOException {
+    @Override
+    public void appendRecords(List<? extends MessageLite> records) throws IOException {
         try (DiskFile file = disk.openFile(name)) {
-            appendRecords(file, records);
+            writeRecords(file, file.getSize(), records);
         }
     }
 
-    private static void appendRecords(DiskFile file, List<? extends MessageLite> records) throws IOException {
+    /** Like {@link #replaceRecords} on an existing file, without its metadata writes. A crash can leave parts of both contents. */
+    void overwriteRecords(List<? extends MessageLite> records) throws IOException {
+        try (DiskFile file = disk.openFile(name)) {
+            writeRecords(file, HEADER_BYTES, records);
+        }
+    }
+
+    private static void writeRecords(DiskFile file, long startOffset, List<? extends MessageLite> records)
+            throws IOException {
+        long offset = startOffset;
         for (MessageLite record : records) {
             byte[] payload = record.toByteArray();
             file.write(
-                    file.getSize(),
+                    offset,
                     ByteBuffer.allocate(HEADER_BYTES + payload.length)
                             .putInt(payload.length)
                             .putInt(Checksums.computeChecksum(ByteBuffer.wrap(payload)))
                             .put(payload)
                             .flip());
+            offset += HEADER_BYTES + payload.length;
+        }
+        if (offset < file.getSize()) {
+            file.truncate(offset);
         }
         file.sync();
     }

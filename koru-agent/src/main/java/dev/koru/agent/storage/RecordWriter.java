@@ -1,6 +1,5 @@
 package dev.koru.agent.storage;
 
-import com.google.protobuf.MessageLite;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
@@ -14,44 +13,51 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes a {@link RecordFile} from an event loop, with group commit. A replacement supersedes everything that is still
+ * Writes a file of records from an event loop, with group commit. A replacement supersedes everything that is still
  * queued, which bounds the queue on a slow or failing disk. Failed writes are retried.
  */
-final class RecordWriter {
+final class RecordWriter<M> {
     private static final Logger LOG = LoggerFactory.getLogger(RecordWriter.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration HANG_TIMEOUT = Duration.ofSeconds(15);
 
-    private record Batch(boolean replacement, List<MessageLite> records, List<Runnable> callbacks) {
-        static Batch createEmpty() {
-            return new Batch(false, new ArrayList<>(), new ArrayList<>());
+    /** Its methods block until the records are durable. */
+    interface Target<M> {
+        void replaceRecords(List<? extends M> records) throws IOException;
+
+        void appendRecords(List<? extends M> records) throws IOException;
+    }
+
+    private record Batch<M>(boolean replacement, List<M> records, List<Runnable> callbacks) {
+        static <M> Batch<M> createEmpty() {
+            return new Batch<>(false, new ArrayList<>(), new ArrayList<>());
         }
     }
 
-    private final RecordFile file;
+    private final Target<M> file;
     private final EventLoop eventLoop;
     private final Executor worker;
-    private Batch queuedBatch = Batch.createEmpty();
+    private Batch<M> queuedBatch = Batch.createEmpty();
     private @Nullable Runnable onAppendDurable;
     private boolean writing;
     private long writeStartMillis;
     private String failure = "";
 
-    RecordWriter(RecordFile file, EventLoop eventLoop, Executor worker) {
+    RecordWriter(Target<M> file, EventLoop eventLoop, Executor worker) {
         this.file = file;
         this.eventLoop = eventLoop;
         this.worker = worker;
     }
 
     /** Of the appends that share a write, only the last runs its callback. */
-    void appendRecord(MessageLite record, Runnable onDurable) {
+    void appendRecord(M record, Runnable onDurable) {
         queuedBatch.records().add(record);
         onAppendDurable = onDurable;
         writeQueuedBatch();
     }
 
-    void replaceRecords(List<? extends MessageLite> records, Runnable onDurable) {
-        queuedBatch = new Batch(true, new ArrayList<>(records), queuedBatch.callbacks());
+    void replaceRecords(List<? extends M> records, Runnable onDurable) {
+        queuedBatch = new Batch<>(true, new ArrayList<>(records), queuedBatch.callbacks());
         queuedBatch.callbacks().add(onDurable);
         writeQueuedBatch();
     }
@@ -76,7 +82,7 @@ final class RecordWriter {
         }
     }
 
-    private void submitBatch(Batch batch) {
+    private void submitBatch(Batch<M> batch) {
         BlockingCall.submit(worker, eventLoop, () -> writeBatch(batch), this::onWritten, cause -> {
             if (failure.isEmpty()) {
                 LOG.error("Cannot write to the data directory: {}", cause.toString());
@@ -86,7 +92,7 @@ final class RecordWriter {
         });
     }
 
-    private Batch writeBatch(Batch batch) throws IOException {
+    private Batch<M> writeBatch(Batch<M> batch) throws IOException {
         if (batch.replacement()) {
             file.replaceRecords(batch.records());
         } else {
@@ -95,7 +101,7 @@ final class RecordWriter {
         return batch;
     }
 
-    private void onWritten(Batch batch) {
+    private void onWritten(Batch<M> batch) {
         writing = false;
         failure = "";
         writeQueuedBatch();

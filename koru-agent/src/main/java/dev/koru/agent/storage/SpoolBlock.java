@@ -33,17 +33,27 @@ public record SpoolBlock(
     /** The heap that a block occupies besides its reports, including its copy during a compaction. */
     private static final int OVERHEAD_BYTES = 256;
 
-    public static SpoolBlock fromWire(ReportBlock block, long endMillis, long durationMillis) {
+    /** The result has the record's wall-clock time. */
+    static SpoolBlock fromRecord(SpoolRecord record) {
+        ReportBlock block = record.getBlock();
         return new SpoolBlock(
                 block.getBootId(),
                 block.getFirstSequence(),
                 block.getReportCount(),
                 block.getSiteId(),
                 block.getModelId(),
-                endMillis,
-                durationMillis,
+                record.getEndEpochMillis(),
+                record.getDurationMillis(),
                 block.getReports(),
                 block.getMetricNames());
+    }
+
+    SpoolRecord toRecord(long epochOffsetMillis) {
+        return SpoolRecord.newBuilder()
+                .setBlock(toWire(endMillis))
+                .setEndEpochMillis(endMillis + epochOffsetMillis)
+                .setDurationMillis(durationMillis)
+                .build();
     }
 
     public ReportBlock toWire(long nowMillis) {
@@ -82,18 +92,36 @@ public record SpoolBlock(
                 ByteString.EMPTY);
     }
 
-    SpoolBlock createPrecedingGap(long missingCount) {
-        int gapCount = (int) Math.min(missingCount, MAX_GAP_REPORT_COUNT);
+    long getEndSequence() {
+        return firstSequence + reportCount;
+    }
+
+    /** Returns a gap of this block's boot, site and model that ends before {@code endSequence}. */
+    SpoolBlock createGap(long startSequence, long endSequence, long gapEndMillis) {
+        int gapCount = (int) Math.min(endSequence - startSequence, MAX_GAP_REPORT_COUNT);
         return new SpoolBlock(
                 bootId,
-                firstSequence - gapCount,
+                endSequence - gapCount,
                 gapCount,
                 siteId,
                 modelId,
-                endMillis - durationMillis,
+                gapEndMillis,
                 0,
                 ByteString.EMPTY,
                 ByteString.EMPTY);
+    }
+
+    SpoolBlock withEndMillis(long newEndMillis) {
+        return new SpoolBlock(
+                bootId,
+                firstSequence,
+                reportCount,
+                siteId,
+                modelId,
+                newEndMillis,
+                durationMillis,
+                reports,
+                metricNames);
     }
 
     /** Sets the site, unless the block already has one. */
@@ -114,7 +142,7 @@ public record SpoolBlock(
 
     public boolean canMerge(SpoolBlock next) {
         if (next.bootId != bootId
-                || next.firstSequence != firstSequence + reportCount
+                || next.firstSequence != getEndSequence()
                 || next.siteId != siteId
                 || next.modelId != modelId
                 || !next.metricNames.equals(metricNames)

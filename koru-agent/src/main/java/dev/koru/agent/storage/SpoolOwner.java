@@ -33,9 +33,11 @@ public final class SpoolOwner {
         String ownerId = records.isEmpty()
                 ? robotId
                 : OwnerRecord.parseFrom(records.get(0)).getRobotId();
-        if (!ownerId.equals(robotId) && disk.exists(DiskStorage.SPOOL_FILE_NAME) && !hasSite(disk)) {
+        if (!ownerId.equals(robotId) && disk.exists(SpoolFile.FILE_NAME) && !hasSite(disk)) {
             LOG.warn("The spool belongs to robot {}. It is renamed to spool.foreign, and will not be sent.", ownerId);
-            disk.rename(DiskStorage.SPOOL_FILE_NAME, DiskStorage.SPOOL_FILE_NAME + ".foreign");
+            disk.delete(SpoolFile.INDEX_FILE_NAME);
+            disk.sync();
+            disk.rename(SpoolFile.FILE_NAME, SpoolFile.FILE_NAME + ".foreign");
             disk.sync();
         }
         if (records.isEmpty() || !ownerId.equals(robotId)) {

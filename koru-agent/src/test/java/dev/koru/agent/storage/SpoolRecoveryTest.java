@@ -15,25 +15,27 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpoolRecoveryTest {
     private final FakeCluster cluster = new FakeCluster(5);
     private final SimulatedRobot robot = new SimulatedRobot(cluster, "robot");
     private final Disk disk = robot.machine.getDisk().getRoot();
 
-    @Test
-    void destroyedRecordsBecomeAGapAndNamedMetricsSurvive() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void destroyedRecordsBecomeAGapAndNamedMetricsSurvive(boolean fromFirstRelease) throws IOException {
         spoolReports(true);
-        try (DiskFile file = disk.openFile(DiskStorage.SPOOL_FILE_NAME)) {
+        if (fromFirstRelease) {
+            disk.delete(SpoolFile.INDEX_FILE_NAME);
+        }
+        try (DiskFile file = disk.openFile(SpoolFile.FILE_NAME)) {
             file.write(file.getSize() / 2, ByteBuffer.allocate(200));
         }
 
         deliverReports();
 
-        assertThat(cluster.listBlocks().stream()
-                        .mapToInt(ReportBlock::getReportCount)
-                        .sum())
-                .isEqualTo(100);
+        assertThat(countDeliveredReports()).isEqualTo(100);
         assertThat(cluster.listBlocks())
                 .filteredOn(ReportBlock::getGap)
                 .singleElement()
@@ -47,6 +49,38 @@ class SpoolRecoveryTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"20, false", "500, false", "500, true", "1000000, false", "1000000, true"})
+    void destroyedEndBecomesAnExactGap(int byteCount, boolean truncated) throws IOException {
+        spoolReports(true);
+        try (DiskFile file = disk.openFile(SpoolFile.FILE_NAME)) {
+            long sizeBytes = file.getSize();
+            file.truncate(Math.max(0, sizeBytes - byteCount));
+            if (!truncated) {
+                file.write(file.getSize(), ByteBuffer.allocate((int) (sizeBytes - file.getSize())));
+            }
+        }
+
+        deliverReports();
+
+        assertThat(countDeliveredReports()).isEqualTo(100);
+        assertThat(cluster.listBlocks())
+                .filteredOn(ReportBlock::getGap)
+                .singleElement()
+                .matches(gap -> gap.getFirstSequence() + gap.getReportCount() == 101);
+    }
+
+    @Test
+    void destroyedIndexLosesNothing() throws IOException {
+        spoolReports(true);
+        disk.replaceFile(SpoolFile.INDEX_FILE_NAME, new byte[100]);
+
+        deliverReports();
+
+        assertThat(countDeliveredReports()).isEqualTo(100);
+        assertThat(cluster.listBlocks()).noneMatch(ReportBlock::getGap);
+    }
+
+    @ParameterizedTest
     @CsvSource({"original, false, 100", "copy, false, 0", "copy, true, 100"})
     void copiedSpoolIsSentOnlyIfTheClusterCanRecognizeIt(String robotId, boolean hadContact, int expectedCount)
             throws IOException {
@@ -56,11 +90,14 @@ class SpoolRecoveryTest {
         SpoolOwner.claimSpool(disk, robotId);
         deliverReports();
 
-        assertThat(cluster.listBlocks().stream()
-                        .mapToInt(ReportBlock::getReportCount)
-                        .sum())
-                .isEqualTo(expectedCount);
+        assertThat(countDeliveredReports()).isEqualTo(expectedCount);
         assertThat(disk.exists("spool.foreign")).isEqualTo(expectedCount == 0);
+    }
+
+    private int countDeliveredReports() {
+        return cluster.listBlocks().stream()
+                .mapToInt(ReportBlock::getReportCount)
+                .sum();
     }
 
     private void spoolReports(boolean afterContact) {

@@ -1,0 +1,118 @@
+package dev.koru.agent.storage;
+
+import com.google.protobuf.ByteString;
+import dev.koru.runtime.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The spool's records, and an index file of their sequence ranges. The index is written second, so a range that the records
+ * lack was lost to damage, and not to an interrupted write. Methods block, and one thread calls them at a time. Blocks in
+ * this class have wall-clock times.
+ */
+final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
+    static final String FILE_NAME = "spool";
+    static final String INDEX_FILE_NAME = "spool-index";
+
+    private static final Logger LOG = LoggerFactory.getLogger(SpoolFile.class);
+
+    private final RecordFile recordFile;
+    private final RecordFile indexFile;
+    private List<SpoolBlock> indexedRanges = List.of();
+
+    SpoolFile(Disk disk) {
+        recordFile = new RecordFile(disk, FILE_NAME);
+        indexFile = new RecordFile(disk, INDEX_FILE_NAME);
+    }
+
+    /** Returns a gap for each lost range, and then the readable blocks. The cluster ignores a gap whose reports it has. */
+    List<SpoolBlock> readBlocks() throws IOException {
+        RecordFile.Content content = recordFile.readRecords().orElse(RecordFile.Content.EMPTY);
+        List<SpoolBlock> blocks = parseBlocks(content);
+        Map<Long, List<SpoolBlock>> blocksByBoot = blocks.stream()
+                .sorted(Comparator.comparingLong(SpoolBlock::firstSequence))
+                .collect(Collectors.groupingBy(SpoolBlock::bootId));
+        List<SpoolBlock> ranges = parseBlocks(indexFile.readRecords().orElse(RecordFile.Content.EMPTY));
+        if (ranges.isEmpty() && content.skippedBytes() > 0) {
+            // The first release wrote no index. Any report before the last one of a boot may be lost.
+            blocksByBoot.values().stream()
+                    .map(bootBlocks -> bootBlocks.get(bootBlocks.size() - 1))
+                    .map(last -> last.createGap(1, last.getEndSequence(), last.endMillis()))
+                    .forEach(ranges::add);
+        }
+        List<SpoolBlock> result = new ArrayList<>();
+        ranges.forEach(range -> result.addAll(findGaps(range, blocksByBoot.getOrDefault(range.bootId(), List.of()))));
+        if (!result.isEmpty()) {
+            LOG.error(
+                    "The spool lacks {} reports. Those that the cluster has not stored become a gap.",
+                    result.stream().mapToLong(SpoolBlock::reportCount).sum());
+        }
+        result.addAll(blocks);
+        return result;
+    }
+
+    @Override
+    public void replaceRecords(List<? extends SpoolRecord> records) throws IOException {
+        recordFile.replaceRecords(records);
+        List<SpoolBlock> ranges = extendRanges(List.of(), records);
+        indexFile.replaceRecords(toRecords(ranges));
+        indexedRanges = ranges;
+    }
+
+    @Override
+    public void appendRecords(List<? extends SpoolRecord> records) throws IOException {
+        recordFile.appendRecords(records);
+        List<SpoolBlock> ranges = extendRanges(indexedRanges, records);
+        indexFile.overwriteRecords(toRecords(ranges));
+        indexedRanges = ranges;
+    }
+
+    private static List<SpoolBlock> findGaps(SpoolBlock range, List<SpoolBlock> sortedBlocks) {
+        List<SpoolBlock> gaps = new ArrayList<>();
+        long nextSequence = range.firstSequence();
+        for (SpoolBlock block : sortedBlocks) {
+            long endSequence = Math.min(block.firstSequence(), range.getEndSequence());
+            if (nextSequence < endSequence) {
+                long endMillis = Math.min(range.endMillis(), block.endMillis() - block.durationMillis());
+                gaps.add(range.createGap(nextSequence, endSequence, endMillis));
+            }
+            nextSequence = Math.max(nextSequence, block.getEndSequence());
+        }
+        if (nextSequence < range.getEndSequence()) {
+            gaps.add(range.createGap(nextSequence, range.getEndSequence(), range.endMillis()));
+        }
+        return gaps;
+    }
+
+    private static List<SpoolBlock> extendRanges(List<SpoolBlock> ranges, List<? extends SpoolRecord> records) {
+        List<SpoolBlock> result = new ArrayList<>(ranges);
+        for (SpoolRecord record : records) {
+            SpoolBlock range = SpoolBlock.fromRecord(record).toGap();
+            int lastIndex = result.size() - 1;
+            if (lastIndex >= 0 && result.get(lastIndex).canMerge(range)) {
+                result.set(lastIndex, result.get(lastIndex).merge(range));
+            } else {
+                result.add(range);
+            }
+        }
+        return result;
+    }
+
+    private static List<SpoolRecord> toRecords(List<SpoolBlock> ranges) {
+        return ranges.stream().map(range -> range.toRecord(0)).toList();
+    }
+
+    private static List<SpoolBlock> parseBlocks(RecordFile.Content content) throws IOException {
+        List<SpoolBlock> blocks = new ArrayList<>();
+        for (ByteString payload : content.records()) {
+            blocks.add(SpoolBlock.fromRecord(SpoolRecord.parseFrom(payload)));
+        }
+        return blocks;
+    }
+}
