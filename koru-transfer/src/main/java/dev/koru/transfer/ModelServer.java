@@ -55,6 +55,11 @@ public final class ModelServer {
             onDecision.accept(isAuthorized(peerName, digest));
         }
 
+        /** Returns how long a connection may keep reading a model after a positive decision. */
+        default long getAuthorizationMillis() {
+            return 0;
+        }
+
         /** Returns false to make the peer retry later. {@code byteCount} is at most {@link ModelStore#CHUNK_BYTES}. */
         default boolean tryAcquireBandwidth(String peerName, int byteCount) {
             return true;
@@ -129,6 +134,8 @@ public final class ModelServer {
         private ModelChunkRequest request = ModelChunkRequest.getDefaultInstance();
         private final Queue<QueuedRequest> queuedRequests = new ArrayDeque<>();
         private long arrivalMillis;
+        private String authorizedDigest = "";
+        private long authorizationExpiryMillis;
         private boolean answering;
         private boolean sending;
 
@@ -160,10 +167,17 @@ public final class ModelServer {
             arrivalMillis = queuedRequests.element().arrivalMillis();
             request = queuedRequests.remove().request();
             closeTimer.setDelay(IDLE_TIMEOUT.toMillis());
-            if (admitted) {
-                policy.authorizeRead(connection.getPeerName(), request.getDigest(), this::onAuthorization);
-            } else {
+            if (!admitted) {
                 answerRequest(createResponse().setRetryAfterMillis(OVERLOAD_RETRY_MILLIS));
+            } else if (request.getDigest().equals(authorizedDigest)
+                    && eventLoop.getTimeMillis() < authorizationExpiryMillis) {
+                onAuthorization(true);
+            } else {
+                policy.authorizeRead(connection.getPeerName(), request.getDigest(), authorized -> {
+                    authorizedDigest = authorized ? request.getDigest() : "";
+                    authorizationExpiryMillis = eventLoop.getTimeMillis() + policy.getAuthorizationMillis();
+                    onAuthorization(authorized);
+                });
             }
         }
 

@@ -33,6 +33,10 @@ public final class ModelStore {
     private static final String DOWNLOAD_SUFFIX = ".download";
     private static final String IMPORT_SUFFIX = ".import";
 
+    private interface FileUpdate {
+        void apply(DiskFile file) throws IOException;
+    }
+
     private final Disk disk;
     private final Map<String, Object> verificationLocks = new ConcurrentHashMap<>();
     private final FileVerifier verifier = new FileVerifier();
@@ -155,10 +159,8 @@ public final class ModelStore {
 
     /** Appends to the partial download of a model and returns its new size. */
     long appendToDownload(String digest, ByteString data) throws IOException {
-        try (DiskFile file = disk.openFile(checkDigest(digest) + DOWNLOAD_SUFFIX)) {
-            appendContent(file, data.asReadOnlyByteBuffer());
-            return file.getSize();
-        }
+        String name = checkDigest(digest) + DOWNLOAD_SUFFIX;
+        return updateOrDelete(name, file -> appendContent(file, data.asReadOnlyByteBuffer()));
     }
 
     /** Returns {@code byteCount} unverified bytes of a partial download, or none if they have not all arrived. */
@@ -204,17 +206,24 @@ public final class ModelStore {
     }
 
     private void commitFile(String name, String digest) throws IOException {
-        try (DiskFile file = disk.openFile(name)) {
+        updateOrDelete(name, file -> {
             verifier.authenticateFile(file, digest);
             file.sync();
-        } catch (IOException e) {
-            // After a failed fsync, a second one can succeed without writing the data.
-            disk.delete(name);
-            throw e;
-        }
+        });
         synchronized (this) {
             disk.rename(name, digest);
             disk.sync();
+        }
+    }
+
+    /** Returns the new size. A failure deletes the file, because a second fsync can succeed without writing the data. */
+    private long updateOrDelete(String name, FileUpdate update) throws IOException {
+        try (DiskFile file = disk.openFile(name)) {
+            update.apply(file);
+            return file.getSize();
+        } catch (IOException e) {
+            deleteFile(name);
+            throw e;
         }
     }
 

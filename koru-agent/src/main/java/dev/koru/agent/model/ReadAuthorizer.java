@@ -8,19 +8,16 @@ import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.transfer.ModelDownloader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a gateway whether a robot may read a model, because a site cache knows nothing of revocations. A positive answer
- * is valid for 30 s. Without an answer, the robot is refused. Confined to the event loop of its context.
+ * Asks a gateway whether a robot may read a model, because a site cache knows nothing of revocations. Without an
+ * answer, the robot is refused. Confined to the event loop of its context.
  */
 final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
-    private static final long VALIDITY_MILLIS = 30_000;
     private static final long RESPONSE_TIMEOUT_MILLIS = 5000;
     private static final int MAX_ATTEMPTS = 3;
 
@@ -28,7 +25,6 @@ final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
 
     private final ModelDownloader.Context context;
     private final DeadlineTimer closeTimer;
-    private final Map<ModelChunkRequest, Long> expiryTimesMillis = new HashMap<>();
 
     /** At most one for each connection to the cache. The first {@link #sentCount} have been sent. */
     private final List<Query> queries = new ArrayList<>();
@@ -49,13 +45,8 @@ final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
                 .setDigest(digest)
                 .setReaderName(robotName)
                 .build();
-        if (expiryTimesMillis.getOrDefault(request, Long.MIN_VALUE)
-                > context.eventLoop().getTimeMillis()) {
-            onDecision.accept(true);
-        } else {
-            queries.add(new Query(request, onDecision));
-            sendQueries(1);
-        }
+        queries.add(new Query(request, onDecision));
+        sendQueries(1);
     }
 
     private void sendQueries(int maxSentCount) {
@@ -89,11 +80,6 @@ final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
         sentCount--;
         failedAttemptCount = 0;
         Query query = queries.remove(0);
-        long nowMillis = context.eventLoop().getTimeMillis();
-        expiryTimesMillis.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
-        if (!response.getUnavailable()) {
-            expiryTimesMillis.put(query.request(), nowMillis + VALIDITY_MILLIS);
-        }
         query.onDecision().accept(!response.getUnavailable());
         sendQueries(Math.max(1, response.getMaxRequestCount()));
     }

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class SiteCache implements ModelServer.Policy {
     private static final Logger LOG = LoggerFactory.getLogger(SiteCache.class);
     private static final int MAX_MODELS = 8;
+    private static final long AUTHORIZATION_MILLIS = 5000;
     private static final long PROGRESS_TIMEOUT_MILLIS = 30_000;
 
     private final EventLoop eventLoop;
@@ -45,6 +46,11 @@ public final class SiteCache implements ModelServer.Policy {
             }
             onDecision.accept(authorized);
         });
+    }
+
+    @Override
+    public long getAuthorizationMillis() {
+        return AUTHORIZATION_MILLIS;
     }
 
     private void recordUse(String digest) {

@@ -112,12 +112,29 @@ class ModelTransferTest {
         assertStored(robot, startDownload(robot, content.length, "cache"));
         robot.getDisk().wipe();
         revokedName = robot.getName();
-        simulation.runFor(Duration.ofSeconds(30));
 
         startDownload(robot, content.length, "cache");
         simulation.runFor(TIMEOUT);
 
         assertThat(robot.getDisk().getUsedBytes()).isZero();
+    }
+
+    @Test
+    void siteCacheEndsTheDownloadOfARobotThatIsRevokedMeanwhile() throws IOException {
+        startOrigin("origin");
+        startCache(simulation.addMachine("cache"), "origin");
+        maxServedBytes = ModelStore.CHUNK_BYTES;
+        startDownload(robot, content.length, "cache");
+        simulation.runFor(Duration.ofSeconds(10));
+        revokedName = robot.getName();
+
+        while (maxServedBytes < 2 * content.length) {
+            maxServedBytes += ModelStore.CHUNK_BYTES;
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(servedBytes).isEqualTo(content.length);
+        assertThat(robot.getDisk().getUsedBytes()).isBetween(1L, 7L * ModelStore.CHUNK_BYTES);
     }
 
     @Test
@@ -316,8 +333,11 @@ class ModelTransferTest {
                 environment.createRandom());
     }
 
-    @Test
-    void discardsADownloadWhoseSyncFailed() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {2 << 20, 16 << 20})
+    void discardsADownloadWhoseSyncFailed(int sizeBytes) throws IOException {
+        content = new byte[sizeBytes];
+        createModel();
         startOrigin("origin");
         Disk disk = failFirstFileSync(Disk.class, robot.getDisk().getRoot(), new AtomicBoolean());
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
@@ -326,7 +346,8 @@ class ModelTransferTest {
                 .startDownload(digest, content.length, () -> stored.complete(true));
 
         assertStored(robot, stored);
-        assertThat(servedBytes).isEqualTo(2 * content.length);
+        // The first sync is at the end, or after 8 MiB.
+        assertThat(servedBytes).isBetween(content.length + Math.min(content.length, 8 << 20), 2 * content.length);
     }
 
     private static <T> T failFirstFileSync(Class<T> type, Object delegate, AtomicBoolean failed) {
