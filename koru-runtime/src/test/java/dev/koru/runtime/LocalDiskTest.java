@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +24,21 @@ class LocalDiskTest {
         assertThatThrownBy(() -> disk.readFile("state")).isInstanceOf(IOException.class);
         assertThatThrownBy(() -> disk.delete("state")).isInstanceOf(IOException.class);
         assertThat(disk.readFile("absent")).isEmpty();
+    }
+
+    @Test
+    void syncsTheParentOfEachNewDirectory() throws IOException {
+        Path recordingFile = directory.resolve("recording.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            LocalDisk.open(directory.resolve("parent/child/data"));
+            recording.dump(recordingFile);
+        }
+
+        assertThat(RecordingFile.readAllEvents(recordingFile))
+                .map(event -> event.getString("path"))
+                .contains(directory.toString(), directory + "/parent", directory + "/parent/child");
     }
 
     @Test
