@@ -93,7 +93,14 @@ A container can have its own `CLOCK_BOOTTIME`. With the agent's ahead, the clien
 - *Read the peer's time namespace.* Its process is invisible from another container.
 - *Let `safe_point` carry the client's clock* (chosen). Each permit follows one, and delay in transit can only shorten a deadline.
 
-A program that sends no clock still needs the agent's. The systemd unit covers it by killing a frozen agent.
+That left the clients of the first release, which send no clock. Of these options, only the last was built:
+
+- *Probe with a permit whose grant has just expired.* A client that stays on its model proves a lower bound of its clock, even if
+  the agent's container is paused later. But every such program loses its first grant, and one that ignores the grant deadline looks
+  like a wrong clock and never gets a candidate.
+- *A child process that kills the frozen agent at the deadline.* The socket closes, and the client reverts. An agent that was only
+  stopped then stays dead without a service manager, and process 1 of a container ignores the signal.
+- *The same, with SIGCONT first* (chosen). A resumed agent withdraws the permit itself.
 
 ## A read-only directory
 

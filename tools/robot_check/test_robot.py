@@ -2,6 +2,7 @@ import contextlib
 import os
 import signal
 import socket
+import time
 from pathlib import Path
 
 from harness import GOOD_MODEL, HOOKS, KORU, REPOSITORY, TIMEOUT_SECONDS
@@ -10,6 +11,11 @@ from harness import RobotFixture, compute_digest, run_command, run_koru, start_c
 
 def setUpModule() -> None:
     start_cluster()
+
+
+def extract_first_release() -> Path:
+    run_command("sh", "-c", 'git -C "$0" archive 1197fe1 clients/python | tar -x', REPOSITORY)
+    return Path.cwd()
 
 
 class DiskTest(RobotFixture):
@@ -62,10 +68,9 @@ class DiskTest(RobotFixture):
         self.assertIn("0 are available", self.get_cause())
 
     def test_first_release_of_the_client_never_loads_a_damaged_model(self) -> None:
-        run_command("sh", "-c", 'git -C "$0" archive 1197fe1 clients/python | tar -x', REPOSITORY)
         self.enroll_robot()
         self.start_agent()
-        self.start_picker(tree=Path.cwd())
+        self.start_picker(tree=extract_first_release())
         self.promote_model()
         (self.directory / "models" / compute_digest(GOOD_MODEL)).write_text(GOOD_MODEL.replace("2", "3"))
 
@@ -87,6 +92,19 @@ class ProcessTest(RobotFixture):
         agent.send_signal(signal.SIGSTOP)
 
         self.wait_for_gain("2.0")
+
+    def test_first_release_of_the_client_leaves_the_canary_of_a_frozen_agent_with_another_boot_clock(self) -> None:
+        self.enroll_robot()
+        agent = self.start_agent("unshare", "--time", "--boottime", "1000000")
+        self.start_picker(tree=extract_first_release())
+        self.start_rollout()
+        self.wait_for_gain("2.1")
+
+        agent.send_signal(signal.SIGSTOP)
+        freeze_time = time.monotonic()
+
+        self.wait_for_gain("2.0")
+        self.assertLess(time.monotonic() - freeze_time, 120)
 
     def test_agent_exits_only_after_a_revert_that_sigterm_does_not_interrupt(self) -> None:
         self.enroll_robot()

@@ -8,6 +8,7 @@ import dev.koru.agent.local.ControlSocket;
 import dev.koru.agent.local.HookControlProcess;
 import dev.koru.agent.local.HookRunner;
 import dev.koru.agent.local.Hooks;
+import dev.koru.agent.local.LeaseWatchdog;
 import dev.koru.agent.local.LocalControlProcess;
 import dev.koru.agent.local.ModelChecker;
 import dev.koru.agent.local.RequestDispatcher;
@@ -155,7 +156,10 @@ public final class AgentDaemon implements Closeable {
         HookRunner hookRunner = new HookRunner(eventLoop, hooks, directory.root(), directory.getModelDirectory());
         return hooks.activate().isEmpty()
                 ? new SocketControlProcess(
-                        eventLoop, config.toSocketOptions(directory.getModelDirectory()), hookRunner, checker)
+                        eventLoop,
+                        config.toSocketOptions(directory.getModelDirectory(), new LeaseWatchdog(eventLoop, hookRunner)),
+                        hookRunner,
+                        checker)
                 : new HookControlProcess(eventLoop, hookRunner, checker);
     }
 

@@ -3,6 +3,7 @@ package dev.koru.agent.daemon;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.koru.agent.AgentConfig;
 import dev.koru.agent.local.Hooks;
+import dev.koru.agent.local.LeaseWatchdog;
 import dev.koru.agent.local.SocketControlProcess;
 import dev.koru.api.Validation;
 import dev.koru.runtime.NodeAddress;
@@ -85,11 +86,12 @@ public record DaemonConfig(
         return Objects.requireNonNullElse(discoverNodes, true);
     }
 
-    SocketControlProcess.Options toSocketOptions(Path modelDirectory) {
+    SocketControlProcess.Options toSocketOptions(Path modelDirectory, LeaseWatchdog leaseWatchdog) {
         return new SocketControlProcess.Options(
                 modelDirectory,
                 Duration.ofSeconds(Objects.requireNonNullElse(loadTimeoutSeconds, DEFAULT_LOAD_TIMEOUT_SECONDS)),
-                Objects.requireNonNullElse(keepPreviousModelLoaded, true));
+                Objects.requireNonNullElse(keepPreviousModelLoaded, true),
+                leaseWatchdog);
     }
 
     AgentConfig toAgentConfig(String installedDigest) {

@@ -120,6 +120,7 @@ final class Attachment {
         fileStates.clear();
         holdTimer.cancel();
         recheckTimer.cancel();
+        options.leaseWatchdog().accept(OptionalLong.empty());
     }
 
     private List<String> listAssignedDigests() {
@@ -183,6 +184,11 @@ final class Attachment {
         if (!next.equals(sentAssignment)) {
             sentAssignment = next;
             client.send(next);
+            options.leaseWatchdog()
+                    .accept(
+                            permit == null || clockOffsetMillis.isPresent()
+                                    ? OptionalLong.empty()
+                                    : OptionalLong.of(permit.leaseDeadlineMillis()));
         }
     }
 }

@@ -1,9 +1,6 @@
 package dev.koru.agent.local;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,14 +12,13 @@ import org.jspecify.annotations.Nullable;
  * hooks cannot enforce the lease itself. Confined to the agent's event loop.
  */
 final class HookWatchdog {
-    private static final String SCRIPT = readScript();
-
     private final HookRunner hookRunner;
-    private @Nullable Process process;
+    private final WatchdogProcess process;
     private @Nullable String armedFallbackDigest;
 
     HookWatchdog(HookRunner hookRunner) {
         this.hookRunner = hookRunner;
+        process = new WatchdogProcess(hookRunner, "hook-watchdog.sh");
     }
 
     /**
@@ -31,61 +27,32 @@ final class HookWatchdog {
      * @param hookProcessGroupId the running hook, which the watchdog kills first, or 0
      */
     void arm(@Nullable String fallbackDigest, long deadlineMillis, long hookProcessGroupId) throws IOException {
-        if (process == null || !process.isAlive() || !Objects.equals(fallbackDigest, armedFallbackDigest)) {
+        if (!Objects.equals(fallbackDigest, armedFallbackDigest)) {
             disarm();
             armedFallbackDigest = fallbackDigest;
-            process = startProcess(Objects.requireNonNullElse(fallbackDigest, ""));
         }
-        process.getOutputStream()
-                .write((deadlineMillis + " " + hookProcessGroupId + "\n").getBytes(StandardCharsets.UTF_8));
-        process.getOutputStream().flush();
-    }
-
-    boolean isArmed() {
-        return process != null;
-    }
-
-    /** Makes an armed watchdog revert now, and completes when it has exited. */
-    CompletableFuture<?> trigger() {
-        if (process == null) {
-            return CompletableFuture.completedFuture(null);
-        }
-        try {
-            process.getOutputStream().close();
-        } catch (IOException exited) {
-            // The pipe is broken only if the watchdog has ended.
-        }
-        return process.onExit();
-    }
-
-    void disarm() {
-        if (process != null) {
-            process.destroyForcibly();
-            process = null;
-        }
-    }
-
-    private Process startProcess(String fallbackDigest) throws IOException {
         Hooks hooks = hookRunner.getHooks();
         List<String> arguments = new ArrayList<>(List.of(
-                "bash",
-                "-c",
-                SCRIPT,
-                "koru-watchdog",
                 Long.toString(hooks.resolveTimeout().toSeconds()),
                 Integer.toString(hooks.activate().size())));
         arguments.addAll(hooks.activate());
         arguments.addAll(hooks.safeStop());
-        return hookRunner
-                .createProcessBuilder(arguments, hookRunner.createModelVariables(fallbackDigest))
-                .start();
+        process.writeLine(
+                deadlineMillis + " " + hookProcessGroupId,
+                arguments,
+                hookRunner.createModelVariables(Objects.requireNonNullElse(fallbackDigest, "")));
     }
 
-    private static String readScript() {
-        try (InputStream input = Objects.requireNonNull(HookWatchdog.class.getResourceAsStream("watchdog.sh"))) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    boolean isArmed() {
+        return process.isStarted();
+    }
+
+    /** Makes an armed watchdog revert now, and completes when it has exited. */
+    CompletableFuture<?> trigger() {
+        return process.closeInput();
+    }
+
+    void disarm() {
+        process.kill();
     }
 }

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +32,17 @@ public final class SocketControlProcess extends LocalControlProcess {
     /** A client that has been silent for this long gives way to a new one. A forked worker may be holding its socket. */
     private static final long TAKEOVER_SILENCE_MILLIS = 5000;
 
-    /** The settings for attached clients. A load that exceeds {@code loadTimeout} counts as a failure of its model. */
-    public record Options(Path modelDirectory, Duration loadTimeout, boolean keepPreviousModelLoaded) {}
+    /**
+     * The settings for attached clients.
+     *
+     * @param loadTimeout a slower load counts as a failure of its model
+     * @param leaseWatchdog see {@link LeaseWatchdog#accept}
+     */
+    public record Options(
+            Path modelDirectory,
+            Duration loadTimeout,
+            boolean keepPreviousModelLoaded,
+            Consumer<OptionalLong> leaseWatchdog) {}
 
     private final Options options;
     private final HookRunner hookRunner;

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,9 +33,11 @@ class SocketControlProcessTest implements ControlProcess.Listener {
     private final Set<String> damagedDigests = new HashSet<>();
     private final List<String> events = new ArrayList<>();
     private Duration checkTime = Duration.ZERO;
+    private OptionalLong guardedDeadlineMillis = OptionalLong.empty();
     private final SocketControlProcess control = new SocketControlProcess(
             eventLoop,
-            new SocketControlProcess.Options(directory, Duration.ofMinutes(10), true),
+            new SocketControlProcess.Options(
+                    directory, Duration.ofMinutes(10), true, deadline -> guardedDeadlineMillis = deadline),
             new HookRunner(eventLoop, Hooks.NONE, directory, directory),
             (digest, onResult) ->
                     eventLoop.schedule(checkTime, () -> onResult.accept(!damagedDigests.contains(digest))));
@@ -119,6 +122,18 @@ class SocketControlProcessTest implements ControlProcess.Listener {
 
         assertThat(assignment.permit().grantDeadlineMillis() - clientMillis).isBetween(950L, 1000L);
         assertThat(assignment.permit().leaseDeadlineMillis() - clientMillis).isBetween(8950L, 9000L);
+        assertThat(guardedDeadlineMillis).isEmpty();
+    }
+
+    @Test
+    void watchdogGuardsTheLeaseOfAClientWithoutAClockUntilItCloses() throws IOException {
+        runModel(1, OLD);
+        control.applyAssignment(new ModelAssignment(OLD, NEW, new ModelAssignment.Permit(NEW, 1000, 9000), null));
+        assertThat(guardedDeadlineMillis).hasValue(9000);
+
+        control.onClientClosed(client);
+
+        assertThat(guardedDeadlineMillis).isEmpty();
     }
 
     @ParameterizedTest

@@ -1,0 +1,64 @@
+package dev.koru.agent.local;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A Bash script from this package's resources, run as a child process that reads lines. Confined to one thread. */
+final class WatchdogProcess {
+    private final HookRunner hookRunner;
+    private final String scriptName;
+    private @Nullable Process process;
+
+    WatchdogProcess(HookRunner hookRunner, String scriptName) {
+        this.hookRunner = hookRunner;
+        this.scriptName = scriptName;
+    }
+
+    /** Starts the script first, unless it is running. */
+    void writeLine(String line, List<String> arguments, Map<String, String> variables) throws IOException {
+        if (process == null || !process.isAlive()) {
+            List<String> command = new ArrayList<>(List.of("bash", "-c", readScript(), "koru-watchdog"));
+            command.addAll(arguments);
+            process = hookRunner.createProcessBuilder(command, variables).start();
+        }
+        process.getOutputStream().write((line + "\n").getBytes(StandardCharsets.UTF_8));
+        process.getOutputStream().flush();
+    }
+
+    boolean isStarted() {
+        return process != null;
+    }
+
+    /** Completes when the script has exited. */
+    CompletableFuture<?> closeInput() {
+        if (process == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        try {
+            process.getOutputStream().close();
+        } catch (IOException exited) {
+            // The pipe is broken only if the script has ended.
+        }
+        return process.onExit();
+    }
+
+    void kill() {
+        if (process != null) {
+            process.destroyForcibly();
+            process = null;
+        }
+    }
+
+    private String readScript() throws IOException {
+        try (InputStream input = Objects.requireNonNull(WatchdogProcess.class.getResourceAsStream(scriptName))) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+}
