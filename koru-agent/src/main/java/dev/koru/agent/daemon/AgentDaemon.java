@@ -17,7 +17,7 @@ import dev.koru.agent.model.ModelDirectory;
 import dev.koru.agent.storage.DiskStorage;
 import dev.koru.agent.storage.SpoolOwner;
 import dev.koru.netty.SystemEnvironment;
-import dev.koru.netty.SystemdWatchdog;
+import dev.koru.netty.SystemdNotifier;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Disk;
@@ -59,7 +59,6 @@ public final class AgentDaemon implements Closeable {
         Credentials credentials = Credentials.load(directory.getCredentialsDirectory());
         environment = new SystemEnvironment(directory.getDataDirectory(), credentials);
         eventLoop = new BootTimeEventLoop(environment.createEventLoop("agent"));
-        SystemdWatchdog.startNotifying(System.getenv(), eventLoop);
         RobotNetwork network = new RobotNetwork(environment, credentials);
         prepareDataDirectory(environment.getDisk(), credentials.identity().getName());
         DiskStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("storage"));
@@ -101,6 +100,7 @@ public final class AgentDaemon implements Closeable {
                 environment,
                 eventLoop,
                 () -> agent.findLinkFailure().filter(TLS_FAILURE.asPredicate()).isPresent());
+        SystemdNotifier.startNotifying(System.getenv(), eventLoop);
         LOG.info("The agent of robot {} listens on {}", credentials.identity().getName(), directory.getSocketFile());
     }
 

@@ -12,34 +12,37 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells systemd that an event loop runs, as {@code sd_notify(3)} does. The JDK has no datagram Unix domain socket. */
-public final class SystemdWatchdog {
-    private static final Logger LOG = LoggerFactory.getLogger(SystemdWatchdog.class);
-    private static final String MESSAGE = "WATCHDOG=1";
+/** Tells systemd that a service is ready and alive, as {@code sd_notify(3)} does. The JDK has no such socket. */
+public final class SystemdNotifier {
+    private static final Logger LOG = LoggerFactory.getLogger(SystemdNotifier.class);
 
-    private SystemdWatchdog() {}
+    private SystemdNotifier() {}
 
-    /** Does nothing unless {@code variables} come from a unit with {@code WatchdogSec}. */
+    /** Notifies from {@code eventLoop}, and does nothing unless {@code variables} come from a unit. */
     public static void startNotifying(Map<String, String> variables, EventLoop eventLoop) {
         String socketName = variables.get("NOTIFY_SOCKET");
         String timeoutMicros = variables.get("WATCHDOG_USEC");
-        if (socketName != null && timeoutMicros != null) {
+        if (socketName == null) {
+            return;
+        }
+        eventLoop.execute(() -> sendNotification(socketName, "READY=1"));
+        if (timeoutMicros != null) {
             eventLoop.scheduleRepeating(
                     Duration.of(Long.parseLong(timeoutMicros) / 4, ChronoUnit.MICROS),
-                    () -> sendNotification(socketName));
+                    () -> sendNotification(socketName, "WATCHDOG=1"));
         }
     }
 
-    private static void sendNotification(String socketName) {
+    private static void sendNotification(String socketName, String text) {
         try {
             if (!Epoll.isAvailable() || socketName.startsWith("@")) {
-                new ProcessBuilder("systemd-notify", MESSAGE).inheritIO().start();
+                new ProcessBuilder("systemd-notify", text).inheritIO().start();
                 return;
             }
             Socket socket = Socket.newSocketDomainDgram();
             try {
                 ByteBuffer message =
-                        ByteBuffer.allocateDirect(MESSAGE.length()).put(MESSAGE.getBytes(StandardCharsets.UTF_8));
+                        ByteBuffer.allocateDirect(text.length()).put(text.getBytes(StandardCharsets.UTF_8));
                 socket.sendToDomainSocket(message, 0, message.position(), socketName.getBytes(StandardCharsets.UTF_8));
             } finally {
                 socket.close();
