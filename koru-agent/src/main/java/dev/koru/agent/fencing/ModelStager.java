@@ -22,6 +22,8 @@ final class ModelStager implements ModelDownloader.Listener {
     /** Shorter failures are routine: a gateway fetches a model on the first request for it. */
     private static final long STALL_TIMEOUT_MILLIS = 5000;
 
+    private static final long SILENT_STALL_TIMEOUT_MILLIS = 60_000;
+
     private final EventLoop eventLoop;
     private final AgentPorts ports;
     private final Runnable onChange;
@@ -86,10 +88,14 @@ final class ModelStager implements ModelDownloader.Listener {
                     RobotStatus.Condition.CONDITION_MODEL_REJECTED,
                     "model " + manifest.getName() + " is rejected: " + rejection));
         }
-        if (!staged && !lastFailure.isEmpty() && eventLoop.getTimeMillis() - progressMillis >= STALL_TIMEOUT_MILLIS) {
+        long timeoutMillis = lastFailure.isEmpty() ? SILENT_STALL_TIMEOUT_MILLIS : STALL_TIMEOUT_MILLIS;
+        if (!staged && !manifest.getDigest().isEmpty() && eventLoop.getTimeMillis() - progressMillis >= timeoutMillis) {
             return Optional.of(new Diagnosis(
                     RobotStatus.Condition.CONDITION_DOWNLOAD_STALLED,
-                    "cannot download model " + manifest.getName() + ": " + lastFailure));
+                    "cannot download model " + manifest.getName() + ": "
+                            + (lastFailure.isEmpty()
+                                    ? "its server keeps postponing it, or the disk is slow"
+                                    : lastFailure)));
         }
         return Optional.empty();
     }

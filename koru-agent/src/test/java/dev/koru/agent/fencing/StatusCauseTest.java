@@ -54,14 +54,22 @@ class StatusCauseTest extends SingleRobotFixture {
         robot.waitForModel(MODEL_A, 1);
         cluster.runSeconds(10);
 
-        RobotStatus status = cluster.frames.stream()
-                .filter(ReportFrame::hasStatus)
-                .reduce((first, second) -> second)
-                .orElseThrow()
-                .getStatus();
+        RobotStatus status = findLastStatus();
         assertThat(status.getCondition()).isEqualTo(RobotStatus.Condition.CONDITION_STORAGE_FAILED);
         assertThat(status.getCause()).contains("cannot write to the data directory");
         assertThat(status.getConfirmedStamp()).isNotEqualTo(cluster.directive.getStamp());
+    }
+
+    @Test
+    void downloadWithoutProgressOrErrorIsStalled() {
+        robot.fetchTime = manifest -> Duration.ofHours(1);
+        publishCandidate();
+        cluster.runSeconds(50);
+        assertThat(robot.agent.getStatus().getCondition()).isEqualTo(RobotStatus.Condition.CONDITION_DOWNLOADING);
+
+        cluster.runSeconds(20);
+
+        assertThat(findLastStatus().getCondition()).isEqualTo(RobotStatus.Condition.CONDITION_DOWNLOAD_STALLED);
     }
 
     @Test
@@ -69,5 +77,13 @@ class StatusCauseTest extends SingleRobotFixture {
         Diagnosis diagnosis = new Diagnosis(RobotStatus.Condition.CONDITION_NORMAL, "€".repeat(200));
 
         assertThat(diagnosis.applyTo(RobotStatus.newBuilder()).getCause()).isEqualTo("€".repeat(85));
+    }
+
+    private RobotStatus findLastStatus() {
+        return cluster.frames.stream()
+                .filter(ReportFrame::hasStatus)
+                .reduce((first, second) -> second)
+                .orElseThrow()
+                .getStatus();
     }
 }
