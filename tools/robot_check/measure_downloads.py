@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import os
-import re
 import threading
 import time
 from pathlib import Path
 
-from harness import KORU, RobotFixture, compute_digest, start_cluster
+from harness import GOOD_MODEL, KORU, RobotFixture, compute_digest, list_base_ports, run_koru, start_cluster
 
 RELAY_BASE_PORT = 7600
+SITE_ROBOT_COUNT = int(os.environ.get("KORU_SITE_ROBOT_COUNT", 135))
 CONFIG = f"gateways: ['127.0.0.1:{RELAY_BASE_PORT}']\ndiscover_nodes: false\ninstalled_model: ../good"
 
 
@@ -53,28 +53,45 @@ downlink = Link()
 
 def setUpModule() -> None:
     start_cluster()
-    gateway_base_port = int(re.findall(r":(\d+)", Path(".koru/client.yaml").read_text())[0])
-    threading.Thread(target=asyncio.run, args=[run_relay(gateway_base_port, Link(), downlink)], daemon=True).start()
+    threading.Thread(target=asyncio.run, args=[run_relay(list_base_ports()[0], Link(), downlink)], daemon=True).start()
+
+
+def get_cpu_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().split()
+    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
 
 class DownloadBenchmark(RobotFixture):
     def test_site_cache(self) -> None:
-        Link.bytes_per_second, Link.round_trip_seconds, downlink.byte_count = 100e6 / 8, 0.1, 0
-        cache_log = self.start_site_cache(CONFIG)
-        robot_ids = [self.enroll_site_member(str(index), CONFIG) for index in range(8)]
-        for robot_id in robot_ids:
-            self.start_process(Path(f"{robot_id}.log"), KORU, "agent", "--directory", robot_id)
-            self.wait_for_text(Path(f"{robot_id}.log"), "listens on")
+        Link.bytes_per_second, Link.round_trip_seconds = 100e6 / 8, 0.1
+        # Real robots do not share a disk.
+        self.mount_file_system(Path("site"), "-t", "tmpfs", "none")
+        Path("site/good").write_text(GOOD_MODEL)
+        self.agent_log = self.start_site_cache(CONFIG)
+        cache = self.processes[-1]
+        directories = self.enroll_site_members([f"site/{self.robot_id}-{n}" for n in range(SITE_ROBOT_COUNT)], CONFIG)
+        for directory in directories:
+            self.start_process(directory / "log", KORU, "agent", "--directory", directory)
+        self.wait_until(lambda: run_koru("robot list").count("no_control_process") == len(directories))
         content = os.urandom(100_000_000).hex()
-        model_files = [Path(robot_id, "models", compute_digest(content)) for robot_id in robot_ids]
-        self.start_rollout(content)
-        start_time = time.monotonic()
-        self.wait_for_text(cache_log, "Cached model")
-        print(f"cached after {time.monotonic() - start_time:.1f} s", flush=True)
-        self.wait_until(lambda: all(map(Path.exists, model_files)))
-        copy_count = downlink.byte_count / len(content)
+        digest = compute_digest(content)
+        Path("model").write_text(content)
+        run_koru("model register model --name large")
+        downlink.byte_count, start_time, start_cpu_seconds = 0, time.monotonic(), get_cpu_seconds(cache.pid)
+
+        self.start_model_rollout("large")
+
+        self.wait_until(Path(f"{self.robot_id}-cache/cache", digest).exists)
+        cached_seconds = time.monotonic() - start_time
+        for directory in directories:
+            self.wait_until((directory / "models" / digest).exists)
         print(
-            f"on 8 robots after {time.monotonic() - start_time:.1f} s, {copy_count:.2f} copies on the link", flush=True
+            f"cached after {cached_seconds:.1f} s,",
+            f"on {len(directories)} robots after {time.monotonic() - start_time:.1f} s,",
+            f"{downlink.byte_count / len(content):.2f} copies on the link,",
+            f"{get_cpu_seconds(cache.pid) - start_cpu_seconds:.1f} CPU seconds in the cache,",
+            f"{get_cpu_seconds(self.processes[-1].pid):.1f} in a robot",
+            flush=True,
         )
 
     def test_one_robot(self) -> None:

@@ -1,11 +1,10 @@
-import re
 import shutil
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-from harness import KORU, RobotFixture, run_koru, start_cluster
+from harness import KORU, RobotFixture, list_base_ports, run_koru, start_cluster
 
 BALANCER_PORT = 9999
 BALANCER_CONFIG = f"""
@@ -58,10 +57,8 @@ class ClusterLossTest(RobotFixture):
         self.wait_until(lambda: '"state" : "rolled_back"' in run_koru(f"rollout status {self.robot_id} --json"))
 
     def test_recalls_through_a_load_balancer_and_one_restarted_node(self) -> None:
-        ports = re.findall(r"127\.0\.0\.1:(\d+)", Path(".koru/client.yaml").read_text())
-        Path("haproxy.cfg").write_text(
-            BALANCER_CONFIG + "".join(f"  server s{port} 127.0.0.1:{port}\n" for port in ports)
-        )
+        servers = "".join(f"  server s{port} 127.0.0.1:{port}\n" for port in list_base_ports())
+        Path("haproxy.cfg").write_text(BALANCER_CONFIG + servers)
         self.start_process(Path("haproxy.log"), "haproxy", "-db", "-f", "haproxy.cfg")
         node = self.restart_alone("node-2")
         self.wait_for_text(Path("haproxy.log"), "is UP")

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from harness import GOOD_MODEL, HOOKS, KORU, REPOSITORY, TIMEOUT_SECONDS
-from harness import RobotFixture, compute_digest, run_command, run_koru, start_cluster
+from harness import RobotFixture, compute_digest, create_clock_prefix, run_command, run_koru, start_cluster
 
 
 def setUpModule() -> None:
@@ -55,6 +55,20 @@ class DiskTest(RobotFixture):
 
         self.start_rollout()
         self.assertIn(self.robot_id, run_koru(f"rollout rollback {self.robot_id}"))
+
+    def test_enrollment_survives_a_power_cut(self) -> None:
+        run_command("mkfs.ext4", "-q", "disk.img", "64M")
+        self.mount_file_system(Path("before"), "-o", "loop,commit=600,noauto_da_alloc", "disk.img")
+        self.directory = Path("before/var/robot")
+        self.enroll_robot()
+
+        # The image lacks whatever is only in the mounted file system's cache.
+        run_command("cp", "disk.img", "after.img")
+        self.mount_file_system(Path("after"), "-o", "loop", "after.img")
+        self.directory = Path("after/var/robot")
+        self.start_agent()
+
+        self.wait_until(lambda: self.get_status()["gateway"] is not None)
 
     def test_names_the_cause_of_a_stalled_download(self) -> None:
         self.enroll_robot()
@@ -131,7 +145,7 @@ class ProcessTest(RobotFixture):
             manager.settimeout(TIMEOUT_SECONDS)
             self.start_agent(NOTIFY_SOCKET=manager.getsockname(), WATCHDOG_USEC="1000000")
 
-            self.assertEqual([manager.recv(100), manager.recv(100)], [b"WATCHDOG=1"] * 2)
+            self.assertEqual([manager.recv(100) for _ in range(3)], [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"])
 
 
 class NetworkTest(RobotFixture):
@@ -168,9 +182,7 @@ class NetworkTest(RobotFixture):
         self.wait_until(lambda: self.get_status()["gateway"] is not None)
 
     def test_enrolls_renews_and_connects_with_a_clock_in_1970(self) -> None:
-        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-        variables = ("FAKETIME=@1970-01-02 00:00:00", "DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0")
-        prefix = ("env", f"LD_PRELOAD={library}", *variables)
+        prefix = create_clock_prefix("@1970-01-02 00:00:00")
         self.enroll_robot(*prefix)
         self.start_agent(*prefix)
 

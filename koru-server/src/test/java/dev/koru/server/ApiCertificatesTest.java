@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,7 @@ class ApiCertificatesTest {
             ServerCertificate certificate = loader.get().node();
 
             validateChain(certificate.chain());
+            assertThat(certificate.getLeaf().getExtendedKeyUsage()).contains(KeyPurposeId.id_kp_serverAuth.getId());
             assertThat(certificate.getLeaf().getNotAfter().toInstant())
                     .isBetween(now.plus(Duration.ofDays(300)), now.plus(Duration.ofDays(398)));
         }

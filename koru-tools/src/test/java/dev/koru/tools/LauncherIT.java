@@ -7,6 +7,8 @@ import dev.koru.server.local.KoruLauncher;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LauncherIT {
     @Test
@@ -14,5 +16,17 @@ class LauncherIT {
         assertThat(KoruLauncher.createProcess(List.of("--version")).start().getInputStream())
                 .asString(UTF_8)
                 .containsPattern("^koru \\d+\\.\\d+");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, '', 580", "4000, '', 1400", "1000, -Xmx800m, 800"})
+    void serverHeapFollowsTheMemoryLimit(long limitMib, String userOptions, long expectedHeapMib) throws IOException {
+        ProcessBuilder builder = KoruLauncher.createProcess(List.of("server", "--help"));
+        builder.environment().put("KORU_MEMORY_LIMIT_BYTES", Long.toString(limitMib << 20));
+        builder.environment().put("KORU_JAVA_OPTIONS", "-XX:+PrintCommandLineFlags " + userOptions);
+
+        assertThat(builder.start().getInputStream())
+                .asString(UTF_8)
+                .contains("-XX:MaxHeapSize=" + (expectedHeapMib << 20));
     }
 }

@@ -1,0 +1,25 @@
+# Input of "promtool test rules", for the alerts that a short test of a real cluster cannot cause.
+rule_files: [../../../../packaging/monitoring/alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'disk_total_bytes{job="koru",instance="a",path="/data"}', values: 100x20 }
+      - { series: 'disk_free_bytes{job="koru",instance="a",path="/data"}', values: 16x9 14x10 }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: KoruDiskSpaceLow, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: KoruDiskSpaceLow
+        exp_alerts:
+          - exp_labels: { severity: warning, job: koru, instance: a, path: /data }
+            exp_annotations: { summary: Node a has 14% of its data disk free. }
+  # The clock starts at 0, and the certificate expires after 14 days and 10 minutes.
+  - interval: 1m
+    input_series:
+      - { series: 'koru_api_certificate_expiry_timestamp_seconds{instance="a"}', values: 1210200x20 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KoruCertificateExpiring, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: KoruCertificateExpiring
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: An API certificate of a expires in 13d 23h 59m 0s. }
