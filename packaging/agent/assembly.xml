@@ -16,6 +16,10 @@
       <outputDirectory>bin</outputDirectory>
     </file>
     <file>
+      <source>${project.basedir}/../packaging/bin/cache-jvm-options</source>
+      <outputDirectory>bin</outputDirectory>
+    </file>
+    <file>
       <source>${project.basedir}/../packaging/agent/koru-agent.service</source>
     </file>
     <file>
