@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.runtime.Checksums;
 import dev.koru.runtime.DiskFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
@@ -21,7 +22,38 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class FileVerifier {
     private static final int BLOCK_BYTES = 16 * 1024;
 
-    private record IntactContent(long sizeBytes, IntBuffer blockChecksums) {}
+    record IntactContent(long sizeBytes, IntBuffer blockChecksums) {}
+
+    /** The hash state of a growing file, so that little work is left when it is complete. One thread uses it at a time. */
+    static final class Scan {
+        private final MessageDigest hasher = ModelDigests.createHasher();
+        private IntBuffer blockChecksums = IntBuffer.allocate(0);
+        private long offset;
+
+        void hashCompleteChunks(DiskFile file) throws IOException {
+            hashUntil(file, file.getSize() / ModelStore.CHUNK_BYTES * ModelStore.CHUNK_BYTES);
+        }
+
+        private void hashUntil(DiskFile file, long endOffset) throws IOException {
+            if (endOffset < offset) {
+                throw new EOFException("the file was truncated below offset " + offset);
+            }
+            int blockCount = (int) (endOffset / BLOCK_BYTES) + 1;
+            if (blockCount > blockChecksums.capacity()) {
+                blockChecksums = IntBuffer.allocate(Math.max(blockCount, 2 * blockChecksums.capacity()))
+                        .put(blockChecksums.flip());
+            }
+            while (offset < endOffset) {
+                byte[] blocks = readBytes(file, offset, ModelStore.CHUNK_BYTES);
+                if (blocks.length == 0) {
+                    throw new EOFException("the file ends before offset " + endOffset);
+                }
+                hasher.update(blocks);
+                blockChecksums.put(computeChecksums(blocks));
+                offset += blocks.length;
+            }
+        }
+    }
 
     private final Map<String, IntactContent> contentsByDigest = new ConcurrentHashMap<>();
 
@@ -36,9 +68,16 @@ public final class FileVerifier {
         }
     }
 
-    /** Like {@link #verifyFile}, for received content: a CRC detects damage, but not forgery. */
-    void authenticateFile(DiskFile file, String digest) throws IOException {
-        hashFile(file, digest);
+    /** Like {@link #verifyFile}, for received content: a CRC detects damage, but not forgery. It completes {@code scan}. */
+    IntactContent authenticateFile(DiskFile file, String digest, Scan scan) throws IOException {
+        scan.hashUntil(file, file.getSize());
+        String actualDigest = HexFormat.of().formatHex(scan.hasher.digest());
+        if (!actualDigest.equals(digest)) {
+            throw new DigestMismatchException(digest, "digest " + actualDigest);
+        }
+        IntactContent content = new IntactContent(scan.offset, scan.blockChecksums);
+        contentsByDigest.put(digest, content);
+        return content;
     }
 
     /** Frees the checksums of all other files. */
@@ -67,20 +106,7 @@ public final class FileVerifier {
     }
 
     private IntactContent hashFile(DiskFile file, String digest) throws IOException {
-        long sizeBytes = file.getSize();
-        IntactContent content = new IntactContent(sizeBytes, IntBuffer.allocate((int) (sizeBytes / BLOCK_BYTES) + 1));
-        MessageDigest hasher = ModelDigests.createHasher();
-        for (long offset = 0; offset < sizeBytes; offset += ModelStore.CHUNK_BYTES) {
-            byte[] blocks = readBytes(file, offset, ModelStore.getChunkSize(sizeBytes, offset, ModelStore.CHUNK_BYTES));
-            hasher.update(blocks);
-            content.blockChecksums().put(computeChecksums(blocks));
-        }
-        String actualDigest = HexFormat.of().formatHex(hasher.digest());
-        if (!actualDigest.equals(digest)) {
-            throw new DigestMismatchException(digest, "digest " + actualDigest);
-        }
-        contentsByDigest.put(digest, content);
-        return content;
+        return authenticateFile(file, digest, new Scan());
     }
 
     private static IntBuffer computeChecksums(byte[] blocks) {

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +41,7 @@ public final class ModelStore {
     private final Disk disk;
     private final Map<String, Object> verificationLocks = new ConcurrentHashMap<>();
     private final FileVerifier verifier = new FileVerifier();
+    private final Map<String, FileVerifier.Scan> scansByName = new ConcurrentHashMap<>();
     private final AtomicLong importCount = new AtomicLong();
 
     private ModelStore(Disk disk) {
@@ -160,7 +162,10 @@ public final class ModelStore {
     /** Appends to the partial download of a model and returns its new size. */
     long appendToDownload(String digest, ByteString data) throws IOException {
         String name = checkDigest(digest) + DOWNLOAD_SUFFIX;
-        return updateOrDelete(name, file -> appendContent(file, data.asReadOnlyByteBuffer()));
+        return updateOrDelete(name, file -> {
+            appendContent(file, data.asReadOnlyByteBuffer());
+            scansByName.computeIfAbsent(name, key -> new FileVerifier.Scan()).hashCompleteChunks(file);
+        });
     }
 
     /** Returns {@code byteCount} unverified bytes of a partial download, or none if they have not all arrived. */
@@ -207,7 +212,8 @@ public final class ModelStore {
 
     private void commitFile(String name, String digest) throws IOException {
         updateOrDelete(name, file -> {
-            verifier.authenticateFile(file, digest);
+            verifier.authenticateFile(
+                    file, digest, Objects.requireNonNullElseGet(scansByName.remove(name), FileVerifier.Scan::new));
             file.sync();
         });
         synchronized (this) {
@@ -236,6 +242,7 @@ public final class ModelStore {
     }
 
     private synchronized void deleteFile(String name) throws IOException {
+        scansByName.remove(name);
         disk.delete(name);
     }
 

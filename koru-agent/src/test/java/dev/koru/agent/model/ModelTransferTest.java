@@ -74,6 +74,18 @@ class ModelTransferTest {
     }
 
     @Test
+    void hashesAgainIfThePartialFileIsDeletedDuringTheDownload() throws IOException {
+        startOrigin("origin");
+        maxServedBytes = 5 * ModelStore.CHUNK_BYTES;
+        CompletableFuture<Boolean> download = startDownload(robot, content.length, "origin");
+        simulation.runFor(Duration.ofSeconds(10));
+        robot.getDisk().getRoot().delete(digest + ".download");
+        maxServedBytes = Integer.MAX_VALUE;
+
+        assertStored(robot, download);
+    }
+
+    @Test
     void recoversFromPowerLossAtAnyWrite() throws IOException {
         startOrigin("origin");
         boolean interrupted = true;
