@@ -12,6 +12,7 @@ from harness import RobotFixture, list_base_ports, run_command, run_koru, start_
 HOOKS = """
 hooks:
   activate: [sh, -c, 'cp "$KORU_MODEL_PATH" active; setsid -f sleep 600']
+  safe_stop: [touch, stopped]
 """
 
 
@@ -43,7 +44,7 @@ class SystemdTest(RobotFixture):
         self.prefix = ("nsenter", "--all", "--target", process_id, "env", "-C", str(Path.cwd()))
 
     def run_script(self, script: str) -> str:
-        return run_command(*self.prefix, "bash", "-ec", script)
+        return run_command(*self.prefix, "bash", "-ec", f"trap 'cat units.log' ERR\n{script}")
 
     def get_property(self, unit: str, name: str) -> str:
         return self.run_script(f"systemctl show --value --property {name} {unit}").strip()
