@@ -1,10 +1,10 @@
 """The tutorial's bad model, with one site on an emulated processor. Run: .ci/checks/aarch64"""
 
 import os
-import subprocess
+import signal
 from pathlib import Path
 
-from harness import AGENT_ARCHIVE, KORU, REPOSITORY, RobotFixture, run_command, run_koru, start_cluster
+from harness import AGENT_ARCHIVE, KORU, REPOSITORY, TIMEOUT_SECONDS, RobotFixture, run_command, run_koru, start_cluster
 
 TUTORIAL = REPOSITORY / "examples/tutorial"
 EMULATED_SITE = "berlin"
@@ -26,23 +26,36 @@ def create_emulated_command() -> tuple[str, ...]:
     return ("env", f"JAVA_HOME={java.parents[1]}", "koru-agent/bin/koru-agent")
 
 
+def read_emulated_logs() -> str:
+    return "".join(log.read_text() for log in Path.cwd().glob(f"{EMULATED_SITE}-*-picker.log"))
+
+
 class Aarch64Test(RobotFixture):
     def test_gate_rolls_back_the_bad_model(self) -> None:
         emulated_command = create_emulated_command()
         robot_ids = [line.split(",")[0] for line in (TUTORIAL / "fleet.csv").read_text().splitlines()[1:]]
+        native_pickers = []
         for robot_id in robot_ids:
             self.select_robot(robot_id)
             command = emulated_command if robot_id.startswith(EMULATED_SITE) else (str(KORU), "agent")
             run_command(*command, "enroll", robot_id, "--directory", robot_id, "--installed-model", "good")
             agent = self.start_process(self.agent_log, *command, "--directory", robot_id)
-            self.start_picker()
+            picker = self.start_picker()
             if robot_id.startswith(EMULATED_SITE):
                 self.wait_until(lambda: "tcnative_linux_aarch_64" in Path(f"/proc/{agent.pid}/maps").read_text())
+            else:
+                native_pickers.append(picker)
         self.wait_until(lambda: run_koru("robot list").count(" connected ") == len(robot_ids))
         run_koru(f"model register {TUTORIAL}/picker-v3.json --name picker-v3")
+        # Otherwise the native canaries could cause the rollback before the slower emulated one has switched.
+        for picker in native_pickers:
+            picker.send_signal(signal.SIGSTOP)
 
-        result = subprocess.run([KORU, "rollout", "start", TUTORIAL / "rollout-v3.yaml", "--wait"])
+        command = (str(KORU), "rollout", "start", f"{TUTORIAL}/rollout-v3.yaml", "--wait")
+        rollout = self.start_process(Path("rollout.log"), *command)
+        self.wait_until(lambda: "gain=3.0" in read_emulated_logs())
+        for picker in native_pickers:
+            picker.send_signal(signal.SIGCONT)
 
-        self.assertEqual(result.returncode, ROLLED_BACK_EXIT_CODE)
-        logs = [log.read_text() for log in Path.cwd().glob(f"{EMULATED_SITE}-*-picker.log")]
-        self.assertRegex("".join(logs), r"gain=3\.0.*\nrunning GripModel\(gain=2\.0")
+        self.assertEqual(rollout.wait(TIMEOUT_SECONDS), ROLLED_BACK_EXIT_CODE)
+        self.assertRegex(read_emulated_logs(), r"gain=3\.0.*\nrunning GripModel\(gain=2\.0")

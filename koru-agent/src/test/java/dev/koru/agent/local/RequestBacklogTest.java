@@ -54,7 +54,7 @@ class RequestBacklogTest {
             eventLoop = agentLoop;
             control = new SocketControlProcess(
                     eventLoop,
-                    new SocketControlProcess.Options(directory, Duration.ofMinutes(10), true),
+                    new SocketControlProcess.Options(directory, Duration.ofMinutes(10), true, deadline -> {}),
                     new HookRunner(eventLoop, Hooks.NONE, directory, directory),
                     (digest, onResult) -> eventLoop.execute(() -> onResult.accept(true)));
             return control;
