@@ -114,7 +114,8 @@ class MetricCommandsIT {
         assertThat(queryJson("report totals --per-robot")
                         .get("robots")
                         .valueStream()
-                        .filter(robot -> robot.at("/metrics/0/sum").asInt() > 0)
+                        .filter(robot -> robot.get("robot_id").asText().startsWith("sorter")
+                                && robot.at("/metrics/0/sum").asInt() > 0)
                         .map(robot -> robot.get("robot_id").asText() + " "
                                 + robot.at("/metrics/0/name").asText()))
                 .containsExactly(robotId + " collision_count");
@@ -132,6 +133,25 @@ class MetricCommandsIT {
                 found -> found.at("/robot/model").asText().equals("base"));
         assertThat(timeline.get("changes").findValuesAsText("model")).endsWith("clumsy", "base");
         assertThat(timeline.findValuesAsText("decision")).endsWith("start", "rollback");
+    }
+
+    @Test
+    void postedIncidentCountsOnceWhileItsRobotMovesBetweenPartitions() throws IOException {
+        Files.writeString(
+                cluster.resolvePath("moved.csv"),
+                "robot_id,metric,time,idempotency_key\nmover,takeover,%s,teleop-1\n".formatted(Instant.now()));
+        List<Integer> countedCounts = new ArrayList<>();
+        for (String site : List.of("lyon", "oslo", "riga", "rome")) {
+            Files.write(
+                    cluster.resolvePath("mover.csv"),
+                    InventoryCsv.format(List.of(new InventoryRow("mover", site, "rev-a", "pick"))));
+            cluster.runCommand("fleet import ./mover.csv", 0);
+            countedCounts.add(queryJson("report post-incidents ./moved.csv")
+                    .get("counted_count")
+                    .asInt());
+        }
+
+        assertThat(countedCounts).containsExactly(1, 0, 0, 0);
     }
 
     @Test

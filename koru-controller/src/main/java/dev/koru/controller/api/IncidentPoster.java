@@ -7,12 +7,13 @@ import dev.koru.api.report.Incident;
 import dev.koru.api.report.IncidentSummary;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
-import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Metrics;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.IncidentKeyQuery;
 import dev.koru.protocol.wire.IncidentPosting;
+import dev.koru.protocol.wire.IncidentReceipt;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import java.time.Duration;
@@ -20,11 +21,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Validates posted incidents, and sends each to the partition of its robot. */
 record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant now) {
@@ -35,32 +37,72 @@ record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant
         FleetTable table = state.getInventory().getTable();
         Map<String, Integer> cohortIds =
                 findCohortIds(table, incidents.stream().map(Incident::robotId).collect(Collectors.toSet()));
-        Map<Integer, IncidentPosting.Builder> postings = new TreeMap<>();
-        for (Incident incident : incidents) {
-            int cohortId = cohortIds.getOrDefault(incident.robotId(), Cohorts.RETIRED);
-            Validation.require(
-                    cohortId != Cohorts.RETIRED,
-                    "robot " + Validation.quote(incident.robotId()) + " is not in the inventory");
-            postings.computeIfAbsent(
-                            Cohorts.getSite(table, cohortId).getPartitionId(), absent -> IncidentPosting.newBuilder())
-                    .addIncidents(convertIncident(incident)
-                            .setSiteId(table.getCohorts(cohortId).getSiteId()));
-        }
-        // Incidents can roll a model back.
-        Policies.checkScope(state, actor, Cohorts.toSet(List.copyOf(cohortIds.values())));
-        return Futures.collectResults(
-                        List.copyOf(postings.entrySet()),
-                        entry -> partitions.sendRequest(
-                                entry.getKey(),
-                                IngestRequest.newBuilder()
-                                        .setMinStamp(state.getStamp())
-                                        .setIncidentPosting(entry.getValue())
-                                        .build(),
-                                PartitionCaller.QUERY_TIMEOUT))
-                .thenApply(responses -> responses.stream()
-                        .map(IngestResponse::getIncidentReceipt)
-                        .map(receipt -> new IncidentSummary(receipt.getCountedCount(), receipt.getDuplicateCount()))
-                        .reduce(IncidentSummary.EMPTY, IncidentSummary::addSummary));
+        List<IncidentPosting.Incident> converted = incidents.stream()
+                .map(incident -> {
+                    int cohortId = cohortIds.getOrDefault(incident.robotId(), Cohorts.RETIRED);
+                    Validation.require(
+                            cohortId != Cohorts.RETIRED,
+                            "robot " + Validation.quote(incident.robotId()) + " is not in the inventory");
+                    return convertIncident(incident)
+                            .setSiteId(table.getCohorts(cohortId).getSiteId())
+                            .build();
+                })
+                .toList();
+        return findKeysInOtherPartitions(converted).thenCompose(knownHashes -> {
+            List<IncidentPosting.Incident> unknown = converted.stream()
+                    .filter(incident -> !knownHashes.contains(incident.getKeyHash()))
+                    .toList();
+            return sendIncidents(
+                            unknown,
+                            true,
+                            own -> IngestRequest.newBuilder()
+                                    .setIncidentPosting(
+                                            IncidentPosting.newBuilder().addAllIncidents(own)))
+                    .thenApply(receipts -> receipts.map(receipt ->
+                                    new IncidentSummary(receipt.getCountedCount(), receipt.getDuplicateCount()))
+                            .reduce(
+                                    new IncidentSummary(0, converted.size() - unknown.size()),
+                                    IncidentSummary::addSummary));
+        });
+    }
+
+    /**
+     * A robot that has moved left its keys behind. Its former partition answers after it has applied the move, and from then
+     * on refuses the robot's incidents.
+     */
+    private CompletableFuture<Set<Long>> findKeysInOtherPartitions(List<IncidentPosting.Incident> incidents) {
+        return sendIncidents(
+                        incidents,
+                        false,
+                        others -> IngestRequest.newBuilder()
+                                .setIncidentKeyQuery(
+                                        IncidentKeyQuery.newBuilder().addAllIncidents(others)))
+                .thenApply(receipts -> receipts.flatMap(receipt -> receipt.getKnownKeyHashesList().stream())
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Sends each incident to the partition of its site if {@code toOwner}, and otherwise to all others. */
+    private CompletableFuture<Stream<IncidentReceipt>> sendIncidents(
+            List<IncidentPosting.Incident> incidents,
+            boolean toOwner,
+            Function<List<IncidentPosting.Incident>, IngestRequest.Builder> requestFactory) {
+        FleetTable table = state.getInventory().getTable();
+        return Futures.collectResults(PartitionCaller.listPartitionIds(state.getTopology()), partitionId -> {
+                    List<IncidentPosting.Incident> selected = incidents.stream()
+                            .filter(incident ->
+                                    (table.getSites(incident.getSiteId()).getPartitionId() == partitionId) == toOwner)
+                            .toList();
+                    return selected.isEmpty()
+                            ? CompletableFuture.completedFuture(IngestResponse.getDefaultInstance())
+                            : partitions.sendRequest(
+                                    partitionId,
+                                    requestFactory
+                                            .apply(selected)
+                                            .setMinStamp(state.getStamp())
+                                            .build(),
+                                    PartitionCaller.QUERY_TIMEOUT);
+                })
+                .thenApply(responses -> responses.stream().map(IngestResponse::getIncidentReceipt));
     }
 
     private IncidentPosting.Incident.Builder convertIncident(Incident incident) {

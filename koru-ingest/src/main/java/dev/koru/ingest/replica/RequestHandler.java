@@ -108,6 +108,9 @@ final class RequestHandler {
                                 .setIncidentReceipt(IncidentReceipt.newBuilder()
                                         .setCountedCount((int) result.acceptedCount())
                                         .setDuplicateCount((int) result.duplicateCount())));
+            case INCIDENT_KEY_QUERY ->
+                readState(state -> response.setIncidentReceipt(IncidentReceipt.newBuilder()
+                        .addAllKnownKeyHashes(state.findIncidentKeys(request.getIncidentKeyQuery()))));
             case WORST_ROBOTS_QUERY ->
                 readState(state ->
                         response.setWorstRobots(state.getRobots().findWorstRobots(request.getWorstRobotsQuery())));

@@ -31,8 +31,10 @@ public record ReportFilter(
     }
 
     boolean matchesRow(long arrivalEpochMillis, boolean isLate) {
-        return late.orElse(isLate) == isLate
-                && arrivalEpochMillis >= fromEpochMillis
-                && (arrivalEpochMillis < toEpochMillis || toEpochMillis == Long.MAX_VALUE);
+        return late.orElse(isLate) == isLate && overlapsArrivals(arrivalEpochMillis, arrivalEpochMillis);
+    }
+
+    boolean overlapsArrivals(long minEpochMillis, long maxEpochMillis) {
+        return maxEpochMillis >= fromEpochMillis && (minEpochMillis < toEpochMillis || toEpochMillis == Long.MAX_VALUE);
     }
 }

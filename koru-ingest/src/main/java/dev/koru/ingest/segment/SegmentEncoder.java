@@ -62,6 +62,8 @@ public final class SegmentEncoder {
         return SegmentFormat.wrapColumns(columns.addAllMetricNames(source.getMetricNamesList())
                 .setStreamNameNumbers(encoder.streamNameNumbers.compressContent())
                 .setBaseEpochMillis(source.getBaseEpochMillis())
+                .setMinArrivalEpochMillis(source.getMinArrivalEpochMillis())
+                .setMaxArrivalEpochMillis(source.getMaxArrivalEpochMillis())
                 .setStreams(sortedStreams.compressContent())
                 .setStreamSizes(encoder.streamSizes.compressContent())
                 .setShapes(encoder.shapes.compressContent())

@@ -42,7 +42,12 @@ public final class SegmentReader implements Iterator<StoredReport> {
      * @throws IOException if the file is corrupt or has an unknown format
      */
     public SegmentReader(byte[] file, ReportFilter filter, long skipCount) throws IOException {
-        SegmentColumns columns = SegmentFormat.unwrapColumns(file);
+        SegmentColumns stored = SegmentFormat.unwrapColumns(file);
+        SegmentColumns columns = stored.hasMinArrivalEpochMillis()
+                        && !filter.overlapsArrivals(
+                                stored.getMinArrivalEpochMillis(), stored.getMaxArrivalEpochMillis())
+                ? SegmentColumns.getDefaultInstance()
+                : stored;
         this.filter = filter;
         this.skipCount = skipCount;
         baseEpochMillis = columns.getBaseEpochMillis();
@@ -51,7 +56,8 @@ public final class SegmentReader implements Iterator<StoredReport> {
         shapes = ByteReader.fromCompressed(columns.getShapes());
         arrivals = ByteReader.fromCompressed(columns.getArrivals());
         ages = ByteReader.fromCompressed(columns.getAges());
-        byte[] fixedFields = Compression.decompress(columns.getReports());
+        byte[] fixedFields =
+                columns.getReports().isEmpty() ? new byte[0] : Compression.decompress(columns.getReports());
         reports = new ReportCursor(fixedFields, 0, fixedFields.length, 0);
         readings = new ReadingDecoder(columns);
     }

@@ -8,7 +8,6 @@ import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.IncidentPosting;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,16 +17,16 @@ final class IncidentApplier {
 
     /** Applies all incidents, or none if one of them cannot be counted. */
     static ApplyResult applyPosting(PartitionState state, IncidentPosting posting) {
-        for (IncidentPosting.Incident incident : posting.getIncidentsList()) {
-            Instant time = Instant.ofEpochMilli(incident.getEpochMillis());
-            if (time.isBefore(state.incidentKeys.getHorizon())) {
-                return ApplyResult.createEmpty(
-                        "the incident of robot '%s' at %s is too old: idempotency keys are kept since %s"
-                                .formatted(incident.getRobotName(), time, state.incidentKeys.getHorizon()));
-            }
-            if (!state.hasSite(incident.getSiteId()) || !state.robots.hasId(incident.getRobotName())) {
-                return ApplyResult.createEmpty("robot '" + incident.getRobotName() + "' is not in the partition");
-            }
+        Optional<String> problem = state.incidentKeys
+                .findAgeProblem(posting.getIncidentsList())
+                .or(() -> posting.getIncidentsList().stream()
+                        .filter(incident ->
+                                !state.hasSite(incident.getSiteId()) || !state.robots.isMember(incident.getRobotName()))
+                        .findFirst()
+                        .map(incident -> "robot '" + incident.getRobotName()
+                                + "' has left the partition; post the incidents again"));
+        if (problem.isPresent()) {
+            return ApplyResult.createEmpty(problem.get());
         }
         List<IncidentPosting.Incident> added = state.incidentKeys.addIncidents(posting.getIncidentsList());
         added.forEach(incident -> countIncident(state, incident));

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -35,9 +36,14 @@ final class IncidentKeys {
         }
     }
 
-    /** Returns the earliest time at which a duplicate would be recognized. */
-    Instant getHorizon() {
-        return Instant.EPOCH.plus(Duration.ofHours(firstHour));
+    /** Describes the first of {@code incidents} that is too old for a duplicate to be recognized. */
+    Optional<String> findAgeProblem(List<IncidentPosting.Incident> incidents) {
+        Instant horizon = Instant.EPOCH.plus(Duration.ofHours(firstHour));
+        return incidents.stream()
+                .filter(incident -> incident.getEpochMillis() < horizon.toEpochMilli())
+                .findFirst()
+                .map(incident -> "the incident of robot '%s' at %s is too old: idempotency keys are kept since %s"
+                        .formatted(incident.getRobotName(), Instant.ofEpochMilli(incident.getEpochMillis()), horizon));
     }
 
     /** Adds the keys of {@code incidents}, and returns the incidents whose keys were new. */
@@ -77,7 +83,7 @@ final class IncidentKeys {
         };
     }
 
-    private boolean containsKey(long hash) {
+    boolean containsKey(long hash) {
         return hashesByHour.values().stream().anyMatch(hashes -> Arrays.binarySearch(hashes, hash) >= 0);
     }
 

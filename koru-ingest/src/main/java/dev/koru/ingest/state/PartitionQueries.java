@@ -3,7 +3,10 @@ package dev.koru.ingest.state;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.CountUpdate;
 import dev.koru.ingest.proto.PartitionConfiguration;
+import dev.koru.protocol.wire.IncidentKeyQuery;
+import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.PartitionStatus;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Read access to the state of a partition, on its event loop. */
@@ -58,6 +61,17 @@ public final class PartitionQueries {
     /** Any thread may call the result. */
     public Supplier<FleetHistory> captureHistory() {
         return state.counter.captureHistory();
+    }
+
+    /** Returns the known key hashes, or throws {@link IllegalArgumentException} if one may have been forgotten. */
+    public List<Long> findIncidentKeys(IncidentKeyQuery query) {
+        state.incidentKeys.findAgeProblem(query.getIncidentsList()).ifPresent(problem -> {
+            throw new IllegalArgumentException(problem);
+        });
+        return query.getIncidentsList().stream()
+                .map(IncidentPosting.Incident::getKeyHash)
+                .filter(state.incidentKeys::containsKey)
+                .toList();
     }
 
     public boolean hasUnsealedArrivalBefore(long epochMillis) {

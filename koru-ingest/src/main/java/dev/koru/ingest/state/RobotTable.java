@@ -117,8 +117,10 @@ final class RobotTable {
         robot.cohortId = RobotState.NO_COHORT;
     }
 
-    boolean hasId(String name) {
-        return hasRobot(name) && findOrAddRobot(name).id != RobotState.NO_ID;
+    /** Returns true if the robot is at one of the partition's sites. */
+    boolean isMember(String name) {
+        RobotState robot = robotsByName.get(name);
+        return robot != null && robot.id != RobotState.NO_ID && robot.cohortId != RobotState.NO_COHORT;
     }
 
     boolean hasRobot(String name) {

@@ -57,7 +57,6 @@ public record Action(
         CORRUPT_DISK,
         ROLLING_RESTART,
         REPLACE_NODE,
-        SPLIT,
         RANDOM_FAULTS,
         STORM,
         OUTAGE,
@@ -71,6 +70,7 @@ public record Action(
         ROLLBACK,
         SUSPEND,
         API_LOAD,
+        SPLIT,
         WAIT;
 
         public boolean isNodeFault() {
