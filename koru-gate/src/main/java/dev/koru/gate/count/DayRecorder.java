@@ -21,11 +21,12 @@ import java.util.stream.Stream;
  * never ages the history out.
  */
 final class DayRecorder {
-    // Totals are the working seconds and the pick attempts, then the debounced and the counted events of each metric
-    // id.
+    // Totals are the working seconds and the pick attempts, then for each metric id its debounced events, its
+    // counted events, its numerator and its denominator.
     private static final int SECONDS = 0;
     private static final int PICK_ATTEMPTS = 1;
     private static final int FIRST_METRIC = 2;
+    private static final int METRIC_FIELD_COUNT = 4;
 
     private final CohortCounts counts;
     private long modelId = CountedCohort.ANY_MODEL;
@@ -109,8 +110,7 @@ final class DayRecorder {
         totals.add(sumOpenDay(cohort, released -> (double) released.getPickAttemptCount()));
         IntStream.range(0, cohort.getOpenDay().getEventCountsCount()).forEach(metricId -> {
             double count = sumOpenDay(cohort, released -> (double) released.getEventCounts(metricId));
-            totals.add(count);
-            totals.add(count * DistinctFilter.getPassingShare(cohort.getRobotsCount()));
+            totals.addAll(List.of(count, count * DistinctFilter.getPassingShare(cohort.getRobotsCount()), 0.0, 0.0));
         });
         return totals;
     }
@@ -126,12 +126,26 @@ final class DayRecorder {
         CohortDay.Builder day = CohortDay.newBuilder()
                 .setWorkingSeconds((float) totals[SECONDS])
                 .setPickAttemptCount(Math.round(totals[PICK_ATTEMPTS]));
-        for (int index = FIRST_METRIC; index < totals.length; index += 2) {
-            day.addEventCounts(Math.round(totals[index]))
-                    .addDistinctCounts(Math.round(totals[index + 1]))
-                    .addExposureSeconds((float) totals[SECONDS]);
+        int eventEnd = totals.length;
+        while (eventEnd > getIndex(BuiltInMetrics.CRASH + 1) && totals[eventEnd - METRIC_FIELD_COUNT] == 0) {
+            eventEnd -= METRIC_FIELD_COUNT;
+        }
+        for (int metricId = 0; getIndex(metricId) < totals.length; metricId++) {
+            int index = getIndex(metricId);
+            if (index < eventEnd) {
+                day.addEventCounts(Math.round(totals[index]))
+                        .addDistinctCounts(Math.round(totals[index + 1]))
+                        .addExposureSeconds((float) totals[SECONDS]);
+            }
+            if (totals[index + 2] > 0 && totals[index + 3] > 0) {
+                day.putMeanValues(metricId, (float) (totals[index + 2] / totals[index + 3]));
+            }
         }
         return day.build();
+    }
+
+    private static int getIndex(int metricId) {
+        return FIRST_METRIC + METRIC_FIELD_COUNT * metricId;
     }
 
     private double[] computeOpenDay() {
@@ -145,15 +159,19 @@ final class DayRecorder {
     private double[] readTotals() {
         boolean anyModel = modelId == CountedCohort.ANY_MODEL;
         ModelCounts model = counts.getModel(modelId);
-        int metricIdLimit = Math.max(BuiltInMetrics.CRASH + 1, counts.getMetricIdLimit());
-        double[] totals = new double[FIRST_METRIC + 2 * metricIdLimit];
+        int metricIdLimit = Math.max(
+                BuiltInMetrics.CRASH + 1,
+                Math.max(counts.getMetricIdLimit(), counts.getSums().getMetricIdLimit()));
+        double[] totals = new double[getIndex(metricIdLimit)];
         totals[SECONDS] = anyModel ? counts.getWorkingSeconds() : model.getWorkingSeconds();
         totals[PICK_ATTEMPTS] = counts.getSums().getDenominator(BuiltInMetrics.PICK_FAILURE);
         for (int metricId = 0; metricId < metricIdLimit; metricId++) {
-            totals[FIRST_METRIC + 2 * metricId] =
+            int index = getIndex(metricId);
+            totals[index] =
                     (double) (anyModel ? counts.getDebouncedCount(metricId) : model.getDebouncedCount(metricId));
-            totals[FIRST_METRIC + 2 * metricId + 1] =
-                    (double) (anyModel ? counts.getEventCount(metricId) : model.getEventCount(metricId));
+            totals[index + 1] = (double) (anyModel ? counts.getEventCount(metricId) : model.getEventCount(metricId));
+            totals[index + 2] = counts.getSums().getNumerator(metricId);
+            totals[index + 3] = counts.getSums().getDenominator(metricId);
         }
         return totals;
     }

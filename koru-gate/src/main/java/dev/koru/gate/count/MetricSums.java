@@ -54,6 +54,10 @@ public final class MetricSums {
         return (double) nowMillis - getValue(metricId, UPDATED_MILLIS) < CURRENT_MILLIS;
     }
 
+    int getMetricIdLimit() {
+        return table.getMetricIdLimit();
+    }
+
     void addSums(int metricId, double numerator, double denominator, long nowMillis) {
         double[] values = table.reserveColumn(metricId);
         values[offset + NUMERATOR] += numerator;

@@ -48,7 +48,8 @@ public final class Planner {
         checkSpec(plan.getSpec());
         cohorts.stream()
                 .sorted(Comparator.comparingInt(GateCohort::siteId).thenComparingInt(GateCohort::id))
-                .forEach(cohort -> plan.addCohorts(describeCohort(cohort, history.getDays(cohort.id()))));
+                .forEach(cohort ->
+                        plan.addCohorts(describeCohort(plan.getSpec(), cohort, history.getDays(cohort.id()))));
         Layout layout = new Layout(plan.build());
         double[][] columns = IntStream.range(0, layout.getIncidentMetricCount())
                 .mapToObj(metric -> new TrimmedHistory(
@@ -63,7 +64,7 @@ public final class Planner {
                 .build();
     }
 
-    private static GatePlan.Cohort describeCohort(GateCohort cohort, List<CohortDay> days) {
+    private static GatePlan.Cohort describeCohort(GateSpec spec, GateCohort cohort, List<CohortDay> days) {
         double busiestSeconds =
                 days.stream().mapToDouble(CohortDay::getWorkingSeconds).max().orElse(0);
         return GatePlan.Cohort.newBuilder()
@@ -74,7 +75,21 @@ public final class Planner {
                 .setRobotCount(cohort.robotCount())
                 .setUsualWorkingCount(
                         (float) Math.min(cohort.robotCount(), busiestSeconds * 1000 / FleetHistory.DAY_MILLIS))
+                .addAllUsualValues(spec.getMetricsList().stream()
+                        .filter(Layout::isDense)
+                        .map(metric -> computeMeanValue(days, metric.getId()))
+                        .toList())
                 .build();
+    }
+
+    private static float computeMeanValue(List<CohortDay> days, int metricId) {
+        double sum = 0;
+        double seconds = 0;
+        for (CohortDay day : days) {
+            sum += (double) day.getWorkingSeconds() * day.getMeanValuesOrDefault(metricId, 0);
+            seconds += day.containsMeanValues(metricId) ? day.getWorkingSeconds() : 0;
+        }
+        return (float) (sum / Math.max(1, seconds));
     }
 
     private static GateSpec completeSpec(GateSpec spec) {

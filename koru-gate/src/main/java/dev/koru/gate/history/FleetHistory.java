@@ -128,6 +128,7 @@ public final class FleetHistory {
                 && day.getPickAttemptCount() >= 0
                 && isFiniteAndNonnegative(day.getWorkingSeconds())
                 && day.getEventCountsList().stream().allMatch(count -> count >= 0)
+                && day.getMeanValuesMap().values().stream().allMatch(FleetHistory::isFiniteAndNonnegative)
                 && day.getExposureSecondsList().stream().allMatch(FleetHistory::isFiniteAndNonnegative);
     }
 

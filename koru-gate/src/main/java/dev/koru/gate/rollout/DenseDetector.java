@@ -23,6 +23,9 @@ final class DenseDetector {
     private static final double THRESHOLD_DEVIATIONS = 8;
     private static final int MIN_STEADY_SITE_COUNT = 20;
 
+    /** A class at fewer sites is left to {@link DenseLevelDetector}. */
+    private static final int MIN_CLASS_SITE_COUNT = 4;
+
     private static final class State {
         int sampleCount;
 
@@ -167,10 +170,16 @@ final class DenseDetector {
                 .distinct()
                 .count();
         if (siteCount < MIN_STEADY_SITE_COUNT) {
-            return isGrossChange(definition, ratio);
+            return isGrossChange(definition, ratio)
+                    && (scope == layout.getFleetScope() || siteCount >= MIN_CLASS_SITE_COUNT);
         }
         return (scope == layout.getFleetScope() && state.candidate.cohortCount >= 2 * DenseProbe.COHORT_COUNT)
-                || sign * (ratio - Tolerances.getLimitRatio(definition, true)) > 0;
+                || isBeyondWideLimit(definition, ratio);
+    }
+
+    /** Returns whether {@code ratio} is worse than the first stage's limit. */
+    static boolean isBeyondWideLimit(MetricDefinition metric, double ratio) {
+        return Tolerances.getHarmSign(metric) * (ratio - Tolerances.getLimitRatio(metric, true)) > 0;
     }
 
     /** Returns whether {@code ratio} is twice as far from 1 as the first stage's limit, on a logarithmic scale. */

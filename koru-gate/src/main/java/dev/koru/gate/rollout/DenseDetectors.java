@@ -3,27 +3,35 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.rollout.Assignments.Arm;
+import dev.koru.protocol.BuiltInMetrics;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Feeds the {@link DenseDetector} of each dense metric, once per interval. */
+/** Feeds the {@link DenseDetector} and the {@link DenseLevelDetector} of each dense metric. */
 final class DenseDetectors {
     private static final long INTERVAL_MILLIS = 10_000;
     private static final double MIN_SWITCHED_SHARE = 0.8;
 
     private final RolloutContext context;
     private final DenseDetector[] detectors;
+    private final DenseLevelDetector[] levelDetectors;
     /** The model that each cohort has settled on; {@link Arm#NONE} during a probe, a switch or a washout. */
     private final Arm[] arms;
 
     private final BitSet changedCohorts = new BitSet();
     private long nextIntervalMillis;
+    private long nextWindowMillis;
 
     DenseDetectors(RolloutContext context) {
         this.context = context;
         detectors = Arrays.stream(context.layout.listDenseMetrics())
                 .mapToObj(metric -> new DenseDetector(context, metric))
                 .toArray(DenseDetector[]::new);
+        // Robots that idle for days at one site are ordinary.
+        levelDetectors = Arrays.stream(context.layout.listDenseMetrics())
+                .filter(metric -> context.layout.getMetricId(metric) != BuiltInMetrics.WORKING_SHARE)
+                .mapToObj(metric -> new DenseLevelDetector(context, metric))
+                .toArray(DenseLevelDetector[]::new);
         arms = new Arm[context.layout.getCohortCount()];
         Arrays.fill(arms, Arm.NONE);
         changedCohorts.set(0, arms.length);
@@ -45,6 +53,12 @@ final class DenseDetectors {
         }
         for (DenseDetector detector : detectors) {
             detector.finishInterval(arms);
+        }
+        if (context.getTimeMillis() >= nextWindowMillis) {
+            nextWindowMillis = context.getTimeMillis() + DenseLevelDetector.WINDOW_MILLIS;
+            for (DenseLevelDetector detector : levelDetectors) {
+                detector.finishWindow(arms);
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.RankSample;
 import dev.koru.gate.experiment.Wealth;
+import dev.koru.gate.proto.ArmSums;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.ProbeRecord;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ final class DenseProbe extends Probe {
     private static final long EVENT_TIMEOUT_MILLIS = 600_000;
 
     private static final int MAX_PERIOD_COUNT = 12;
+
+    /** A few cohorts gain evidence slowly and can lose an early bet, so a bad estimate keeps their probe open this long. */
+    private static final int MAX_DOUBTFUL_PERIOD_COUNT = 40;
 
     /** With fewer cohorts, certification takes too many switches, and a lost bet on gross harm clears instead. */
     static final int MIN_CERTIFIED_COHORT_COUNT = 16;
@@ -91,7 +95,9 @@ final class DenseProbe extends Probe {
     Period drawPeriod(int[] cohorts, RandomGenerator random) {
         boolean gaining = getHarmProgress() >= MIN_PROGRESS_PER_PERIOD * state.getFinishedPeriodCount()
                 && state.getCohortsCount() < MIN_CERTIFIED_COHORT_COUNT;
-        long periodMillis = state.getScheduled() ? MAX_PERIOD_MILLIS : state.getPeriodMillis() * (gaining ? 1 : 2);
+        long periodMillis = state.getScheduled() || !context.layout.isPooled(state.getScope())
+                ? MAX_PERIOD_MILLIS
+                : state.getPeriodMillis() * (gaining ? 1 : 2);
         state.setPeriodMillis(Math.max(MIN_PERIOD_MILLIS, Math.min(MAX_PERIOD_MILLIS, periodMillis)));
         Draw draw = Draw.drawShare(context.layout, cohorts, 0.5, random);
         if (cohorts.length < MIN_CERTIFIED_COHORT_COUNT) {
@@ -133,22 +139,46 @@ final class DenseProbe extends Probe {
                     scoreTest(
                             test, Tolerances.getToleratedRatio(context.layout.getMetric(test.getMetric())), 1, random));
         }
+        // To clear the suspicion of a large change, it suffices to exclude the wider limit.
+        boolean wideLimit = context.stage.getIndex() == 0 || isBeyondWideLimit(state.getSuspectedRatio());
         List<BetRecord> pending = state.getCertificationsList().stream()
                 .map(test -> scoreTest(
                         test,
-                        Tolerances.getLimitRatio(
-                                context.layout.getMetric(test.getMetric()), context.stage.getIndex() == 0),
+                        Tolerances.getLimitRatio(context.layout.getMetric(test.getMetric()), wideLimit),
                         -1,
                         random))
                 .filter(test -> Wealth.computeProgress(test, ErrorBudget.CERTIFICATION_LEVEL) < 1)
                 .toList();
         state.clearCertifications().addAllCertifications(pending);
-        int periodLimit =
-                state.getCohortsCount() < MIN_CERTIFIED_COHORT_COUNT ? MAX_PERIOD_COUNT / 3 : MAX_PERIOD_COUNT;
+        long memberCount = streamCohorts()
+                .filter(cohort -> context.layout.isMember(cohort, state.getScope()))
+                .count();
+        int periodLimit = memberCount < MIN_CERTIFIED_COHORT_COUNT || (wideLimit && context.stage.getIndex() > 0)
+                ? MAX_PERIOD_COUNT / 3
+                : MAX_PERIOD_COUNT;
         // Beyond the limit, a probe continues only while it keeps gaining evidence.
         int extraPeriodCount = state.getFinishedPeriodCount() + 2 - periodLimit;
         return pending.isEmpty()
-                || (extraPeriodCount > 0 && getHarmProgress() < MIN_PROGRESS_PER_PERIOD * extraPeriodCount);
+                || (extraPeriodCount > 0
+                        && getHarmProgress() < MIN_PROGRESS_PER_PERIOD * extraPeriodCount
+                        && !(state.getFinishedPeriodCount() < MAX_DOUBTFUL_PERIOD_COUNT && isEstimateBeyondLimit()));
+    }
+
+    /** Returns whether the suspected metric looks worse than the first stage's limit, or only one arm has been observed. */
+    private boolean isEstimateBeyondLimit() {
+        ArmSums canary = state.getHarmTests(0).getCanary();
+        ArmSums control = state.getHarmTests(0).getControl();
+        if (canary.getExpectedNumerator() == 0 || control.getExpectedNumerator() == 0) {
+            return canary.getExpectedNumerator() + control.getExpectedNumerator() > 0
+                    && state.getFinishedPeriodCount() < MAX_PERIOD_COUNT / 2;
+        }
+        return isBeyondWideLimit(canary.getNumerator()
+                * control.getExpectedNumerator()
+                / (control.getNumerator() * canary.getExpectedNumerator()));
+    }
+
+    private boolean isBeyondWideLimit(double ratio) {
+        return DenseDetector.isBeyondWideLimit(context.layout.getMetric(state.getMetric()), ratio);
     }
 
     private BetRecord scoreTest(BetRecord test, double ratio, int sign, RandomGenerator random) {

@@ -27,7 +27,7 @@ final class Detectors {
     private static final double SHOCK_EXCESS = 4;
 
     private static final double SHARE_THRESHOLD = 12;
-    private static final double COHORT_SHARE_THRESHOLD = 10;
+    private static final double COHORT_SHARE_THRESHOLD = 8;
 
     /** A suspicion waits for the cohort test, which needs no probe, until its rise is this old. */
     private static final long MAX_DEFERRAL_MILLIS = 1_200_000;
@@ -306,7 +306,9 @@ final class Detectors {
         for (int other = 0; other < metricCount; other++) {
             if (!layout.isAvailability(other)) {
                 totalCount += getDetector(site, other).eventCount;
-                totalRate += getDetector(site, other).rate * slow.getFleetLevel(other);
+                totalRate += getDetector(site, other).rate
+                        * slow.getFleetLevel(other)
+                        * slow.getImprovementFactor(other, metric);
             }
         }
         testShare(site, metric, totalCount, siteDetector.rate * slow.getFleetLevel(metric) / totalRate);

@@ -25,9 +25,13 @@ final class IncidentProbe extends Probe {
     private static final double[] POOLED_BETS = {9, 3, Math.sqrt(3)};
     private static final double LOG_CLEAR_LEVEL = Math.log(0.05);
 
-    // Above either of these, an undecided probe points to the candidate.
-    private static final double UNDECIDED_LOG_RATIO = 1;
-    private static final double UNDECIDED_PROGRESS = 0.2;
+    // An undecided probe points to the candidate above a log likelihood ratio that falls from 5 to 1.5 after two days.
+    private static final double MAX_LEAVING_LOG_RATIO = 5;
+    private static final double E_VALUE_WEIGHT = 4;
+    private static final double LEAVING_LOG_RATIO_MILLIS = 3.0 * TIMEOUT_MILLIS;
+
+    /** From this age, a probe ends as soon as it points to the candidate. A quiet cohort needs days for a proof. */
+    private static final long MIN_TIMEOUT_MILLIS = Duration.ofHours(12).toMillis();
 
     private static final double SWITCHED_SHARE = 0.9;
     private static final double PERIOD_EVENT_COUNT = 4.5;
@@ -47,6 +51,9 @@ final class IncidentProbe extends Probe {
     private static final double CANDIDATE_ARM_EVENT_COUNT = 30;
     private static final double MIN_CANDIDATE_ARM_SIZE = 25;
 
+    /** Above this level over both arms, a probe that clears has seen a rise on both models. */
+    private static final double SHARED_RISE_RATIO = 1.4;
+
     private static final double SATURATED_RECOUNT_SHARE = 0.3;
 
     /** Whether the period that is being scored counts the recounts of the probe's metric. */
@@ -65,20 +72,40 @@ final class IncidentProbe extends Probe {
         // Harm that needs a while to build up, such as a leak, vanishes with each switch and returns after the probe.
         long gapMillis = context.getTimeMillis() - getOffset().getProvisionalMillis();
         if (getOffset().hasProvisionalMillis() && gapMillis < RECURRENCE_WINDOW_MILLIS) {
-            state.setLongWashoutMillis(Math.max(gapMillis, MIN_LONG_WASHOUT_MILLIS));
+            // After a rise on both models, only harm that outlasts a switch remains possible. A sample can show that.
+            boolean shared = getOffset().getSharedRise();
+            state.setLongWashoutMillis(Math.max(shared ? 0 : gapMillis, MIN_LONG_WASHOUT_MILLIS));
+            if (shared) {
+                drawSample(decision.getRandom());
+            }
         }
-        streamCohorts().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
+        streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         state.setNextDrawMillis(context.getTimeMillis() + FIRST_PERIOD_MILLIS);
         saveState();
+    }
+
+    /** Limits the switches to a random sample that is twice as large as the candidate arm would be. */
+    private void drawSample(RandomGenerator random) {
+        int[] cohorts = streamCohorts().toArray();
+        double blockSize = computeBlockSize(cohorts.length);
+        if (blockSize > 2) {
+            state.clearCohorts()
+                    .addAllCohorts(Draw.shuffleValues(cohorts, random))
+                    .setSampleSize((int) (2 * cohorts.length / blockSize));
+        }
+    }
+
+    private double computeBlockSize(int cohortCount) {
+        return Math.floor(Math.min(
+                computeSuspectedRate() * (double) getWashoutMillis() / 3000 / CANDIDATE_ARM_EVENT_COUNT,
+                cohortCount / MIN_CANDIDATE_ARM_SIZE));
     }
 
     @Override
     Period drawPeriod(int[] cohorts, RandomGenerator random) {
         int scope = state.getScope();
         long washoutMillis = context.assignments.getProbeWashoutMillis();
-        double blockSize = Math.floor(Math.min(
-                computeSuspectedRate() * (double) getWashoutMillis() / 3000 / CANDIDATE_ARM_EVENT_COUNT,
-                cohorts.length / MIN_CANDIDATE_ARM_SIZE));
+        double blockSize = state.getSampleSize() > 0 ? 2 : computeBlockSize(cohorts.length);
         state.setPeriodMillis(Math.max(
                 computePeriodMillis(),
                 Math.max(blockSize > 2 ? washoutMillis / 3 : washoutMillis, state.getLongWashoutMillis() / 3)));
@@ -143,9 +170,25 @@ final class IncidentProbe extends Probe {
         return computeLogLikelihoodRatio() <= LOG_CLEAR_LEVEL;
     }
 
-    /** Returns whether the probe, if it ends undecided, leaves its cohorts on the old model. */
+    /**
+     * Returns whether the probe, if it ends undecided, leaves its cohorts on the old model. The longer it has run, the less
+     * evidence that takes.
+     */
     boolean pointsToCandidate() {
-        return computeLogLikelihoodRatio() > UNDECIDED_LOG_RATIO || getHarmProgress() > UNDECIDED_PROGRESS;
+        return computeEvidence()
+                > Math.min(MAX_LEAVING_LOG_RATIO, LEAVING_LOG_RATIO_MILLIS / (double) Math.max(1, getElapsedMillis()));
+    }
+
+    @Override
+    boolean hasTimedOut() {
+        return pointsToCandidate()
+                ? getElapsedMillis() >= MIN_TIMEOUT_MILLIS
+                : getElapsedMillis() >= (computeEvidence() > 0 ? 2 * TIMEOUT_MILLIS : TIMEOUT_MILLIS);
+    }
+
+    /** Returns the log likelihood ratio, as far as the e-value supports it. One shock in one period inflates only the former. */
+    private double computeEvidence() {
+        return Math.min(computeLogLikelihoodRatio(), -E_VALUE_WEIGHT * getHarmProgress() * Math.log(state.getLevel()));
     }
 
     /** Weighs the smallest bet against no harm. This is no exact test: it uses both the old arm and the baseline. */
@@ -168,7 +211,9 @@ final class IncidentProbe extends Probe {
     void saveOffset(boolean cleared) {
         OffsetRecord.Builder offset = getOffset().toBuilder().clearFactors();
         if (cleared && state.getLongWashoutMillis() == 0 && offset.getClearCount() == 0) {
-            offset.setProvisionalMillis(state.getStartMillis());
+            offset.setProvisionalMillis(state.getStartMillis())
+                    .setSharedRise(state.getObservedCounts(state.getMetric())
+                            > SHARED_RISE_RATIO * state.getExpectedCounts(state.getMetric()));
         } else {
             for (int metric = 0; metric < state.getObservedCountsCount(); metric++) {
                 double count =
@@ -211,7 +256,7 @@ final class IncidentProbe extends Probe {
         int metric = state.getMetric();
         return 1e-9
                 + estimateRatio()
-                        * streamCohorts()
+                        * streamSample()
                                 .mapToDouble(cohort -> context.offsets.getRate(metric, cohort)
                                         * context.baselines.getDebouncedRatio(metric, cohort)
                                         * Math.max(
@@ -222,15 +267,15 @@ final class IncidentProbe extends Probe {
 
     /** A period is longer for a smaller ratio, and for cohorts that have fewer switches left. */
     private long computePeriodMillis() {
-        double pace = streamCohorts()
+        double switchBudgetFactor = streamSample()
                 .mapToDouble(cohort -> context.layout.getSpec().getSwitchLimit()
                         / Math.max(3.0, context.assignments.countRemainingSwitches(cohort)))
                 .average()
                 .orElse(1);
         double eventCount = PERIOD_EVENT_COUNT
-                * Math.sqrt(state.getCohortsCount())
+                * Math.sqrt(getSampleSize())
                 / Math.log(estimateRatio())
-                * pace
+                * switchBudgetFactor
                 * getBackoff();
         return Math.round(
                 Math.min((double) StageSchedule.MAX_PERIOD_MILLIS, 1000 * eventCount / computeSuspectedRate()));

@@ -35,7 +35,9 @@ final class ObstructionFilter {
             refillMillis[metric][cohort] = nextRefillMillis;
             return true;
         }
-        return countAffectedRobots(cohort, metric) > MAX_OBSTRUCTED_ROBOT_COUNT;
+        // A tiny cohort has no robots to spare, so its filter must not wait for more than it has.
+        return countAffectedRobots(cohort, metric)
+                > Math.min(MAX_OBSTRUCTED_ROBOT_COUNT, context.observations.getWorkingCount(cohort) - 1);
     }
 
     private int countAffectedRobots(int cohort, int metric) {

@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 abstract sealed class Probe permits IncidentProbe, DenseProbe {
     static final String KEY_PREFIX = "probe/";
 
-    private static final long TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
+    static final long TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
+
     private static final long REDRAW_INTERVAL_MILLIS = 60_000;
 
     enum Outcome {
@@ -77,16 +78,23 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
         } else if (context.getTimeMillis() < state.getNextDrawMillis()) {
             return Outcome.OPEN;
         }
-        if (context.getTimeMillis() - state.getStartMillis() >= TIMEOUT_MILLIS
-                || streamCohorts().noneMatch(context::hasSwitchesForDraw)) {
+        if (hasTimedOut() || streamSample().noneMatch(context::hasSwitchesForDraw)) {
             return Outcome.UNDECIDED;
         }
         startPeriod(decision);
         return Outcome.OPEN;
     }
 
+    boolean hasTimedOut() {
+        return getElapsedMillis() >= TIMEOUT_MILLIS;
+    }
+
+    long getElapsedMillis() {
+        return context.getTimeMillis() - state.getStartMillis();
+    }
+
     void startPeriod(Decision decision) {
-        int[] cohorts = streamCohorts()
+        int[] cohorts = streamSample()
                 .filter(cohort -> decision.canRedraw(cohort) && isActive(cohort))
                 .toArray();
         if (cohorts.length == 0) {
@@ -112,6 +120,15 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     /** Returns the probe's cohorts that have not left the rollout. */
     IntStream streamCohorts() {
         return state.getCohortsList().stream().mapToInt(Integer::intValue).filter(context.assignments::isProbed);
+    }
+
+    /** Returns those of them that switch. The others keep their model, but start no further probes. */
+    IntStream streamSample() {
+        return IntStream.range(0, getSampleSize()).map(state::getCohorts).filter(context.assignments::isProbed);
+    }
+
+    int getSampleSize() {
+        return state.getSampleSize() > 0 ? state.getSampleSize() : state.getCohortsCount();
     }
 
     /** Returns the harm test with the most evidence. */

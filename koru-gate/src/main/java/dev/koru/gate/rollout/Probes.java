@@ -24,7 +24,7 @@ final class Probes {
     private static final String BUDGET_KEY = "probe-budget";
     private static final long SCHEDULED_INTERVAL_MILLIS = Duration.ofHours(20).toMillis();
 
-    /** Each dense probe that clears postpones the next one by this much more, if it switches the whole fleet. */
+    /** Each dense probe that clears postpones the next one by this times the square of the number of clears, if it switches the whole fleet. */
     private static final long DENSE_BACKOFF_MILLIS = Duration.ofHours(24).toMillis();
 
     private static final double URGENCY_FACTOR = 8;
@@ -127,10 +127,10 @@ final class Probes {
                     boolean dense = layout.isDense(suspicion.metric());
                     if (Arrays.stream(members).anyMatch(takenCohorts::get)
                             || Arrays.stream(members).noneMatch(this::isUnprobedCanary)
-                            || (dense
+                            || ((dense && layout.isPooled(suspicion.scope()))
                                     ? !isDenseProbeDue(suspicion)
                                     : probes.values().stream()
-                                            .anyMatch(probe -> probe instanceof IncidentProbe
+                                            .anyMatch(probe -> probe instanceof DenseProbe == dense
                                                     && probe.state.getScope() == suspicion.scope()))) {
                         return;
                     }
@@ -151,7 +151,7 @@ final class Probes {
                     }
                     Probe probe = startProbe(
                             suspicion,
-                            dense
+                            dense && !layout.isCohort(suspicion.scope())
                                     ? DenseProbe.selectCohorts(
                                             layout,
                                             suspicion.scope(),
@@ -221,7 +221,8 @@ final class Probes {
     }
 
     private boolean isDenseProbeDue(Alarm suspicion) {
-        if (probes.values().stream().anyMatch(DenseProbe.class::isInstance)) {
+        if (probes.values().stream()
+                .anyMatch(probe -> probe instanceof DenseProbe && layout.isPooled(probe.state.getScope()))) {
             return false;
         }
         if (!budget.hasLastDenseProbeMillis()
@@ -233,7 +234,8 @@ final class Probes {
         // A gross change in most of the fleet is rare, so it needs no long backoff.
         boolean urgent = DenseDetector.isGrossChange(metric, suspicion.getRatio())
                 && memberCount >= Math.min(DenseProbe.COHORT_COUNT, layout.getCohortCount());
-        double backoffMillis = (double) DENSE_BACKOFF_MILLIS * budget.getDenseClearCount() * getDenseProbeShare();
+        double backoffMillis =
+                (double) DENSE_BACKOFF_MILLIS * Math.pow(budget.getDenseClearCount(), 2) * getDenseProbeShare();
         // A stage's own looks repeat the suspicion that a probe has just cleared.
         return suspicion.experiment() == null
                 && context.getTimeMillis() - budget.getLastDenseProbeMillis()
@@ -320,11 +322,8 @@ final class Probes {
     }
 
     private ErrorBudget.ProbeTier getTier(Alarm suspicion) {
-        if (layout.isDense(suspicion.metric())) {
-            return ErrorBudget.ProbeTier.DENSE;
-        }
         if (layout.isPooled(suspicion.scope())) {
-            return ErrorBudget.ProbeTier.POOLED;
+            return layout.isDense(suspicion.metric()) ? ErrorBudget.ProbeTier.DENSE : ErrorBudget.ProbeTier.POOLED;
         }
         return layout.isCohort(suspicion.scope()) ? ErrorBudget.ProbeTier.COHORT : ErrorBudget.ProbeTier.SITE;
     }
@@ -348,7 +347,7 @@ final class Probes {
             boolean cleared = outcome == Probe.Outcome.CLEAR;
             if (probe instanceof IncidentProbe incidentProbe) {
                 incidentProbe.saveOffset(cleared);
-            } else if (!probe.state.getScheduled()) {
+            } else if (!probe.state.getScheduled() && layout.isPooled(probe.state.getScope())) {
                 saveBudget(budget.toBuilder().setDenseClearCount(budget.getDenseClearCount() + 1));
             }
             decision.addNotice(

@@ -13,7 +13,7 @@ final class SlowDetectors {
     private static final double RATIO = 3;
     private static final double EVENT_SCORE = Math.log(RATIO);
 
-    /** A site or pooled scope needs five windows for an alarm, so that a shock passes first. */
+    /** An alarm needs five windows, so that a shock passes first, and a replayed backlog cannot raise one. */
     private static final double MAX_WINDOW_SCORE = Cusum.THRESHOLD / 4.999;
 
     /** Above this, the level of a scope's other metrics excuses no more, because a candidate can harm all of them. */
@@ -23,10 +23,10 @@ final class SlowDetectors {
     private static final double COHORT_MARGIN = 1.05;
 
     /** A cohort's margin grows by this many standard errors of its baseline. */
-    private static final double BASELINE_DEVIATIONS = 1.5;
+    private static final double BASELINE_DEVIATIONS = 0.5;
 
     /** The mean events per window that obstructions may add to any cohort, however quiet its history was. */
-    private static final double OBSTRUCTION_COUNT = 0.01;
+    private static final double OBSTRUCTION_COUNT = 0.003;
 
     private static final double MIN_ACTIVITY = 0.5;
     private static final double PRIOR_EVENT_COUNT = 8;
@@ -57,6 +57,9 @@ final class SlowDetectors {
     /** By metric, the fleet's observed over expected events in the last window; at least 1. */
     private final double[] fleetLevels;
 
+    /** The same over about the last half hour, without the minimum. */
+    private final double[] recentFleetLevels;
+
     SlowDetectors(Layout layout, Baselines baselines) {
         this.baselines = baselines;
         this.layout = layout;
@@ -71,6 +74,7 @@ final class SlowDetectors {
         recentExpectedCounts = new float[windowCounts.length];
         fleetLevels = new double[metricCount];
         Arrays.fill(fleetLevels, 1);
+        recentFleetLevels = fleetLevels.clone();
     }
 
     void addEvent(int scope, int metric) {
@@ -81,17 +85,16 @@ final class SlowDetectors {
         windowExpectedCounts[getIndex(scope, metric)] += (float) count;
     }
 
-    /** Returns the events of the run and of the open window. */
-    double getObservedCount(int scope, int metric) {
-        return runCounts[getIndex(scope, metric)] + windowCounts[getIndex(scope, metric)];
-    }
-
-    double getRunExpectedCount(int scope, int metric) {
-        return runExpectedCounts[getIndex(scope, metric)];
-    }
-
     double getFleetLevel(int metric) {
         return fleetLevels[metric];
+    }
+
+    /**
+     * Returns the factor, at most 1, by which {@code other} has fallen further than {@code metric} in the whole fleet. A
+     * candidate that improves one metric must not make the others look high.
+     */
+    double getImprovementFactor(int other, int metric) {
+        return Math.min(1, recentFleetLevels[other] / Math.min(1, recentFleetLevels[metric]));
     }
 
     void resetScore(int scope, int metric) {
@@ -120,6 +123,7 @@ final class SlowDetectors {
             recentCounts[index] = RECENT_DECAY * recentCounts[index] + windowCounts[index];
             recentExpectedCounts[index] = RECENT_DECAY * recentExpectedCounts[index] + windowExpectedCounts[index];
         }
+        Arrays.setAll(recentFleetLevels, metric -> computeRecentLevel(layout.getFleetScope(), metric));
         Arrays.fill(windowCounts, 0);
         Arrays.fill(windowExpectedCounts, 0);
         alarms.build()
@@ -138,8 +142,9 @@ final class SlowDetectors {
         if (count == 0 && scores[index] == 0) {
             return false;
         }
-        scores[index] +=
-                (float) (layout.isCohort(scope) ? computeCohortGain(scope, metric) : computeGain(scope, metric));
+        scores[index] += (float) Math.min(
+                MAX_WINDOW_SCORE,
+                layout.isCohort(scope) ? computeCohortGain(scope, metric) : computeGain(scope, metric));
         runLengths[index]++;
         runCounts[index] += count;
         runExpectedCounts[index] += windowExpectedCounts[index];
@@ -190,12 +195,12 @@ final class SlowDetectors {
         for (int other = 0; other < metricCount; other++) {
             if (other != metric && !layout.isAvailability(other) && !layout.isAvailability(metric)) {
                 otherCount += windowCounts[getIndex(scope, other)];
-                otherExpectedCount += computeExpectedCount(scope, other);
+                otherExpectedCount += computeExpectedCount(scope, other) * getImprovementFactor(other, metric);
             }
         }
         double activity = Math.max(MIN_ACTIVITY, Math.min(MAX_ACTIVITY, shrinkLevel(otherCount, otherExpectedCount)));
         double cost = (RATIO - 1) * MARGIN * activity * computeExpectedCount(scope, metric);
-        return Math.min(MAX_WINDOW_SCORE, windowCounts[getIndex(scope, metric)] * EVENT_SCORE - cost);
+        return windowCounts[getIndex(scope, metric)] * EVENT_SCORE - cost;
     }
 
     /** Includes a rise in the rest of the fleet if that is the larger part. The fleet's own detectors judge it. */

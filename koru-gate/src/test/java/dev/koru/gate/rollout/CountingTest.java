@@ -105,7 +105,7 @@ class CountingTest {
         fleet.importHistory(age -> 1);
         fleet.start(createSpec(0.5));
         fleet.runFor(Duration.ofSeconds(90));
-        replayThreeHours(4);
+        replayThreeHours(4, 360);
         fleet.setBehavior(multiplyTakeovers(10));
 
         assertThat(fleet.awaitRollback(Duration.ofSeconds(10)).getCohortIdsList())
@@ -118,10 +118,22 @@ class CountingTest {
         fleet.importHistory(age -> 1);
         fleet.startWatch(createSpec());
 
-        replayThreeHours(36);
+        replayThreeHours(36, 360);
         fleet.runFor(Duration.ofMinutes(20));
 
         fleet.assertNoRollback();
+    }
+
+    @Test
+    void startsNoProbeForAReplayedBacklog() {
+        fleet.hourlyTakeoverCount = 1;
+        fleet.importHistory(age -> 1);
+        fleet.startWatch(createSpec());
+
+        replayThreeHours(100, 2 * SimulatedFleet.ROBOTS_PER_COHORT);
+        fleet.runFor(Duration.ofMinutes(30));
+
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
     }
 
     @Test
@@ -208,8 +220,8 @@ class CountingTest {
     }
 
     /** Sends the reports of five sites that are between 10 s and three hours old. */
-    private void replayThreeHours(int hourlyTakeoverCount) {
-        for (int robotId = 0; robotId < 360; robotId++) {
+    private void replayThreeHours(int hourlyTakeoverCount, int robotCount) {
+        for (int robotId = 0; robotId < robotCount; robotId++) {
             long modelId = fleet.gate.isOnCandidate(robotId / SimulatedFleet.ROBOTS_PER_COHORT)
                     ? SimulatedFleet.CANDIDATE_MODEL_ID
                     : SimulatedFleet.OLD_MODEL_ID;

@@ -8,9 +8,14 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
+import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DenseMetricsTest {
     private final SimulatedFleet fleet = new SimulatedFleet(20, 7);
@@ -81,6 +86,19 @@ class DenseMetricsTest {
         fleet.setBehavior(multiplyPicks(0.5));
         assertThat(fleet.awaitRollback(Duration.ofMinutes(2)).getEvidence().getMetricName())
                 .isEqualTo("throughput");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SimulatedFleet.COHORTS_PER_SITE})
+    void rollsBackThroughputThatHalvesInOneCohortOrSiteAfterThePromotion(int cohortCount) {
+        SimulatedFleet small = new SimulatedFleet(4, 9);
+        List<Integer> harmedIds = IntStream.range(6, 6 + cohortCount).boxed().toList();
+        small.startWatch(createSpec());
+        small.setBehavior(
+                robot -> robot.hourlyPickCount *= robot.onCandidate && harmedIds.contains(robot.cohort.id()) ? 0.5 : 1);
+        GateStep.Rollback rollback = small.awaitRollback(Duration.ofHours(12));
+        assertThat(rollback.getEvidence().getMetricName()).isEqualTo("throughput");
+        assertThat(rollback.getCohortIdsList()).isEqualTo(harmedIds);
     }
 
     private static Consumer<RobotSecond> multiplyPicks(double factor) {

@@ -14,6 +14,7 @@ import dev.koru.protocol.wire.GateStep.Notice.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,6 +151,58 @@ class ProbesTest {
         fleet.switchSeconds = 150;
         startSiteHarm(createSpec().addMetrics(BuiltInMetrics.ALL.get(BuiltInMetrics.TAKEOVER)));
         assertThat(fleet.awaitRollback(Duration.ofHours(1)).getCohortIdsList()).isEqualTo(SITE_COHORT_IDS);
+    }
+
+    @Test
+    void probesHarmInCohortsOfThreeRobots() {
+        SimulatedFleet tiny = new SimulatedFleet(1, 2);
+        Consumer<RobotSecond> threeRobots = robot ->
+                robot.reporting = robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT < 3 && robot.cohort.id() < 4;
+        tiny.hourlyTakeoverCount = 2;
+        tiny.importHistory(age -> 1);
+        tiny.setBehavior(threeRobots);
+        tiny.startWatch(createSpec());
+        tiny.setBehavior(threeRobots.andThen(multiplyTakeovers(30)));
+        tiny.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(5));
+    }
+
+    @Test
+    void switchesOnlyASampleWhenARiseOnBothModelsRecurs() {
+        SimulatedFleet large = startLargeWatch();
+        large.setBehavior(robot -> robot.takeoverFactor = 3);
+        large.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofMinutes(10));
+        large.steps.clear();
+        large.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofHours(2));
+        large.assertNoRollback();
+        assertThat(large.steps.stream()
+                        .flatMap(step -> step.getOldArmCohortIdsList().stream())
+                        .distinct())
+                .hasSize(50);
+    }
+
+    @Test
+    void rollsBackHarmThatOutlastsASwitch() {
+        SimulatedFleet large = startLargeWatch();
+        large.setBehavior(
+                robot -> robot.takeoverFactor = robot.onCandidate || robot.secondsSinceAssignment < 600 ? 3 : 1);
+        assertThat(large.awaitRollback(Duration.ofHours(2)).getCohortIdsList()).isEmpty();
+        assertThat(large.listNotices(Kind.KIND_PROBE_CLEARED)).isNotEmpty();
+    }
+
+    @Test
+    void startsNoProbeForACandidateThatImprovesAnotherMetric() {
+        fleet.setBehavior(multiplyTakeovers(0.05));
+        fleet.start(createSpec(0.2, 0.5));
+        fleet.awaitPromotion(Duration.ofHours(6));
+        fleet.runFor(Duration.ofHours(2));
+        assertThat(fleet.listNotices(Kind.KIND_PROBE_STARTED)).isEmpty();
+    }
+
+    private static SimulatedFleet startLargeWatch() {
+        SimulatedFleet large = new SimulatedFleet(25, 3);
+        large.importHistory(age -> 1);
+        large.startWatch(createSpec());
+        return large;
     }
 
     private void startSiteHarm(GateSpec.Builder spec) {

@@ -1,0 +1,104 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.MetricSums;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.rollout.Assignments.Arm;
+import dev.koru.protocol.wire.MetricDefinition;
+
+/**
+ * Raises a suspicion when one dense metric stays worse than its history for hours, in a scope of any size. At one site, a
+ * fall of minutes or of one shift is ordinary demand, so {@link DenseDetector} must ignore it.
+ */
+final class DenseLevelDetector {
+    static final long WINDOW_MILLIS = 1_200_000;
+
+    /** The score counts windows at twice the first stage's limit. This is 12 hours of them. */
+    private static final double THRESHOLD = 36;
+
+    private static final double MAX_WINDOW_SCORE = 4;
+
+    /** Each alarm multiplies its scope's threshold by this, because the history may be out of date. */
+    private static final double BACKOFF = 3;
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final int metric;
+    private final MetricDefinition definition;
+
+    // By cohort, at the start of the window. A cohort is skipped unless it had the candidate then.
+    private final double[] numerators;
+    private final double[] denominators;
+    private final boolean[] watched;
+
+    // By scope.
+    private final double[] scores;
+    private final int[] alarmCounts;
+
+    DenseLevelDetector(RolloutContext context, int metric) {
+        this.context = context;
+        this.metric = metric;
+        layout = context.layout;
+        definition = layout.getMetric(metric);
+        numerators = new double[layout.getCohortCount()];
+        denominators = new double[numerators.length];
+        watched = new boolean[numerators.length];
+        scores = new double[layout.getScopeCount()];
+        alarmCounts = new int[scores.length];
+    }
+
+    /** Scores the window that ends now. {@code arms} has the model of each cohort. */
+    void finishWindow(Arm[] arms) {
+        double[] observed = new double[scores.length];
+        double[] expected = new double[scores.length];
+        for (int cohort = 0; cohort < arms.length; cohort++) {
+            addCohort(cohort, arms[cohort] == Arm.CANDIDATE, observed, expected);
+        }
+        boolean alarmRaised = false;
+        for (int scope = layout.getFleetScope(); scope >= 0; scope--) {
+            if (!(expected[scope] > 0)) {
+                continue;
+            }
+            double ratio = observed[scope] / expected[scope] / computeOuterRatio(scope, observed, expected);
+            double gain = (ratio - 1) / (Tolerances.getLimitRatio(definition, true) - 1) - 1;
+            scores[scope] = Math.max(0, scores[scope] + Math.min(MAX_WINDOW_SCORE, gain));
+            // One alarm per window, the widest first, bounds the switches that a wrong history can cause.
+            if (!alarmRaised && gain > 0 && scores[scope] >= THRESHOLD * Math.pow(BACKOFF, alarmCounts[scope])) {
+                context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, ratio, 1));
+                scores[scope] = 0;
+                alarmCounts[scope]++;
+                alarmRaised = true;
+            }
+        }
+    }
+
+    private void addCohort(int cohort, boolean onCandidate, double[] observed, double[] expected) {
+        MetricSums sums = context.observations.getSums(cohort);
+        double numerator = sums.getNumerator(definition.getId());
+        double denominator = sums.getDenominator(definition.getId());
+        if (watched[cohort] && onCandidate && denominator > denominators[cohort]) {
+            double usualValue =
+                    layout.getPlan().getCohorts(cohort).getUsualValues(metric - layout.getIncidentMetricCount());
+            if (usualValue == 0) {
+                usualValue = (numerator + (Tolerances.isShare(definition) ? 1 : 0)) / denominator;
+            }
+            for (int scope : layout.getScopes(cohort)) {
+                observed[scope] += numerator - numerators[cohort];
+                expected[scope] += usualValue * (denominator - denominators[cohort]);
+            }
+        }
+        numerators[cohort] = numerator;
+        denominators[cohort] = denominator;
+        watched[cohort] = onCandidate;
+    }
+
+    /** Returns the ratio in the rest of a cohort's site, or of the fleet, if that is the larger part and also worse; else 1. */
+    private double computeOuterRatio(int scope, double[] observed, double[] expected) {
+        int outer = layout.isCohort(scope) ? layout.getSite(scope) : layout.getFleetScope();
+        double restExpected = expected[outer] - expected[scope];
+        double ratio = (observed[outer] - observed[scope]) / restExpected;
+        return restExpected >= expected[scope] && ratio > 0 && Tolerances.getHarmSign(definition) * (ratio - 1) > 0
+                ? ratio
+                : 1;
+    }
+}
