@@ -68,20 +68,28 @@ function createCells(test) {
   return [
     button,
     test.scope_name || test.scope,
-    `${formatValue(test.canary_value ?? test.canary_event_count)} in ${formatSeconds(test.canary_exposure_seconds)}`,
-    `${formatValue(test.control_value ?? test.control_event_count)} in ${formatSeconds(test.control_exposure_seconds)}`,
+    formatArm(test.canary_value, test.canary_event_count, test.canary_exposure_seconds),
+    formatArm(test.control_value, test.control_event_count, test.control_exposure_seconds),
     createIntervalPlot(test),
     createMeter("bad", test.rollback_evidence),
     test.advance_evidence === null ? "" : createMeter("good", test.advance_evidence),
   ];
 }
 
+/** @type {(value: number | null, eventCount: number, exposureSeconds: number) => string} */
+function formatArm(value, eventCount, exposureSeconds) {
+  return value === null ? `${formatValue(eventCount)} in ${formatSeconds(exposureSeconds)}` : formatValue(value);
+}
+
 /** @param {Evidence} test */
 function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_upper }) {
   const lower = rate_ratio_lower ?? 0;
   const upper = rate_ratio_upper ?? Infinity;
-  if (lower === 0 && upper === Infinity) {
+  if (ratio === null) {
     return createElement("span", "muted", "too few events");
+  }
+  if (lower === 0 && upper === Infinity) {
+    return formatRatio(ratio);
   }
   /** @param {number} value */
   const computePosition = (value) => 0.5 + Math.log(value) / (2 * Math.log(MAX_PLOTTED_RATIO));
@@ -95,9 +103,7 @@ function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_up
     "×",
     "",
   );
-  if (ratio === null) {
-    return createElement("span", "", track, interval);
-  }
+
   track.append(createSegment("marker", computePosition(ratio) - 0.015, computePosition(ratio) + 0.015));
   return createElement("span", "", track, `${formatRatio(ratio)} ${interval}`);
 }

@@ -132,7 +132,7 @@ function createContributions(heading, contributions) {
   const rows = contributions.map(({ name, cohort_id, event_count, expected_count, rate_ratio }) => [
     cohort_id === null ? createLink(name, "fleet", name) : createLink(name, "fleet", "", cohort_id),
     formatCount(event_count),
-    expected_count.toFixed(2),
+    formatValue(expected_count),
     formatRatio(rate_ratio),
   ]);
   return rows.length > 0 ? createTable([heading, "Counted", "Expected", "Ratio"], rows) : "";

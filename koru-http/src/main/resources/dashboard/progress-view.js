@@ -66,7 +66,11 @@ function createSummary(progress, rollout) {
         "div",
         "",
         createMeter("active", runningCount / Math.max(1, desiredCount)),
-        ` running the model: ${formatCount(runningCount)} of ${formatCount(desiredCount)} robots; ${formatCount(progress.unreachable_count)} unreachable`,
+        createElement(
+          "div",
+          "",
+          `${formatCount(runningCount)} of ${formatCount(desiredCount)} robots run the model; ${formatCount(progress.unreachable_count)} unreachable`,
+        ),
       );
   }
 }

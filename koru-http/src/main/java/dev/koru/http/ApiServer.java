@@ -5,6 +5,7 @@ import dev.koru.api.client.HttpsTransport;
 import dev.koru.api.client.ServerTrust;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.http.route.ApiRoutes;
+import dev.koru.http.route.Authorizer;
 import dev.koru.http.route.ErrorResponses;
 import dev.koru.http.route.HealthRoutes;
 import dev.koru.http.webhook.WebhookDispatcher;
@@ -12,12 +13,14 @@ import dev.koru.runtime.ProxySettings;
 import dev.koru.security.ApiCertificates;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +65,7 @@ public final class ApiServer implements AutoCloseable {
                         () -> certificates.get().getFirstExpiry().getEpochSecond())
                 .description("When the first of the API's certificates expires")
                 .register(registry);
-        Supplier<String> metrics =
-                controller == null ? registry::scrape : new RolloutMetrics(controller, registry)::scrapeMetrics;
+        Function<Context, String> metrics = createScraper(controller, registry);
         WebhookDispatcher webhooks = controller == null ? null : new WebhookDispatcher(controller, registry);
         Javalin javalin = Javalin.start(config -> {
             ConnectionEvictor evictor = new ConnectionEvictor();
@@ -85,6 +87,16 @@ public final class ApiServer implements AutoCloseable {
             webhooks.start();
         }
         return new ApiServer(javalin, webhooks);
+    }
+
+    private static Function<Context, String> createScraper(
+            @Nullable ControllerApi controller, PrometheusMeterRegistry registry) {
+        if (controller == null) {
+            return context -> registry.scrape();
+        }
+        RolloutMetrics metrics = new RolloutMetrics(controller, registry);
+        Authorizer authorizer = new Authorizer(controller.access());
+        return context -> metrics.scrapeMetrics(authorizer.isViewer(context));
     }
 
     private static void configureServer(JavalinConfig config, TlsConnectorFactory connectorFactory) {

@@ -37,12 +37,21 @@ final class RolloutMetrics {
         this.registry = registry;
     }
 
-    /** Returns all of the registry's metrics. A gauge that cannot be read now is omitted, never left at an old value. */
-    synchronized String scrapeMetrics() {
+    /**
+     * Returns all of the registry's metrics. A gauge that cannot be read now is omitted, never left at an old value.
+     *
+     * @param namesSites if false, sites are numbered in the order of their names
+     */
+    synchronized String scrapeMetrics(boolean namesSites) {
         rows.values().forEach(List::clear);
         CompletableFuture<List<RobotCounts>> sites = controller.robots().countRobots(new RobotCountsQuery(null));
         readValue(controller.rollouts().listRollouts()).ifPresent(this::addRollouts);
-        readValue(sites).ifPresent(counts -> counts.forEach(this::addSite));
+        List<RobotCounts> counts = readValue(sites).orElse(List.of());
+        for (int index = 0; index < counts.size(); index++) {
+            addSite(
+                    counts.get(index),
+                    Tags.of("site", namesSites ? counts.get(index).site() : "#" + (index + 1)));
+        }
         rows.forEach((name, values) -> gauges.computeIfAbsent(
                         name, key -> MultiGauge.builder(key).register(registry))
                 .register(values, true));
@@ -88,8 +97,7 @@ final class RolloutMetrics {
         addFlag("koru.rollout.awaiting.approval", tags, rollout.awaitingApproval());
     }
 
-    private void addSite(RobotCounts site) {
-        Tags tags = Tags.of("site", site.site());
+    private void addSite(RobotCounts site, Tags tags) {
         addValue("koru.site.connected.robots", tags, site.connectedCount());
         addValue("koru.site.offline.robots", tags, site.offlineCount());
         addValue("koru.site.stuck.robots", tags, site.stuckCount());

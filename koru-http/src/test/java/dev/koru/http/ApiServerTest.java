@@ -7,11 +7,13 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.json.Json;
+import dev.koru.api.robot.RobotCounts;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import io.swagger.v3.parser.core.models.SwaggerParseResult;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -112,6 +114,21 @@ class ApiServerTest {
         assertThat(descriptions)
                 .containsEntry("Decision.cohorts", "Names of the first 20 of `cohort_ids`")
                 .containsEntry("get_reports.cursor", "`next_cursor` of the previous page");
+    }
+
+    @Test
+    void metricsNameSitesOnlyForAViewer() throws Exception {
+        node.setAnswer(
+                "RobotApi.countRobots",
+                arguments -> List.of(new RobotCounts("bonn", null, null, null, 3, 2, 1, 0, 0, List.of())));
+
+        assertThat(node.send("GET", "/metrics", "viewer", "").body())
+                .contains("koru_site_connected_robots{site=\"bonn\"} 2.0");
+        for (String token : Arrays.asList(null, "enroller", StubNode.REVOKED_TOKEN)) {
+            assertThat(node.send("GET", "/metrics", token, "").body())
+                    .contains("koru_site_connected_robots{site=\"#1\"} 2.0")
+                    .doesNotContain("bonn");
+        }
     }
 
     @Test

@@ -34,10 +34,10 @@ class UnrevertedGaugeTest {
         RolloutMetrics metrics = new RolloutMetrics(
                 createStub(ControllerApi.class, (method, arguments) -> method.equals("robots") ? robots : rollouts),
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
-        metrics.scrapeMetrics();
+        metrics.scrapeMetrics(false);
         queriedIds.clear();
 
-        assertThat(metrics.scrapeMetrics()).contains("koru_rollout_unreverted_robots{rollout=\"r0\"} 3.0");
+        assertThat(metrics.scrapeMetrics(false)).contains("koru_rollout_unreverted_robots{rollout=\"r0\"} 3.0");
         assertThat(queriedIds).containsExactly("r0");
     }
 

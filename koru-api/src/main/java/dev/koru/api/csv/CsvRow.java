@@ -21,6 +21,8 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
     /** Data frames write 8 as "8.0", and 100000 as "1e+05". "8.000" could mean 8,000. */
     private static final Pattern COUNT = Pattern.compile("[0-9]+(\\.00?)?|[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]{1,2}");
 
+    private static final Pattern DECIMAL = Pattern.compile("(?![1-9][0-9]{0,2}[.,][0-9]{3}$)[0-9]{1,12}[.,][0-9]+");
+
     private static final int MAX_COUNT_DIGITS = 12;
 
     private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
@@ -61,6 +63,14 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
             throw createError(column, value, "must be a non-negative integer of at most 12 digits, without separators");
         }
         return count.longValueExact();
+    }
+
+    /** Like {@link #getCount}, but rounds a decimal fraction. "3.600" is refused, because it could mean 3,600. */
+    long getRoundedCount(String column) {
+        String value = getLabel(column);
+        return DECIMAL.matcher(value).matches()
+                ? Math.round(Double.parseDouble(value.replace(',', '.')))
+                : getCount(column);
     }
 
     String getHexId(String column) {

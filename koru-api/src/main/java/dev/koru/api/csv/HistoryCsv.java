@@ -86,7 +86,7 @@ public final class HistoryCsv {
                 period.task(),
                 period.startTime(),
                 durationSeconds,
-                row.getCount("working_seconds"),
+                row.getRoundedCount("working_seconds"),
                 EventColumns.readCounts(row),
                 counterNames.stream()
                         .filter(name -> row.columns().contains(name)

@@ -1,6 +1,7 @@
 package dev.koru.api.json;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -33,14 +34,23 @@ public final class Yaml {
      */
     public static <T> T read(Path file, Class<T> type) throws IOException {
         try {
-            T value = MAPPER.readValue(YamlExpander.expandDocument(readText(file)), type);
+            String document = YamlExpander.expandDocument(readText(file));
+            T value = MAPPER.readValue(document, type);
             if (value == null) {
                 throw ApiException.invalid(file + ": the document is empty");
             }
+            checkSelector(file, MAPPER.readTree(document).path("selector"));
             return value;
         } catch (JsonProcessingException e) {
             throw ApiException.invalid(file + ": " + MappingErrors.describe(e));
         }
+    }
+
+    /** A key without a value, as an unset template variable leaves it, would widen the selector to the whole fleet. */
+    private static void checkSelector(Path file, JsonNode selector) {
+        Validation.require(
+                !selector.isNull() && selector.valueStream().noneMatch(JsonNode::isNull),
+                file + ": selector or one of its keys has no value; remove the key to select every cohort");
     }
 
     /** Replaces no-break spaces, which text copied from a web page often has and which YAML does not treat as spaces. */

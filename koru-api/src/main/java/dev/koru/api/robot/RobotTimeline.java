@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param robot absent if the robot is retired
  * @param changes the starts of models, oldest first
  */
-public record RobotTimeline(@Nullable LiveRobot robot, List<ModelChange> changes) {
+public record RobotTimeline(@Nullable LiveRobot robot, List<ModelStart> changes) {
     /**
      * The start of a model, with the latest decision for the robot's current cohort that explains it, if there is one.
      *
@@ -20,7 +20,7 @@ public record RobotTimeline(@Nullable LiveRobot robot, List<ModelChange> changes
      * @param actor who made the decision
      * @param approvedBy who last approved a stage of that rollout before the decision
      */
-    public record ModelChange(
+    public record ModelStart(
             Instant time,
             String model,
             @Nullable String digest,

@@ -52,6 +52,14 @@ class HistoryCsvTest {
     }
 
     @Test
+    void roundsFractionalWorkingSeconds() throws IOException {
+        String text = new String(HistoryCsv.format(List.of(ROW)), UTF_8).replace("41000", "40999.875");
+
+        assertThat(HistoryCsv.read(new ByteArrayInputStream(text.getBytes(UTF_8))))
+                .containsExactly(ROW);
+    }
+
+    @Test
     void rejectsDuplicatePeriod() {
         assertThatThrownBy(() -> HistoryCsv.read(new ByteArrayInputStream(HistoryCsv.format(List.of(ROW, ROW)))))
                 .hasMessageContaining("duplicate of line 2");
@@ -61,6 +69,7 @@ class HistoryCsvTest {
     @CsvSource({
         "5000, 5.000, pick_attempts",
         "41000, -1, working_seconds",
+        "41000, 41.000, working_seconds",
         "3600, 0, duration_seconds",
         "2027-01-01T08:00:00Z, 01/02/2027, start_time",
         "08:00:00Z, 08:00:00, start_time"

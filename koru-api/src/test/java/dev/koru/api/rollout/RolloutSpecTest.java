@@ -30,6 +30,12 @@ class RolloutSpecTest {
         assertThat(spec.selector()).isEqualTo(Selector.ALL);
     }
 
+    @ParameterizedTest
+    @CsvSource({"selector:", "selector: {sites: }"})
+    void refusesASelectorWithoutAValue(String line) {
+        assertThatThrownBy(() -> readSpec(MINIMAL + line)).hasMessageContaining("has no value");
+    }
+
     @Test
     void readsNoBreakSpacesAsSpaces() throws IOException {
         assertThat(readSpec(MINIMAL.replace(' ', '\u00a0'))).isEqualTo(readSpec(MINIMAL));

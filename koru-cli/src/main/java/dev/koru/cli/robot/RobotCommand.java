@@ -119,13 +119,13 @@ public final class RobotCommand {
 
         @Override
         protected void execute(KoruClient client) {
-            TextTable<RobotTimeline.ModelChange> table = new TextTable<RobotTimeline.ModelChange>()
-                    .addColumn("FROM", RobotTimeline.ModelChange::time)
-                    .addColumn("MODEL", RobotTimeline.ModelChange::model)
-                    .addColumn("ROLLOUT", RobotTimeline.ModelChange::rollout)
-                    .addColumn("DECISION", RobotTimeline.ModelChange::decision)
-                    .addColumn("ACTOR", RobotTimeline.ModelChange::actor)
-                    .addColumn("APPROVED BY", RobotTimeline.ModelChange::approvedBy);
+            TextTable<RobotTimeline.ModelStart> table = new TextTable<RobotTimeline.ModelStart>()
+                    .addColumn("FROM", RobotTimeline.ModelStart::time)
+                    .addColumn("MODEL", RobotTimeline.ModelStart::model)
+                    .addColumn("ROLLOUT", RobotTimeline.ModelStart::rollout)
+                    .addColumn("DECISION", RobotTimeline.ModelStart::decision)
+                    .addColumn("ACTOR", RobotTimeline.ModelStart::actor)
+                    .addColumn("APPROVED BY", RobotTimeline.ModelStart::approvedBy);
             output.printResult(
                     client.call(RobotEndpoints.GET_TIMELINE, new TimelineQuery(robotId)),
                     timeline -> (timeline.robot() == null

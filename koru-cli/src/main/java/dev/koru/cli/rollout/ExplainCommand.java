@@ -150,7 +150,11 @@ final class ExplainCommand extends RolloutTargetCommand {
                 .toList();
     }
 
-    private static String formatInterval(Evidence test) {
+    private static @Nullable String formatInterval(Evidence test) {
+        if (test.rateRatio() == null
+                || (requireNonNullElse(test.rateRatioLower(), 0.0) == 0 && test.rateRatioUpper() == null)) {
+            return null;
+        }
         return TextFormats.formatNumber("%.2f", requireNonNullElse(test.rateRatioLower(), 0.0))
                 + (test.rateRatioUpper() == null
                         ? " or more"

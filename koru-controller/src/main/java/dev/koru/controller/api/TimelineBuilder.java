@@ -72,7 +72,7 @@ final class TimelineBuilder {
                         .toList());
     }
 
-    private RobotTimeline.ModelChange describeChange(
+    private RobotTimeline.ModelStart describeChange(
             RobotStatusPage.ModelChange change, long previousModelId, List<DecisionRecord> decisions) {
         Instant time = Instant.ofEpochSecond(change.getEpochSeconds());
         Optional<DecisionRecord> cause = findLast(decisions, time.toEpochMilli() + CLOCK_MARGIN_MILLIS, decision -> {
@@ -86,7 +86,7 @@ final class TimelineBuilder {
                 found.getOrigin().getEpochMillis(),
                 decision -> decision.getKind() == DecisionRecord.Kind.APPROVE
                         && decision.getRolloutIndex() == found.getRolloutIndex()));
-        return new RobotTimeline.ModelChange(
+        return new RobotTimeline.ModelStart(
                 time,
                 models.getName(change.getModelId()),
                 models.findDigest(change.getModelId()),

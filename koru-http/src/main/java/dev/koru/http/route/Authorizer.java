@@ -14,7 +14,7 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a request's bearer token against the role that an endpoint requires. */
-record Authorizer(AccessApi access) {
+public record Authorizer(AccessApi access) {
     private static final String SCHEME = "Bearer ";
 
     /** Returns the caller, or throws {@link ApiException}. */
@@ -26,6 +26,15 @@ record Authorizer(AccessApi access) {
         return ControllerCalls.awaitResult(access.findToken(TokenSecrets.computeDigest(secret)))
                 .filter(found -> found.isValidAt(Instant.now()))
                 .orElseThrow(ApiException::unauthenticated);
+    }
+
+    /** Returns whether the request has a valid token that may read the fleet. */
+    public boolean isViewer(Context context) {
+        try {
+            return authenticateCaller(context).role().includes(Role.VIEWER);
+        } catch (ApiException unauthenticated) {
+            return false;
+        }
     }
 
     static void requireRole(TokenInfo token, Endpoint<?, ?> endpoint) {

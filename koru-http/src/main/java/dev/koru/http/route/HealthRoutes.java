@@ -4,21 +4,24 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** The routes that every node serves, without a token. */
 public final class HealthRoutes {
     private HealthRoutes() {}
 
     public static void register(
-            RoutesConfig routes, Supplier<String> metrics, BooleanSupplier readiness, BooleanSupplier catchUp) {
+            RoutesConfig routes,
+            Function<Context, String> metrics,
+            BooleanSupplier readiness,
+            BooleanSupplier catchUp) {
         routes.get("/healthz", context -> context.result("ok\n"));
         routes.get("/readyz", context -> sendCheck(context, readiness.getAsBoolean(), "ready"));
         routes.get("/startupz", context -> sendCheck(context, catchUp.getAsBoolean(), "caught up"));
         routes.get(
                 "/metrics",
                 context -> context.contentType("text/plain; version=0.0.4; charset=utf-8")
-                        .result(metrics.get()));
+                        .result(metrics.apply(context)));
     }
 
     private static void sendCheck(Context context, boolean passed, String condition) {
