@@ -6,6 +6,7 @@ import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Hello;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one robot connection has been told, and what it has yet to be told. Runs on its shard's event loop.
@@ -23,7 +24,7 @@ final class DirectiveTracker {
     private Directive sentDirective = Directive.getDefaultInstance();
     private CohortState sentState;
 
-    /** The state in the gateway's previous view. The robot can have it from its other connection. */
+    /** The state at the previous check for a withdrawal. The robot can have it from its other connection. */
     private CohortState previousState;
 
     private long addressListId;
@@ -50,15 +51,6 @@ final class DirectiveTracker {
         }
     }
 
-    /** Returns whether {@code view} can take the robot off its model. Call it for each view that changes a directive. */
-    boolean checkWithdrawal(FleetView view, FleetView.Placement robot) {
-        CohortState state = view.getState(robot.cohortId());
-        boolean withdrawal = state.compareWith(sentState).withdrawsTarget()
-                || state.compareWith(previousState).withdrawsTarget();
-        previousState = state;
-        return withdrawal;
-    }
-
     boolean isOutdated(FleetView view, FleetView.Placement robot) {
         return !compareState(view, robot).sameOrders() || isDirectiveOutdated(view, robot);
     }
@@ -69,9 +61,17 @@ final class DirectiveTracker {
         return view.createDirective(robot.cohortId(), obeysOrders ? state.getSaved() : state.getMasked());
     }
 
-    /** Like {@link #takeUpdate}, but without the directive if only the orders have changed. */
-    DirectiveUpdate.Builder takeWithdrawal(FleetView view, FleetView.Placement robot) {
-        if (!obeysOrders || isDirectiveOutdated(view, robot)) {
+    /**
+     * Returns the update if {@code view} can take the robot off its model, and records it as sent. It has no directive if only
+     * the orders have changed.
+     */
+    DirectiveUpdate.@Nullable Builder takeWithdrawal(FleetView view, FleetView.Placement robot) {
+        CohortState.Change change = view.getState(robot.cohortId()).compareWith(previousState);
+        previousState = view.getState(robot.cohortId());
+        if (!change.withdrawsTarget() && !compareState(view, robot).withdrawsTarget()) {
+            return null;
+        }
+        if (!obeysOrders || !change.sameDesiredState() || isDirectiveOutdated(view, robot)) {
             return takeUpdate(view, robot);
         }
         sentState = view.getState(robot.cohortId());

@@ -177,18 +177,23 @@ final class RobotSession {
         }
     }
 
-    /** Sends the directive at once if it takes the robot off its model. */
-    void sendWithdrawal() {
-        if (directives.checkWithdrawal(shard.getView(), placement)) {
-            sendUpdate(directives.takeWithdrawal(shard.getView(), placement));
+    /** Sends the directive at once if it takes the robot off its model, and returns whether it does. */
+    boolean sendWithdrawal() {
+        DirectiveUpdate.Builder update = directives.takeWithdrawal(shard.getView(), placement);
+        if (update != null) {
+            sendUpdate(update);
             // The first robots revert while the shard still writes to the others.
             connection.flush();
         }
+        return update != null;
     }
 
-    /** Returns whether the directive has changed. It then shares a packet with the answer to the next frame, or with the next heartbeat. */
-    boolean checkDirective() {
+    /** A changed directive shares a packet with the answer to the next frame, or with the next heartbeat. */
+    void checkDirective() {
         directiveOutdated = directives.isOutdated(shard.getView(), placement);
+    }
+
+    boolean isDirectiveOutdated() {
         return directiveOutdated;
     }
 

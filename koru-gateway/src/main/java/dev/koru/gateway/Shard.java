@@ -1,6 +1,7 @@
 package dev.koru.gateway;
 
 import dev.koru.protocol.TokenBucket;
+import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.PauseDetector;
 import java.time.Duration;
@@ -21,11 +22,20 @@ final class Shard {
     /** Less than a tenth of the handshakes that one thread can do. */
     private static final int MAX_QUIET_SESSIONS_PER_SECOND = 50;
 
+    /**
+     * The standbys wait this long per withdrawal on an active connection, so that their duplicates do not compete with a large
+     * burst for queues and processors. See journal/first-rollback.md.
+     */
+    private static final double STANDBY_DELAY_MILLIS_PER_WITHDRAWAL = 0.1;
+
+    private static final long MAX_STANDBY_DELAY_MILLIS = 100;
+
     private final EventLoop eventLoop;
     private final GatewayServices services;
     private final Set<RobotSession> sessions = new LinkedHashSet<>();
     private final GrantIssuer grantIssuer;
     private final PauseDetector pauseDetector;
+    private final DeadlineTimer standbyTimer;
     private FleetView view = FleetView.EMPTY;
     private final TokenBucket quietSessions;
     private boolean quiet;
@@ -37,6 +47,7 @@ final class Shard {
         this.services = services;
         this.grantIssuer = new GrantIssuer(eventLoop, services);
         this.pauseDetector = new PauseDetector(eventLoop);
+        this.standbyTimer = new DeadlineTimer(eventLoop, this::sendRemainingChanges);
         this.quietSessions = new TokenBucket(
                 MAX_QUIET_SESSIONS_PER_SECOND, MAX_QUIET_SESSIONS_PER_SECOND, eventLoop.getTimeMillis());
         this.majorityLossMillis = eventLoop.getTimeMillis();
@@ -110,24 +121,30 @@ final class Shard {
 
     private void sendChangedDirectives() {
         long startNanos = eventLoop.getNanoTime();
-        sendWithdrawals(false);
-        sendWithdrawals(true);
+        int withdrawalCount = sendWithdrawals(false);
         services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        sendOtherChanges();
-    }
-
-    private void sendWithdrawals(boolean standby) {
-        for (RobotSession session : sessions) {
-            if (session.isStandby() == standby) {
-                session.sendWithdrawal();
-            }
+        sessions.forEach(RobotSession::checkDirective);
+        if (!standbyTimer.isPending()) {
+            standbyTimer.setDelay(
+                    Math.min(MAX_STANDBY_DELAY_MILLIS, (long) (STANDBY_DELAY_MILLIS_PER_WITHDRAWAL * withdrawalCount)));
         }
     }
 
-    private void sendOtherChanges() {
+    private int sendWithdrawals(boolean standby) {
+        int withdrawalCount = 0;
+        for (RobotSession session : sessions) {
+            if (session.isStandby() == standby && session.sendWithdrawal()) {
+                withdrawalCount++;
+            }
+        }
+        return withdrawalCount;
+    }
+
+    private void sendRemainingChanges() {
+        sendWithdrawals(true);
         double remainingCount = view.getGatewayShare(MAX_DIRECTIVE_BURST);
         for (RobotSession session : sessions) {
-            if (session.checkDirective() && remainingCount-- > 0) {
+            if (session.isDirectiveOutdated() && remainingCount-- > 0) {
                 session.sendOutdatedDirective();
             }
         }

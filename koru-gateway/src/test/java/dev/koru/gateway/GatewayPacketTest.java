@@ -120,6 +120,18 @@ class GatewayPacketTest {
         assertThat(robots).allMatch(other -> other.getLastUpdate().getRevertOrdersCount() == 1);
     }
 
+    @Test
+    void sendsTheNewStampOnAStandbyThatSkippedTheCandidate() {
+        List<GatewayFixture.Robot> robots = connectStandbysBeyondTheBurst();
+        fixture.publishAssignments(true);
+
+        fixture.publishAssignments(false);
+
+        assertThat(robots)
+                .extracting(other -> other.getLastUpdate().getDirective().getStamp())
+                .containsOnly(robot.getLastUpdate().getDirective().getStamp());
+    }
+
     private List<GatewayFixture.Robot> connectStandbysBeyondTheBurst() {
         fixture.publishView(false);
         List<String> names =
