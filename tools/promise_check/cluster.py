@@ -110,14 +110,16 @@ class Cluster:
         with socket.socket() as connection:
             return connection.connect_ex((node["host"], node["base_port"])) == 0
 
-    def recover_cluster(self) -> str:
-        """Start the stopped nodes, wait for full replication, and return the leader's name."""
+    def recover_cluster(self, expected_warning: str | None = None) -> str:
+        """Start the stopped nodes, wait until every warning contains `expected_warning`, and return the leader."""
         self.run_koru("cluster start")
         status: dict = {}
 
         def is_healthy() -> bool:
             status.update(self.client.send_request("/cluster").body)
-            return bool(status.get("leader")) and not status["warnings"]
+            return bool(status.get("leader")) and all(
+                expected_warning and expected_warning in warning for warning in status["warnings"]
+            )
 
         require_condition("recovery", is_healthy)
         return status["leader"]

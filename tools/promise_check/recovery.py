@@ -57,7 +57,7 @@ def lose_rollback(check: PromiseCheck, name: str, promoted: bool, recover: Calla
     check.save_rollback(name, digest)
     require_condition("revert", lambda: check.count_robots(digest) == int(promoted))
     recover(check)
-    check.recover_cluster()
+    check.recover_cluster(expected_warning="koru model baseline")
     offline_robot.restart_agent()
     if not wait_until(lambda: check.count_robots(digest) == 0, checks.REVERT_SECONDS):
         check.add_violation(f"P4: a robot that missed the lost rollback of {name} kept the model")
