@@ -16,7 +16,7 @@ final class DiskProbe {
     private static final String FILE_NAME = "disk-probe";
     private static final Duration PERIOD = Duration.ofSeconds(5);
 
-    /** Counting periods instead of time keeps a pause of the process from being blamed on the disk. */
+    /** Counting periods instead of time keeps a pause of the process from being attributed to the disk. */
     private static final int MAX_UNANSWERED_PERIODS = 2;
 
     private final AtomicInteger periodsSinceRequest = new AtomicInteger();

@@ -28,9 +28,6 @@ public record ClusterStatus(
         List<NodeStatus> nodes,
         List<PartitionStatus> partitions,
         List<String> warnings) {
-    public boolean comesFromLeader() {
-        return respondingNode.equals(leader);
-    }
 
     public Optional<URI> findLeaderUrl() {
         return nodes.stream()

@@ -20,8 +20,4 @@ public record DecisionQuery(
     public DecisionQuery {
         Validation.requireRange("limit", limit, 1, Validation.MAX_PAGE_SIZE);
     }
-
-    public static DecisionQuery forRollout(String rollout) {
-        return new DecisionQuery(rollout, null, 0, null);
-    }
 }

@@ -2,7 +2,7 @@ package dev.koru.consensus.core;
 
 import java.time.Duration;
 
-/** Timeouts, in ticks. A stalled event loop skips ticks, so a replica does not blame its own pause on its peers. */
+/** Timeouts, in ticks. A stalled event loop skips ticks, so a replica does not attribute its own pause to its peers. */
 public final class Ticks {
     public static final Duration PERIOD = Duration.ofMillis(25);
 

@@ -1,5 +1,6 @@
 package dev.koru.simulator.evaluation;
 
+import dev.koru.controller.gate.GateConversions;
 import dev.koru.gate.count.EventCounter;
 import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.history.FleetHistory;
@@ -35,18 +36,8 @@ final class Histories {
     private static FleetHistory importRows(FleetModel model) {
         List<HistoryRow> rows = new ArrayList<>();
         for (var row : HistoryGenerator.generateRows(model, Instant.EPOCH)) {
-            var events = row.events();
-            int cohortIndex = rows.size() % model.getLayout().getCohorts().size();
-            rows.add(new HistoryRow(
-                    cohortIndex,
-                    row.startTime().toEpochMilli(),
-                    (double) row.workingSeconds(),
-                    events.takeovers(),
-                    events.stuckEvents(),
-                    events.safetyStops(),
-                    events.pickFailures(),
-                    events.pickAttempts(),
-                    0));
+            rows.add(GateConversions.toGateRow(
+                    row, rows.size() % model.getLayout().getCohorts().size()));
         }
         return FleetHistory.fromRows(rows);
     }

@@ -135,16 +135,4 @@ public final class FleetLayout {
     public String getRobotName(int robotIndex) {
         return "robot-" + Integer.toString(10_000_000 + robotIndex).substring(1);
     }
-
-    /** Returns the inventory in the format of {@code koru fleet import}. */
-    public String formatInventoryCsv() {
-        StringBuilder csv = new StringBuilder("robot_id,site,hardware_revision,task\n");
-        for (int robotIndex = 0; robotIndex < getRobotCount(); robotIndex++) {
-            Cohort cohort = getCohortOfRobot(robotIndex);
-            csv.append(String.join(
-                            ",", getRobotName(robotIndex), cohort.siteName(), cohort.hardwareRevision(), cohort.task()))
-                    .append('\n');
-        }
-        return csv.toString();
-    }
 }
