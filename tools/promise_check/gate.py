@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the gate's own decisions during faults: it promotes a good model, and reverts a grossly bad one within 30 s.
+"""Checks the gate's own decisions during faults: it keeps a good model, and reverts a grossly bad one within 30 s.
 
 Usage: gate.py [SEED]. It keeps its temporary directory after a failure.
 """
@@ -15,11 +15,12 @@ from timing import get_time, require_condition, wait_until
 FLEET = {f"robot-{site}-{task}": (f"site-{site}", task) for site in range(9) for task in ("pick", "pack")}
 FAULTS = ["kill leader", "pause leader", "kill follower", "pause follower"]
 # The other metrics of these robots encode the report's index.
-SPEC = {"shadow": False, "metrics": ["takeover"]}
+SPEC = {"shadow": False, "metrics": ["takeover"], "stages": [{"percent": 50}, {"percent": 100}]}
 # Per report. These are about 5 takeovers per robot-hour and 2 per robot-second.
 GOOD_TAKEOVER_PROBABILITY = 0.00003
 BAD_TAKEOVER_PROBABILITY = 0.04
-PROMOTION_TIMEOUT_SECONDS = 600
+# The gross harm rule compares a promoted model with its own last minutes.
+BASELINE_SECONDS = 60
 # Exceeds the gate's debounce, so that the takeovers of one round do not hide those of the next.
 ROUND_PAUSE_SECONDS = 35
 
@@ -39,20 +40,24 @@ class GateCheck:
 
     def promote_good_model(self, name: str) -> str:
         """A restart of all nodes makes every robot silent, and then replay its reports."""
-        stages = [{"percent": 50, "min_soak_seconds": 60}, {"percent": 100, "min_soak_seconds": 10}]
-        digest = self.start_canaries(name, stages)
+        digest = self.start_canaries(name)
         for fault in random.sample([*FAULTS, "kill all"], 3):
             print(f"Good model: {fault}", flush=True)
             with self.check.inject_fault(fault, self.check.recover_cluster()):
                 time.sleep(random.uniform(1, 15))
         self.check.recover_cluster()
-        wait_until(lambda: self.read_state(name) != "running", PROMOTION_TIMEOUT_SECONDS)
-        if (state := self.read_state(name)) != "promoted":
-            self.check.add_violation(f"gate: the good model {name} is {state}")
+        time.sleep(ROUND_PAUSE_SECONDS)
+        for decision in self.check.read_resource(f"/decisions?rollout={name}")["items"]:
+            if "rollback" in decision["kind"]:
+                self.check.add_violation(f"gate: a good model was rolled back: {decision['reason']}")
+        # The gate needs hours of this fleet's takeovers to pass a stage.
+        self.check.run_koru(f"rollout advance {name} --override --reason check")
+        self.check.promote_rollout(name, self.check.robots)
+        time.sleep(BASELINE_SECONDS)
         return digest
 
     def revert_bad_canaries(self, name: str, fault: str) -> None:
-        digest = self.start_canaries(name, [{"percent": 50}, {"percent": 100}])
+        digest = self.start_canaries(name)
         canaries = [robot for robot in self.check.robots if robot.get_running_digest() == digest]
         self.revert_bad_model(name, digest, fault)
         for robot in self.check.robots:
@@ -74,8 +79,8 @@ class GateCheck:
         print(f"{name}, {fault}: last revert after {self.check.find_last_revert_time(digest) - onset_time:.1f} s")
         self.check.recover_cluster()
 
-    def start_canaries(self, name: str, stages: list[dict]) -> str:
-        digest = self.check.start_rollout(name, 0, stages=stages, **SPEC)
+    def start_canaries(self, name: str) -> str:
+        digest = self.check.start_rollout(name, 0, **SPEC)
         canary_count = len(self.check.read_resource(f"/decisions?rollout={name}")["items"][0]["cohort_ids"])
         require_condition("activation", lambda: self.check.count_robots(digest) == canary_count)
         return digest
