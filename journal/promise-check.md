@@ -206,3 +206,24 @@ run exited at that time, so the probable cause is the SIGHUP to an orphaned proc
 | `EventMonitorTest`, `FalseRollbackEstimatorTest` | As strict: exact values that follow from the 54 s rest and the new budget |
 | `ReportApplierTest.refusesInvalidBlockAndStoresTheOthers` | The same cases and assertions, but its block is a robot's first, which replicas still decode |
 | Good-model scenarios without `stage_timeout` or `last_stage` | Stricter on false rollbacks, because trials run longer. Counts of held trials are not comparable with earlier ones |
+
+## Wider coverage
+
+The scripts covered only operators' rollbacks of one model at a time, during kills and pauses. No real process had seen the gate
+decide, a second fallback, a damaged disk, a split or a restore while a recorder watched. `gate.py`, `fallbacks.py`, `storage.py`
+and `recovery.py` add those. With a reading of the code, they gave these results.
+
+| Found by | Fault | Change |
+|---|---|---|
+| `gate.py`, on overloaded cores | An agent that read its socket about 1 s late took an old `safe_point` for a missed grant and withdrew a permit that was in use. The robot switched back and forth and reported a self-revert, and the gate rolled back five or more of nine cohorts of a good model | An expired permit stays until the next grant replaces it |
+| `run.py` and `storage.py` | `cluster status` had no warning while a restarted controller was loading its log. Stopping the next node then stopped the group | The status warns |
+| Reading, then a unit test | The second of two unsaved rollbacks missed robots that had entered its model as a stored fallback | Directives name each fallback's rollout |
+| Reading, then real processes | After a rebuild or a forced recovery of a partition, `--wait` took an offline robot on the promoted model for one that had never connected | It awaits such robots |
+| Reading | The history checker looked for a revocation only in the newest directive, although gateways send each once. It also let an expired grant of a promotion end the lease | Both rules are stricter |
+
+The first plan for the lagging agent was to delay the next grant until the control process had confirmed the withdrawal. That would
+remove the false self-revert, but with a constant lag every attempt would still be withdrawn. The first test of it passed without the fix:
+grants took no time, so the control process never saw the gap between two permits.
+
+`gate.py` first required the gate to promote the good model within 600 s. It did not, with 18 robots and five takeovers per robot-hour.
+No promise bounds that time, so the script promotes by override and checks only that nothing was rolled back.
