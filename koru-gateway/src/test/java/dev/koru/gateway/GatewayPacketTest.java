@@ -129,7 +129,10 @@ class GatewayPacketTest {
 
         assertThat(robots)
                 .extracting(other -> other.getLastUpdate().getDirective().getStamp())
-                .containsOnly(robot.getLastUpdate().getDirective().getStamp());
+                .containsOnly(fixture.connectRobot("control")
+                        .getLastUpdate()
+                        .getDirective()
+                        .getStamp());
     }
 
     private List<GatewayFixture.Robot> connectStandbysBeyondTheBurst() {
