@@ -134,7 +134,7 @@ public final class ControllerClient {
                         .setHeartbeat(heartbeat
                                 .mergeFrom(listener.createHeartbeat())
                                 .setViewStamp(view.stamp())
-                                .setDiskProblem(context.diskProblem().get()))
+                                .setDiskProblem(context.diskHealth().getProblem()))
                         .build());
             }
         }

@@ -5,19 +5,15 @@ import dev.koru.runtime.Environment;
 import dev.koru.security.Credentials;
 import dev.koru.security.OrderSignatures;
 import dev.koru.security.TrustRoots;
-import java.util.function.Supplier;
 
-/** What every role of a node is started with.
- *
- * @param diskProblem returns why the disk does not work, or an empty string
- */
+/** What every role of a node is started with. */
 public record NodeContext(
         Environment environment,
         String clusterId,
         String nodeName,
         NodeDirectory directory,
         Credentials credentials,
-        Supplier<String> diskProblem) {
+        DiskHealth diskHealth) {
     /** Creates the context of a node whose disk is not probed. */
     public NodeContext(
             Environment environment,
@@ -25,7 +21,7 @@ public record NodeContext(
             String nodeName,
             NodeDirectory directory,
             Credentials credentials) {
-        this(environment, clusterId, nodeName, directory, credentials, () -> "");
+        this(environment, clusterId, nodeName, directory, credentials, DiskHealth.UNPROBED);
     }
 
     public TrustRoots trustRoots() {

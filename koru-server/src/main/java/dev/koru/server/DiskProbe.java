@@ -1,5 +1,6 @@
 package dev.koru.server;
 
+import dev.koru.cluster.DiskHealth;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
@@ -11,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Detects a disk that has stopped answering, which an idle node would otherwise never notice. Thread-safe. */
-final class DiskProbe {
+final class DiskProbe implements DiskHealth {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final String FILE_NAME = "disk-probe";
     private static final Duration PERIOD = Duration.ofSeconds(5);
@@ -34,12 +35,13 @@ final class DiskProbe {
         });
     }
 
-    boolean isHung() {
+    @Override
+    public boolean isHung() {
         return periodsSinceRequest.get() > MAX_UNANSWERED_PERIODS;
     }
 
-    /** Returns an empty string if the disk works. */
-    String getProblem() {
+    @Override
+    public String getProblem() {
         return isHung()
                 ? "a write has not completed within " + PERIOD.toSeconds() * MAX_UNANSWERED_PERIODS + " s"
                 : failure;

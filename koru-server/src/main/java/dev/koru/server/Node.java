@@ -53,7 +53,7 @@ public final class Node {
                 config.node().name(),
                 TopologyCache.openDirectory(environment, config),
                 credentials,
-                diskProbe::getProblem);
+                diskProbe);
         this.registry = registry;
         config.checkAddress(context.directory().getTopology());
     }

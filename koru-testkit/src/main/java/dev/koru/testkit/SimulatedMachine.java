@@ -3,6 +3,7 @@ package dev.koru.testkit;
 import dev.koru.runtime.Environment;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A disk, a clock and at most one running process. */
@@ -14,6 +15,7 @@ public final class SimulatedMachine {
     private double clockRate = 1;
     private boolean nearConnectionLimit;
     private Duration wallClockOffset = Duration.ZERO;
+    private Predicate<String> hungWorkerFilter = workerName -> false;
     private Duration workerDelay = Duration.ofMillis(1);
     private Consumer<Throwable> haltHandler = cause -> {
         throw new IllegalStateException(getName() + " halted: " + cause, cause);
@@ -106,8 +108,13 @@ public final class SimulatedMachine {
         return wallClockOffset;
     }
 
-    Duration getWorkerDelay() {
-        return workerDelay;
+    /** Makes the workers whose names match {@code filter} stop, as those that access a hung disk do. */
+    public void hangWorkers(Predicate<String> filter) {
+        hungWorkerFilter = filter;
+    }
+
+    Duration getWorkerDelay(String workerName) {
+        return hungWorkerFilter.test(workerName) ? Duration.ofDays(1) : workerDelay;
     }
 
     void halt(Throwable cause) {

@@ -42,7 +42,7 @@ final class SimulatedProcess implements Environment {
 
     @Override
     public Executor createWorker(String name) {
-        return addThread(name, machine::getWorkerDelay, 1);
+        return addThread(name, () -> machine.getWorkerDelay(name), 1);
     }
 
     @Override

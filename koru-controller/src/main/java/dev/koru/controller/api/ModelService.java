@@ -70,13 +70,20 @@ public final class ModelService implements ModelApi {
         this.uploads = uploads;
         this.copies = copies;
         trustRoots = context.trustRoots();
-        diskProblem = context.diskProblem();
+        diskProblem = context.diskHealth()::getProblem;
         uploadWorker = context.environment().createWorker("controller-model-upload");
     }
 
     @Override
     public CompletableFuture<ModelUpload> openUpload(ModelRegistration registration) {
         return requests.readState().thenCompose(state -> {
+            String problem = diskProblem.get();
+            if (!problem.isEmpty()) {
+                // A leader that cannot write an entry transfers its leadership, so the client's retry reaches another
+                // disk.
+                requests.saveCommand(Commands.createCommand(Commands.SYSTEM_ACTOR));
+                throw createDiskError(problem);
+            }
             ModelManifest manifest = SigningKeys.identifySigner(state, createManifest(registration), trustRoots);
             Models.checkUniqueness(state, manifest);
             return accessDisk(() ->

@@ -60,6 +60,12 @@ public final class ModelReplicator {
                 environment.createWorker("controller-model-download"),
                 environment.createRandom()));
         new ModelServer(store, eventLoop, environment.createWorker("controller-model-read"), new ModelServer.Policy() {
+                    /** A refusal sends the client to another controller at once. */
+                    @Override
+                    public boolean isAuthorized(String peerName, String digest) {
+                        return !context.diskHealth().isHung();
+                    }
+
                     @Override
                     public void onMiss(String digest) {
                         repairFile(digest);

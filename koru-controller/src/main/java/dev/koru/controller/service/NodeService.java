@@ -58,7 +58,7 @@ public final class NodeService {
         this.nodes = nodes;
         recovery = new RecoveryHandler(replica);
         nodeName = context.nodeName();
-        diskProblem = context.diskProblem();
+        diskProblem = context.diskHealth()::getProblem;
     }
 
     /** Accepts connections on {@code connectionLoops}. It blocks, so do not call it on an event loop. */

@@ -86,6 +86,11 @@ final class VirtualNode {
         return machine.isRunning() && process != null && process.node.isReady();
     }
 
+    /** Starts the disk probe of the running process. */
+    void startHealthChecks() {
+        Objects.requireNonNull(process).node.startHealthChecks();
+    }
+
     void format(Instant time) throws IOException {
         Node.format(machine.getDisk().getRoot(), config, "token", time);
     }
