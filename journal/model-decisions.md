@@ -20,9 +20,10 @@ The first release treated a rollback as "revoke this digest in these cohorts, in
 | Revoke everywhere, but never a cohort's oldest model | Fixes the sample. With v0, v1, v2 the same two rollbacks land on v0, which no robot has: the fleet stands still for a download |
 | Undo only this rollout's promotion (chosen) | Two rollbacks give the state before both rollouts. Robots have that model |
 
-The price: a model that was rolled back as a downgrade can return as the fallback from its earlier promotion. The property
-"a rolled-back model returns only through a retry" was therefore dropped. Recall is the command that removes a model
-from every decision.
+The price was that a model that was rolled back as a downgrade could return as the fallback from its earlier promotion, which
+the first release had ruled out. The objection to the first option had also lapsed, because robots now store two fallbacks. So
+the two were combined: a rollback ends its own rollout only, and removes the earlier promotions of its model, except the oldest
+model and the last fallback. In that remaining case the choice is between this model, a refused rollback and stopped robots.
 
 A promoted downgrade must be revoked, or robots would need a grant to leave it. It is then both revoked and a fallback, and the
 directive says both. A downgrade that was only a candidate is not revoked, because agents of the first release delete revoked files.

@@ -38,7 +38,26 @@ older than the backup is ignored, since it can hold a revocation that a retry ha
 Taking the known-good models from that view too would save the `model baseline` step. It was rejected: the one gateway that
 survives may have missed the last rollback.
 
+## Revocations that only robots hold
+
+| Option | Verdict |
+|---|---|
+| Robots report their revoked model ids | One robot could revoke any model, and an id does not tell a recall from a rollback |
+| Sign each revocation in the directive | About 700 bytes per revocation in every first update |
+| **Robots keep their last 16 saved orders, and hold them again in a new generation** | Chosen. The existing path verifies, carries and saves them. A robot drops an order whose model is not revoked, which covers rejections and promoted retries |
+
+A robot that was offline during a rollback learns the revocation without the order, so it cannot return that one.
+
+## Forced recovery of a partition
+
+Its counts can fall below those from which a stage's tests started, and the manual used to tell the operator to roll back. The
+leader now does so when a partition reports a new generation. Comparing only the generation's time with the rollout's start needs
+no state, but a fast clock would then end every new rollout. Recording only the generation would end the active rollouts at an
+upgrade, for a recovery of long ago. It uses both.
+
 ## Mistakes on the way
+
+- After a rebuild, `--wait` took a robot without a status for one that had never connected, although it ran a promoted model.
 
 - Halting on any `IOException` from a snapshot parser halted replicas for good after one transient read error, in 3 of 450
   whole-cluster seeds. Protobuf wraps the disk's error. The loader now watches the stream itself.

@@ -13,8 +13,9 @@ takeover wait. With one node down and another restarted, a promoted model could 
 |---|---|---|
 | When to send an order | For every rollback and recall | Only after saving has failed: that adds a timeout to the case that matters, and leaves the path untested in normal use |
 | Order id | A hash of the request | A random id: a client that races three controllers, or a leader and two followers with one alarm, would create three orders |
-| Response before saving | HTTP 202 with an error body | A field in the 200 response: existing clients take 200 to mean saved |
-| Who verifies the signature | Gateways and controllers | Robots too: a gateway has a node key, so it could sign an order anyway |
+| Response before saving | HTTP 504 with the code `reverting`, and exit code 7 | 202 and exit code 0, which were built first: `curl -f` and every script of the first release take them to mean saved |
+| Who verifies the signature | Gateways, controllers and robots | Not the robots, because a gateway has a node key anyway. But the first release's agents did verify, and gateways refuse a robot that holds an invalid order |
+| An order for a fallback | The directive names the rollout of each fallback | Matching by digest: the rollback of a downgrade would stop a robot whose last fallback is that model |
 | Evidence | Passed between nodes only | In the robot's copy: the order would outgrow one packet |
 
 ## Failover

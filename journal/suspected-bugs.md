@@ -1,4 +1,4 @@
-# Four suspected bugs
+# Suspected bugs and unexplained failures
 
 Reviews had named four faults that no run had shown. The first three were reproduced by a test before their fix.
 
@@ -42,3 +42,19 @@ an easier case under the same name.
 The gateway inferred a pause from its scan timer, from each session's last write, and from `PauseDetector`. The detector now
 serves all three. It keeps two thresholds: closing every session after 1.5 s would turn a short pause into a mass reconnection, and
 attributing disconnections to the gateway only after 3 s would miss the robots that time out from 1.75 s on.
+
+## Failures of the longer checks
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Seed 73201784: a partition never recovered | A read error followed the last chunk of a snapshot. The store had the snapshot, and refused each repetition as not newer. Usually the leader's next snapshot ended that, but here it could not commit without this replica | A repeated download completes |
+| Seed 73201690: no reaction to a 60-fold rise | In cohorts of up to four robots, the obstruction filter took every rise for one blocked aisle, and dropped most events | It needs no more affected robots than the cohort has |
+| `reverts.py 73202`: `--wait` timed out with one unconfirmed robot | A boot that had ended counted as a second agent for 300 s. Its successor's first frame had waited at a gateway while the log's clock stood still, and was dated before the end of the old boot | A boot begins at its first log entry. An overlap under 15 s counts only while both boots report |
+| Seed 3548: a robot ignored a grant | The grant arrived on the connection that had just become the standby | The agent uses it |
+
+The third failure left no logs. The seeds had missed it because they checked only that confirmations are true, not that they
+arrive. With that check, 4 seeds of an interrupted run failed with the same symptom. The first guess, a stamp that the gateway
+never sent, was wrong.
+
+A test of a whole cluster with one hung disk found two more. An idle leader kept its leadership and refused every upload, and
+another controller then waited 30 s for that node's copy of the model, as long as the registration may take.
