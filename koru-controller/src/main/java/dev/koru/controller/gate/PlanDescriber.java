@@ -51,8 +51,7 @@ public final class PlanDescriber {
                 .toList();
         Duration duration = stage.expectedDuration();
         Optional<Double> detectableRatio = stage.detections().stream()
-                .filter(detection ->
-                        duration == null || detection.expectedDelay().compareTo(duration) <= 0)
+                .filter(detection -> detection.expectedDelay().compareTo(duration) <= 0)
                 .map(Forecast.Detection::rateRatio)
                 .min(Comparator.naturalOrder());
         return new RolloutPlan.PlannedStage(
@@ -61,7 +60,7 @@ public final class PlanDescriber {
                 drawn.isEmpty() ? stage.cohortCount() : drawn.size(),
                 drawn.isEmpty() ? stage.robotCount() : countRobots(drawn),
                 drawn.isEmpty() ? Math.min(stage.cohortCount(), countSites(plan.getCohortsList())) : countSites(drawn),
-                duration == null ? null : duration.toMillis() / 1000.0,
+                duration.toMillis() / 1000.0,
                 detectableRatio.orElse(null),
                 stage.detections().stream()
                         .map(detection -> new RolloutPlan.Detection(

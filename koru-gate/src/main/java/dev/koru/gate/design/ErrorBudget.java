@@ -11,7 +11,8 @@ public final class ErrorBudget {
     /** The probability that a model at a certification limit passes. */
     public static final double CERTIFICATION_LEVEL = 0.01;
 
-    private static final double LOOK_SHARE = 0.4;
+    private static final double LOOK_SHARE = 0.15;
+    private static final double RATE_SHARE = 0.25;
     private static final double COUNT_TEST_SHARE = 0.05;
     private static final double DENSE_LOOK_SHARE = 0.05;
     private static final double FIRST_METRIC_SHARE = 0.6;
@@ -49,20 +50,19 @@ public final class ErrorBudget {
 
     /** Returns the level of all looks at one pooled scope and metric in the draw of one stage. */
     public double getLookLevel(int stageIndex, int scope, int metric) {
-        List<GateSpec.Stage> stages =
-                layout.getSpec().getStagesList().subList(0, layout.getSpec().getStagesCount() - 1);
         if (layout.isDense(metric)) {
             return budget
                     * DENSE_LOOK_SHARE
                     * getScopeShare(scope)
-                    / stages.size()
+                    / (layout.getSpec().getStagesCount() - 1)
                     / (layout.getMetricCount() - layout.getIncidentMetricCount());
         }
-        // A narrow stage collects evidence slowly, so a larger share saves more time there.
-        double stageShare = 1
-                / stages.get(stageIndex).getFraction()
-                / stages.stream().mapToDouble(stage -> 1 / stage.getFraction()).sum();
-        return budget * LOOK_SHARE * stageShare * getScopeShare(scope) * getMetricShare(metric);
+        return budget * LOOK_SHARE * getStageShare(stageIndex) * getScopeShare(scope) * getMetricShare(metric);
+    }
+
+    /** Returns the level of the rate rule for one pooled scope and metric in one stage. */
+    public double getRateLevel(int stageIndex, int scope, int metric) {
+        return budget * RATE_SHARE * getStageShare(stageIndex) * getScopeShare(scope) * getMetricShare(metric);
     }
 
     public double getCountTestLevel(int scope, int metric) {
@@ -75,6 +75,15 @@ public final class ErrorBudget {
         return budget
                 * tier.share
                 * getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, local ? layout.getSiteCount() : 0));
+    }
+
+    /** A narrow stage collects evidence slowly, so a larger share saves more time there. */
+    private double getStageShare(int stageIndex) {
+        List<GateSpec.Stage> stages =
+                layout.getSpec().getStagesList().subList(0, layout.getSpec().getStagesCount() - 1);
+        return 1
+                / stages.get(stageIndex).getFraction()
+                / stages.stream().mapToDouble(stage -> 1 / stage.getFraction()).sum();
     }
 
     private double getScopeShare(int scope) {

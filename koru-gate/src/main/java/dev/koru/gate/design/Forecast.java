@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan implies for a good model, for {@code rollout plan}. The gate sets each stage's length and limits again when
@@ -24,11 +23,16 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
     /** The looks lose about this many nats of evidence to their number and to the coarseness of their scores. */
     private static final double LOOK_PENALTY = 3;
 
-    /** One stage. A duration is {@code null} if the stage cannot pass without an operator. */
+    /** The rate rule loses this many to its priors. */
+    private static final double RATE_PENALTY = 1.5;
+
+    /** It gains about this many from a canary whose rate a local disturbance can explain. */
+    private static final double MAX_CANARY_EVIDENCE = 4;
+
     public record Stage(
             int cohortCount,
             int robotCount,
-            @Nullable Duration expectedDuration,
+            Duration expectedDuration,
             List<Limit> limits,
             List<Detection> detections) {}
 
@@ -38,7 +42,7 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
     /** The stage passes once the candidate's ratio over the old model is shown to be better than {@code ratio}. */
     public record Limit(Test test, double ratio) {}
 
-    /** The typical time until the stage's draw proves that the first metric rose by {@code rateRatio} on all canaries. */
+    /** The typical time until the stage's tests show that the first metric rose by {@code rateRatio} on all canaries. */
     public record Detection(double rateRatio, Duration expectedDelay) {}
 
     public static Forecast fromPlan(GatePlan plan) {
@@ -76,9 +80,6 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
                 schedule.getSoakMillis(),
                 schedule.computePeriodMillis(baselines, workingCounts)
                         * (limits.isEmpty() ? 1 : StageSchedule.HORIZON_PERIOD_COUNT));
-        boolean needsOperator = !limits.isEmpty()
-                && !schedule.isLargeFleet()
-                && layout.getSpec().getProbesOff();
         for (int metric : schedule.isNarrow() ? layout.listDenseMetrics() : new int[0]) {
             limits.add(new Limit(
                     describeTest(layout, layout.getFleetScope(), metric),
@@ -91,23 +92,29 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
         return new Stage(
                 schedule.getCanaryCount(),
                 (int) robotCount,
-                needsOperator ? null : Duration.ofMillis(millis),
+                Duration.ofMillis(millis),
                 limits,
                 schedule.isLast() ? List.of() : listDetections(layout, baselines, workingCounts, index));
     }
 
     private static List<Detection> listDetections(
             Layout layout, Baselines baselines, double[] workingCounts, int index) {
-        int drawnCount = new StageSchedule(layout, index).getCanaryCount()
-                - (index == 0 ? 0 : new StageSchedule(layout, index - 1).getCanaryCount());
-        double share = (double) drawnCount / layout.getCohortCount();
-        double neededEvidence =
-                LOOK_PENALTY - Math.log(new ErrorBudget(layout).getLookLevel(index, layout.getFleetScope(), 0));
+        StageSchedule schedule = new StageSchedule(layout, index);
+        ErrorBudget budget = new ErrorBudget(layout);
+        boolean usesRateRule = schedule.hasFewCanaries() && schedule.isNarrow();
+        int canaryCount = schedule.getCanaryCount()
+                - (index == 0 || usesRateRule ? 0 : new StageSchedule(layout, index - 1).getCanaryCount());
+        double share = (double) canaryCount / layout.getCohortCount();
+        double neededEvidence = usesRateRule
+                ? RATE_PENALTY - Math.log(budget.getRateLevel(index, layout.getFleetScope(), 0))
+                : LOOK_PENALTY - Math.log(budget.getLookLevel(index, layout.getFleetScope(), 0));
         double fleetRate = layout.streamCohorts()
                 .mapToDouble(cohort ->
                         baselines.getRate(0, cohort) * baselines.getDebouncedRatio(0, cohort) * workingCounts[cohort])
                 .sum();
-        if (drawnCount == 0 || fleetRate == 0 || -drawnCount * Math.log(share) < neededEvidence) {
+        if (canaryCount == 0
+                || fleetRate == 0
+                || canaryCount * (usesRateRule ? MAX_CANARY_EVIDENCE : -Math.log(share)) < neededEvidence) {
             return List.of();
         }
         return FORECAST_RATIOS.stream()
@@ -144,11 +151,11 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
         }
         if (stages.size() > 1 && stages.get(0).detections().isEmpty()) {
             notes.add(
-                    "Stage 1 has too few canaries for its draw to prove harm. The cohort test and probes decide there.");
+                    "Stage 1 has so few canaries that it rolls back only a large rise directly. Probes and later stages decide about the rest.");
         }
-        if (stages.stream().anyMatch(stage -> stage.expectedDuration() == null)) {
+        if (stages.size() > 1 && spec.getProbesOff() && !new StageSchedule(new Layout(plan), 0).isLargeFleet()) {
             notes.add(
-                    "A fleet of under 100 cohorts is certified by swapping its arms, which is off together with probes. An operator may have to advance it.");
+                    "A fleet of under 100 cohorts is certified by swapping its arms, which is off together with probes. Its certification rests on the baselines instead, so drift can pass a model at the limit.");
         }
         if (stages.size() > 1) {
             notes.add(

@@ -204,7 +204,7 @@ public final class Layout {
         return metric >= incidentMetricCount;
     }
 
-    /** Returns whether {@code metric} is silence or crashes, which no warm-up excuses and no stage certifies. */
+    /** Returns whether {@code metric} is silence or crashes, which no warm-up exempts and no stage certifies. */
     public boolean isAvailability(int metric) {
         return metric == metricsById[BuiltInMetrics.SILENCE] || metric == metricsById[BuiltInMetrics.CRASH];
     }

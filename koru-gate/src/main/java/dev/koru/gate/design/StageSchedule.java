@@ -22,7 +22,10 @@ public final class StageSchedule {
     public static final int HORIZON_PERIOD_COUNT = 6;
 
     private static final long DEFAULT_SOAK_MILLIS = Duration.ofMinutes(10).toMillis();
-    private static final long DEFAULT_LAST_SOAK_MILLIS = Duration.ofMinutes(30).toMillis();
+
+    /** Of the last two stages. The earlier canaries have then run the candidate for longer than a restart helps. */
+    private static final long DEFAULT_LONG_SOAK_MILLIS = Duration.ofMinutes(30).toMillis();
+
     private static final double MIN_PERIOD_SECONDS = 2;
     private static final double MAX_HORIZON_SECONDS = 48 * 3600;
     private static final double EARLY_STAGE_EVENT_COUNT = 30;
@@ -37,6 +40,7 @@ public final class StageSchedule {
     /** With fewer cohorts, one draw cannot separate the candidate from the drift of its canaries. */
     private static final int LARGE_FLEET_COHORT_COUNT = 100;
 
+    private static final int MAX_FEW_CANARY_COUNT = 150;
     private static final int TIMEOUT_PERIOD_COUNT = 18;
     private static final int FIXED_DRAW_PERIOD_COUNT = 12;
 
@@ -73,6 +77,11 @@ public final class StageSchedule {
         return !isLast() && (stageIndex == 0 || stage.getFraction() <= 0.25);
     }
 
+    /** Returns whether the stage has so few canaries that its draw limits the evidence, so that the rate rule runs. */
+    public boolean hasFewCanaries() {
+        return !isLast() && getCanaryCount() <= MAX_FEW_CANARY_COUNT;
+    }
+
     /** Pilot sites that fill a stage leave no draw, and a swap would move the candidate to other sites. */
     public boolean isCertifying() {
         return !isLast()
@@ -95,7 +104,7 @@ public final class StageSchedule {
         if (stage.hasSoakMillis()) {
             return stage.getSoakMillis();
         }
-        return isLast() ? DEFAULT_LAST_SOAK_MILLIS : DEFAULT_SOAK_MILLIS;
+        return isLast() || isCertifying() ? DEFAULT_LONG_SOAK_MILLIS : DEFAULT_SOAK_MILLIS;
     }
 
     /** Returns the planned number of canaries. Every stage has one, and every stage but the last leaves a control. */
@@ -106,7 +115,7 @@ public final class StageSchedule {
         }
         long count = stage.getFraction() == 1
                 ? Math.max(cohortCount / 2, cohortCount - layout.getSiteCount())
-                : Math.round(stage.getFraction() * cohortCount);
+                : (long) Math.ceil(stage.getFraction() * cohortCount - 1e-9);
         return (int) Math.max(Math.max(1, pilotCohortCount), Math.min(cohortCount - 1, count));
     }
 
@@ -125,14 +134,18 @@ public final class StageSchedule {
         return Math.max(getSoakMillis(), Math.round(1000 * Math.min(MAX_HORIZON_SECONDS, seconds)));
     }
 
-    /**
-     * Returns the time in the stage after which an unfinished test is left to the watch, if its evidence favors the candidate.
-     * A stated limit and the fleet's first metric never are.
-     */
-    public long getCertificationTimeoutMillis(int scope, int metric, long periodMillis) {
-        boolean required =
-                scope == layout.getFleetScope() ? metric == 0 || stage.hasFleetLimit() : stage.hasClassLimit();
-        return required ? Long.MAX_VALUE : TIMEOUT_PERIOD_COUNT * periodMillis;
+    /** Returns the time in the stage after which an unfinished test may be left to the watch. */
+    public static long getCertificationTimeoutMillis(long periodMillis) {
+        return TIMEOUT_PERIOD_COUNT * periodMillis;
+    }
+
+    public boolean isStated(int scope) {
+        return scope == layout.getFleetScope() ? stage.hasFleetLimit() : stage.hasClassLimit();
+    }
+
+    /** Returns the limit that the fleet's first metric must meet however long that takes, unless the spec states one. */
+    public Limit getRequiredLimit() {
+        return new Limit(layout.getFleetScope(), 0, CLASS_LIMIT * Tolerances.getToleratedRatio(layout.getMetric(0)));
     }
 
     /** Gives each pooled scope and metric its stated limit, or the tightest one that its events can show. */
@@ -162,7 +175,7 @@ public final class StageSchedule {
     /** Returns infinity for a test that is left to the watch. */
     private double chooseLimit(int scope, int metric, double horizonLimit, double longestHorizonLimit) {
         boolean fleet = scope == layout.getFleetScope();
-        if (fleet ? stage.hasFleetLimit() : stage.hasClassLimit()) {
+        if (isStated(scope)) {
             double stated = fleet ? stage.getFleetLimit() : stage.getClassLimit();
             boolean testable = (fleet && metric == 0)
                     || (fleet ? longestHorizonLimit : horizonLimit) <= Math.max(stated, MAX_USEFUL_LIMIT);
@@ -202,7 +215,9 @@ public final class StageSchedule {
         double eventCount =
                 Math.pow(LIMIT_SCALE / Math.log(stage.hasFleetLimit() ? stage.getFleetLimit() : FLEET_LIMIT), 2);
         double seconds = eventCount / getBalance() / computeLeadingRate(baselines, workingCounts);
-        double minSeconds = Math.max(MIN_PERIOD_SECONDS * HORIZON_PERIOD_COUNT, 3 * (double) getSoakMillis() / 1000);
+        double minSeconds = Math.max(
+                MIN_PERIOD_SECONDS * HORIZON_PERIOD_COUNT,
+                (stage.hasSoakMillis() ? 3 : 1) * (double) getSoakMillis() / 1000);
         return Math.min(MAX_HORIZON_SECONDS, Math.max(minSeconds, seconds));
     }
 

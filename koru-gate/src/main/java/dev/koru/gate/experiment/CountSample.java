@@ -85,6 +85,11 @@ public final class CountSample {
 
     /** Returns the p-value for more events on the canaries ({@code sign} 1), or for fewer (-1). */
     public double computePValue(int sign) {
+        return computePValue(sign, row -> false);
+    }
+
+    /** Returns the same as if the {@code omitted} rows had not been in the draw. They must have no counts. */
+    public double computePValue(int sign, IntPredicate omitted) {
         double level = Arrays.stream(observedCounts).sum()
                 / (Arrays.stream(expectedCounts).sum() + 1e-12);
         int[] scores = new int[members.length];
@@ -95,7 +100,7 @@ public final class CountSample {
                             * (Math.sqrt(observedCounts[row] + 1) - Math.sqrt(expectedCounts[row] * level + 1)));
             scores[row] = sign * (int) Math.max(-MAX_SCORE, Math.min(MAX_SCORE, score));
         }
-        return draw.computeUpperTail(scores);
+        return draw.computeUpperTail(scores, omitted);
     }
 
     /** Returns the log payoff of a bet on each of the rate {@code ratios}, tempered for the drift of a long period. */

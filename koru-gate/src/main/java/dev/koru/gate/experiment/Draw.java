@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -55,7 +56,16 @@ public final class Draw {
 
     /** Draws about {@code canaryShare} of {@code candidates}, in blocks of neighbors in the order of sites. */
     public static Draw drawShare(Layout layout, int[] candidates, double canaryShare, RandomGenerator random) {
-        int[] cohorts = shuffleWithinSites(layout, candidates, random);
+        return drawShare(layout, candidates, canaryShare, cohort -> 0, random);
+    }
+
+    /** Does the same with blocks of similar {@code sizes}. A pair gives about as much evidence as its smaller cohort does. */
+    public static Draw drawShare(
+            Layout layout, int[] candidates, double canaryShare, IntToDoubleFunction sizes, RandomGenerator random) {
+        List<Integer> sorted = shuffleValues(candidates, random);
+        sorted.sort(
+                Comparator.comparingInt(layout::getSite).thenComparingDouble(cohort -> -sizes.applyAsDouble(cohort)));
+        int[] cohorts = toArray(sorted);
         double blockSize = 1 / Math.min(canaryShare, 1 - canaryShare);
         if (blockSize <= MAX_PAIRED_BLOCK_SIZE) {
             return drawSlots(cohorts, cutPairs(layout, cohorts), false, random);
@@ -205,16 +215,31 @@ public final class Draw {
      * randomization test: if {@code scores} do not depend on the draw, it is a p-value whatever their distribution.
      */
     public double computeUpperTail(int[] scores) {
+        return computeUpperTail(scores, row -> false);
+    }
+
+    /** Returns the same among the draws that picked no {@code omitted} row, which must be independent of the scores. */
+    public double computeUpperTail(int[] scores, IntPredicate omitted) {
         ScoreDistribution distribution = new ScoreDistribution();
         for (int block = 0; block < getBlockCount(); block++) {
-            if (isZero(scores, block)) {
+            if (isZero(scores, block)
+                    || (drawnSlots[block] < getBlockSize(block)
+                            && omitted.test(blockStarts[block] + drawnSlots[block]))) {
                 continue;
             }
             int[] slotScores = new int[getSlotCount(block)];
-            for (int slot = 0; slot < getBlockSize(block); slot++) {
-                slotScores[slot] = (inverted ? -1 : 1) * scores[blockStarts[block] + slot];
+            int slotCount = 0;
+            int drawnSlot = 0;
+            for (int slot = 0; slot < slotScores.length; slot++) {
+                int row = blockStarts[block] + slot;
+                drawnSlot = slot == drawnSlots[block] ? slotCount : drawnSlot;
+                if (slot >= getBlockSize(block)) {
+                    slotCount++;
+                } else if (!omitted.test(row)) {
+                    slotScores[slotCount++] = (inverted ? -1 : 1) * scores[row];
+                }
             }
-            distribution.addBlock(slotScores, drawnSlots[block]);
+            distribution.addBlock(Arrays.copyOf(slotScores, slotCount), drawnSlot);
         }
         return distribution.computeUpperTail();
     }

@@ -112,7 +112,7 @@ public final class Period {
                 : OptionalDouble.empty();
     }
 
-    /** Compares the arms' exposure to {@code metric}. More attempts since {@code origin} excuse more failures. Fewer
+    /** Compares the arms' exposure to {@code metric}. More attempts since {@code origin} explain more failures. Fewer
      * never count against the canaries: not every failure follows an attempt, and the throughput test judges lost attempts. */
     public ExposureRatios compareExposure(int metric, Origin origin, IntToDoubleFunction workingSeconds) {
         double workRatio = computeWorkRatio(workingSeconds);

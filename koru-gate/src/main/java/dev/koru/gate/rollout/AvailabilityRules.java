@@ -27,8 +27,14 @@ final class AvailabilityRules {
     /** Longer than the outage of an access point. */
     private static final long LASTING_LOSS_MILLIS = 600_000;
 
-    /** A loss that begins this soon after a switch is blamed on it. A later one may be the end of a shift. */
-    private static final long MAX_BLAMED_DELAY_MILLIS = 1_800_000;
+    /** After a loss of this length, leases expire. If the old model restores the links, the robots retry the candidate. */
+    private static final long LEASE_LOSS_MILLIS = 90_000;
+
+    /** A loss that follows such a retry within this time continues the previous one. */
+    private static final long RELAPSE_MILLIS = 180_000;
+
+    /** A loss that begins this soon after a switch is attributed to it. A later one may be the end of a shift. */
+    private static final long MAX_ATTRIBUTION_DELAY_MILLIS = 1_800_000;
 
     private static final int MIN_SITE_COUNT = 3;
     private static final double MIN_CONTROL_SHARE = 0.08;
@@ -45,11 +51,15 @@ final class AvailabilityRules {
     // The cohorts on the candidate that are lost or have failed, with the time since which they have been.
     private final Map<Integer, Long> lostSinceMillis = new TreeMap<>();
     private final Map<Integer, Long> failedSinceMillis = new TreeMap<>();
+    /** The cohorts of {@link #lostSinceMillis} that report again, with the time since which they have. */
+    private final Map<Integer, Long> recoveredSinceMillis = new TreeMap<>();
+
     private final BitSet changedCohorts = new BitSet();
     private final BitSet judgedLosses = new BitSet();
     private final BitSet suspectedScopes = new BitSet();
     private int[] checkedLostCohorts = new int[0];
     private long nextCheckMillis;
+    private long nextRejudgementMillis;
 
     AvailabilityRules(RolloutContext context) {
         this.context = context;
@@ -68,17 +78,18 @@ final class AvailabilityRules {
         nextCheckMillis = context.getTimeMillis() + CHECK_INTERVAL_MILLIS;
         for (int cohort = changedCohorts.nextSetBit(0); cohort >= 0; cohort = changedCohorts.nextSetBit(cohort + 1)) {
             ModelCounts candidate = context.observations.getCandidate(cohort);
-            boolean lost = assignments.isOnCandidate(cohort)
-                    && isMostlySilent(cohort, candidate.getRobotCount(RobotGauge.SILENT));
-            trackCohort(lostSinceMillis, cohort, lost);
+            trackLoss(cohort, isMostlySilent(cohort, candidate.getRobotCount(RobotGauge.SILENT)));
             trackCohort(
                     failedSinceMillis,
                     cohort,
                     assignments.isOnCandidate(cohort)
                             && hasMostlyFailed(cohort, candidate.getRobotCount(RobotGauge.FAILED)));
-            judgedLosses.set(cohort, lost && judgedLosses.get(cohort));
         }
         changedCohorts.clear();
+        if (!recoveredSinceMillis.isEmpty()) {
+            Arrays.stream(streamLasting(recoveredSinceMillis, RELAPSE_MILLIS).toArray())
+                    .forEach(this::endLoss);
+        }
         if (!failedSinceMillis.isEmpty()) {
             checkFailures();
         }
@@ -120,6 +131,32 @@ final class AvailabilityRules {
                         > 0;
     }
 
+    private void trackLoss(int cohort, boolean silent) {
+        boolean onCandidate = assignments.isOnCandidate(cohort);
+        if (onCandidate && silent) {
+            lostSinceMillis.putIfAbsent(cohort, context.getTimeMillis());
+            recoveredSinceMillis.remove(cohort);
+        } else if (lostSinceMillis.containsKey(cohort)) {
+            if (onCandidate && context.getTimeMillis() - lostSinceMillis.get(cohort) >= LEASE_LOSS_MILLIS) {
+                recoveredSinceMillis.putIfAbsent(cohort, context.getTimeMillis());
+            } else {
+                endLoss(cohort);
+            }
+        }
+    }
+
+    private void endLoss(int cohort) {
+        lostSinceMillis.remove(cohort);
+        recoveredSinceMillis.remove(cohort);
+        judgedLosses.clear(cohort);
+    }
+
+    /** Returns the cohorts that are silent now, in a loss of at least {@code durationMillis}. */
+    private IntStream streamLost(long durationMillis) {
+        return streamLasting(lostSinceMillis, durationMillis)
+                .filter(cohort -> !recoveredSinceMillis.containsKey(cohort));
+    }
+
     private void trackCohort(Map<Integer, Long> sinceMillis, int cohort, boolean affected) {
         if (affected) {
             sinceMillis.putIfAbsent(cohort, context.getTimeMillis());
@@ -140,7 +177,7 @@ final class AvailabilityRules {
                 && 2 * failedCount > context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING)
                 && (failedCount >= MIN_FAILED_ROBOT_COUNT
                         || (failedCount >= layout.getRobotCount(cohort)
-                                && assignments.getMillisSinceSwitch(cohort) < MAX_BLAMED_DELAY_MILLIS));
+                                && assignments.getMillisSinceSwitch(cohort) < MAX_ATTRIBUTION_DELAY_MILLIS));
     }
 
     private IntStream streamLasting(Map<Integer, Long> sinceMillis, long durationMillis) {
@@ -187,7 +224,7 @@ final class AvailabilityRules {
         if (lostSinceMillis.size() < MIN_SITE_COUNT) {
             return;
         }
-        int[] lostCohorts = streamLasting(lostSinceMillis, CONFIRMATION_MILLIS).toArray();
+        int[] lostCohorts = streamLost(CONFIRMATION_MILLIS).toArray();
         if (Arrays.equals(lostCohorts, checkedLostCohorts)) {
             return;
         }
@@ -197,7 +234,8 @@ final class AvailabilityRules {
                 // A bound on the chance that most canaries are lost if each is as likely to be as a control.
                 double probability = Math.pow(4 * computeLostControlShare(scope).orElse(1), (double)
                         streamMembers(lostCohorts, scope).count());
-                if (probability <= MAX_CHANCE_PROBABILITY && hasMatchedControls(lostCohorts, scope)) {
+                if ((probability <= MAX_CHANCE_PROBABILITY && hasMatchedControls(lostCohorts, scope))
+                        || computeSurvivalProbability(lostCohorts, scope) <= MAX_CHANCE_PROBABILITY) {
                     context.alarms.raiseAlarm(Alarm.ofRule(
                             Evidence.Rule.RULE_SILENCE,
                             scope,
@@ -208,16 +246,37 @@ final class AvailabilityRules {
         }
     }
 
-    /** The few cohorts that probes keep on the old model are no controls, and neither are other sites. */
     private boolean hasMatchedControls(int[] lostCohorts, int scope) {
         long controlCount = streamControls(scope).count();
         return controlCount >= MIN_SITE_COUNT
                 && (double) controlCount >= MIN_CONTROL_SHARE * layout.getMembers(scope).length
-                && spansSites(
-                        streamMembers(lostCohorts, scope)
-                                .filter(this::hasReachableControl)
-                                .toArray(),
-                        scope);
+                && countMatchedSites(lostCohorts, scope) >= MIN_SITE_COUNT;
+    }
+
+    /**
+     * Returns a bound on the chance that the few cohorts on the old model, which probes and local rollbacks keep there, would
+     * report at that many sites with losses if each were as likely to as a cohort on the candidate.
+     */
+    private double computeSurvivalProbability(int[] lostCohorts, int scope) {
+        int[] canaries = Arrays.stream(layout.getMembers(layout.getFleetScope()))
+                .filter(assignments::isOnCandidate)
+                .toArray();
+        double share = (Arrays.stream(canaries).filter(this::isReachable).count() + 1.0) / (canaries.length + 1);
+        double expectedCount = share * (layout.getCohortCount() - canaries.length);
+        double probability = 1;
+        for (long count = countMatchedSites(lostCohorts, scope); count > 0; count--) {
+            probability *= expectedCount / (double) count;
+        }
+        return probability;
+    }
+
+    /** Returns the number of sites at which a member of {@code scope} is lost and a cohort on the old model reports. */
+    private long countMatchedSites(int[] lostCohorts, int scope) {
+        return streamMembers(lostCohorts, scope)
+                .filter(this::hasReachableControl)
+                .map(layout::getSite)
+                .distinct()
+                .count();
     }
 
     private boolean hasReachableControl(int cohort) {
@@ -225,10 +284,15 @@ final class AvailabilityRules {
     }
 
     private void checkLastingLosses() {
-        if (streamLasting(lostSinceMillis, LASTING_LOSS_MILLIS).allMatch(judgedLosses::get)) {
+        // A loss that its site or the controls explained may outlast theirs.
+        if (context.getTimeMillis() >= nextRejudgementMillis) {
+            nextRejudgementMillis = context.getTimeMillis() + RELAPSE_MILLIS;
+            judgedLosses.clear();
+        }
+        if (streamLost(LASTING_LOSS_MILLIS).allMatch(judgedLosses::get)) {
             return;
         }
-        int[] lostCohorts = streamLasting(lostSinceMillis, LASTING_LOSS_MILLIS).toArray();
+        int[] lostCohorts = streamLost(LASTING_LOSS_MILLIS).toArray();
         OptionalInt lostScope = Arrays.stream(layout.listPooledScopes())
                 .filter(scope -> context.stage.getSchedule().isLast()
                         && (scope == layout.getFleetScope() || spansSites(lostCohorts, scope))
@@ -259,7 +323,7 @@ final class AvailabilityRules {
         if (!isSiteReachable(cohort) || sharedByControls) {
             return;
         }
-        if (assignments.getMillisSinceSwitch(cohort) - LASTING_LOSS_MILLIS <= MAX_BLAMED_DELAY_MILLIS
+        if (assignments.getMillisSinceSwitch(cohort) - LASTING_LOSS_MILLIS <= MAX_ATTRIBUTION_DELAY_MILLIS
                 && hasReachableControl(cohort)
                 && !context.stage.getSchedule().isLast()) {
             context.alarms.raiseAlarm(

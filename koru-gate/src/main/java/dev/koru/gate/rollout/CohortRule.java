@@ -3,13 +3,11 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.protocol.wire.Evidence;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -56,9 +54,6 @@ final class CohortRule {
     // A canary holds its stage while its events since the switch have this ratio and this log likelihood ratio.
     private static final double WARNING_RATIO = 3;
     private static final double WARNING_STRENGTH = 2.5;
-
-    /** The log likelihood ratio that each canary needs if most of them are affected. */
-    private static final double SHARED_HARM_STRENGTH = 8;
 
     record Warning(int cohort, int metric, double progress) {}
 
@@ -150,25 +145,6 @@ final class CohortRule {
                 && Alarm.computeStrength(comparison.observedCount(), comparison.expectedCount()) >= minStrength;
     }
 
-    /** Local trouble rarely strikes two sites at once, so most of the canaries together need less evidence each. */
-    private boolean areMostCanariesAffected(State trigger) {
-        Predicate<State> affected = state -> state.metric == trigger.metric
-                && isElevated(state, SHARED_HARM_STRENGTH)
-                && computeAffectedScore(state) >= 1;
-        if (!affected.test(trigger)) {
-            return false;
-        }
-        int[] sites = states.values().stream()
-                .filter(affected)
-                .mapToInt(state -> layout.getSite(state.cohort))
-                .toArray();
-        return 2L * sites.length
-                        > layout.streamCohorts()
-                                .filter(context.assignments::isCanary)
-                                .count()
-                && Arrays.stream(sites).distinct().count() > 1;
-    }
-
     private void startTests() {
         stageIndex = context.stage.getIndex();
         complete = true;
@@ -208,12 +184,6 @@ final class CohortRule {
         } else if (!state.canary) {
             double score = Math.min(countScore, computeAffectedScore(state));
             worstControlScores[state.metric] = Math.max(worstControlScores[state.metric], score);
-        } else if (areMostCanariesAffected(state)) {
-            context.alarms.raiseAlarm(Alarm.ofRule(
-                    Evidence.Rule.RULE_COHORT,
-                    layout.getFleetScope(),
-                    state.metric,
-                    "Most robots of most canary cohorts were affected, and the controls at their sites were not."));
         } else if (computeProgress(state) >= 1) {
             context.alarms.raiseAlarm(Alarm.ofRule(
                     Evidence.Rule.RULE_COHORT,

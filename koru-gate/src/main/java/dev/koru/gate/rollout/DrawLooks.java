@@ -10,6 +10,7 @@ import dev.koru.gate.experiment.Period;
 import dev.koru.protocol.wire.Evidence;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * The look tests of one stage's draw, for each pooled scope and incident metric. Windows of many lengths repeat back to
  * back, and each end of a window is a look at the events in it. A look's level follows from its time alone, so every
  * replica makes the same looks, and skipping one is safe.
+ *
+ * <p>In a later stage, the looks omit the controls that have become canaries. They then compare canaries that switched long ago
+ * with cohorts that never did, so a restart that helps for a while neither hides harm nor imitates it.
  */
 final class DrawLooks {
     private static final double FIRST_WINDOW_EVENT_COUNT = 0.5;
@@ -30,9 +34,6 @@ final class DrawLooks {
 
     /** The first look of a window gets three quarters of its level. */
     private static final double HALF_LEVEL_LOOK_COUNT = 1.0 / 3;
-
-    /** After its stage, a draw tolerates this ratio, because a restart may help the controls that are now switching. */
-    private static final double EARLIER_DRAW_RATIO = 1.5;
 
     /** A follower learns of an origin after the leader. Within this time, it still makes the first looks. */
     private static final long MAX_CATCH_UP_MILLIS = 10_000;
@@ -59,6 +60,8 @@ final class DrawLooks {
 
     private final RolloutContext context;
     private final int stageIndex;
+    private final int currentStageIndex;
+    private final BitSet omittedRows = new BitSet();
     private final Experiment experiment;
     private final Period period;
     private final Origin origin;
@@ -80,6 +83,12 @@ final class DrawLooks {
         Arrays.fill(rowsByCohort, -1);
         IntStream.range(0, period.getDraw().getDrawnCount())
                 .forEach(row -> rowsByCohort[period.getDraw().getCohorts()[row]] = row);
+        currentStageIndex = context.stage.getIndex();
+        IntStream.range(0, period.getDraw().getDrawnCount())
+                .filter(row -> currentStageIndex > stageIndex
+                        && !period.getDraw().isCanary(row)
+                        && context.assignments.isCanary(period.getDraw().getCohorts()[row]))
+                .forEach(omittedRows::set);
         long longestMillis = context.stage.getRecord().getLongestWindowMillis(stageIndex);
         windowMillis = DoubleStream.iterate(
                         1, seconds -> 1000 * seconds <= (double) longestMillis, seconds -> seconds * WINDOW_GROWTH)
@@ -104,13 +113,13 @@ final class DrawLooks {
         }
     }
 
-    Origin getOrigin() {
-        return origin;
+    boolean isCurrent(Origin currentOrigin) {
+        return origin.equals(currentOrigin) && currentStageIndex == context.stage.getIndex();
     }
 
     void addEvent(int cohort, int metric, boolean inWashout) {
         int row = rowsByCohort[cohort];
-        if (row < 0 || (inWashout && period.getDraw().isCanary(row))) {
+        if (row < 0 || omittedRows.get(row) || (inWashout && period.getDraw().isCanary(row))) {
             return;
         }
         int[] scopes = context.layout.getScopes(cohort);
@@ -171,8 +180,12 @@ final class DrawLooks {
                 .count();
         test.windowLevel = context.budget.getLookLevel(stageIndex, scope, metric)
                 / Math.max(1, windowMillis.length - test.firstWindow);
-        test.canaryShare = canaryRate / Arrays.stream(rates).sum();
-        if (canaryRate > 0) {
+        test.canaryShare = canaryRate
+                / IntStream.range(0, rates.length)
+                        .filter(row -> !omittedRows.get(row))
+                        .mapToDouble(row -> rates[row])
+                        .sum();
+        if (canaryRate > 0 && test.canaryShare < 1 - 1e-9) {
             tests.add(test);
             testsByScopeAndMetric[getTestIndex(scope, metric)] = test;
         }
@@ -184,8 +197,7 @@ final class DrawLooks {
         if (canaryCount == 0 || startMillis < context.eventLog.getCompleteSinceMillis(test.metric)) {
             return false;
         }
-        double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(test.metric))
-                * (stageIndex < context.stage.getIndex() ? EARLIER_DRAW_RATIO : 1);
+        double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(test.metric));
         long lookNumber = (windowEndMillis[window] - origin.getTimeMillis()) / windowMillis[window];
         double level = test.windowLevel * ErrorBudget.getSeriesShare((double) lookNumber, HALF_LEVEL_LOOK_COUNT);
         if (!isWorthComputing(
@@ -222,13 +234,16 @@ final class DrawLooks {
         context.eventLog.visitEvents(test.metric, startMillis, (timeMillis, cohort, flags) -> {
             int row = rowsByCohort[cohort];
             if (row >= 0
+                    && !omittedRows.get(row)
                     && ((flags & EventLog.IN_WASHOUT) == 0 || !period.getDraw().isCanary(row))) {
                 counts[row]++;
             }
         });
         WorkLog.Interval interval = context.workLog.getInterval(startMillis);
-        double[] seconds = Arrays.stream(period.getDraw().getCohorts())
-                .mapToDouble(interval::getWorkingSeconds)
+        double[] seconds = IntStream.range(0, counts.length)
+                .mapToDouble(row -> omittedRows.get(row)
+                        ? 0
+                        : interval.getWorkingSeconds(period.getDraw().getCohorts()[row]))
                 .toArray();
         CountSample sample = new CountSample(
                 period,
@@ -238,6 +253,6 @@ final class DrawLooks {
                 row -> period.getDebouncedRate(test.metric, row) * seconds[row]);
         sample.cancelRatio(toleratedRatio, random);
         sample.equalizeWork(period.compareExposure(test.metric, origin, row -> seconds[row]), random);
-        return sample.computePValue(1);
+        return sample.computePValue(1, omittedRows::get);
     }
 }

@@ -222,10 +222,10 @@ public final class Gate implements AutoCloseable {
                     .sorted(Comparator.comparingInt(Alarm::scope).reversed())
                     .forEach(decision::actOnAlarm);
             if (!decision.isFinal()) {
-                probes.startProbes(
-                        pooledSuspicions.selectDue(
-                                alarms.stream().filter(Alarm::isSuspicion).toList()),
-                        decision);
+                List<Alarm> suspicions = pooledSuspicions.selectDue(
+                        alarms.stream().filter(Alarm::isSuspicion).toList());
+                probes.startProbes(suspicions, decision);
+                suspicions.forEach(monitors.rateRule::followProbe);
             }
         }
     }

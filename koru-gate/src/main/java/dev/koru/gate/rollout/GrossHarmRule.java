@@ -21,14 +21,11 @@ final class GrossHarmRule {
     private static final int MANY_SITE_COUNT = 20;
     private static final double CLOSE_SCORE = 4;
 
-    /** Events beyond MIN_SITE_EVENT_LIMIT can sustain a score below the threshold, so they delay a probe only this long. */
-    private static final double MAX_SUSTAINED_SECONDS = 60;
-
     private static final long PRECEDING_SECONDS = 30;
     private static final double MAX_PRECEDING_RISE = 2;
 
-    /** Controls excuse a rise if they have at least this many events, and a third of the candidate's ratio. */
-    private static final int MIN_EXCUSING_EVENT_COUNT = 4;
+    /** Controls explain a rise if they have at least this many events, and a third of the candidate's ratio. */
+    private static final int MIN_EXPLAINING_EVENT_COUNT = 4;
 
     private final class Detector {
         final Cusum cusum = new Cusum();
@@ -37,9 +34,6 @@ final class GrossHarmRule {
         final int[] siteCounts = new int[2 * layout.getSiteCount()];
 
         int runNumber;
-
-        /** The events of the run beyond MIN_SITE_EVENT_LIMIT at their sites. */
-        int extraEventCount;
 
         double rate;
 
@@ -52,8 +46,7 @@ final class GrossHarmRule {
         int windowCount;
 
         boolean isClose() {
-            int ignoredCount = cusum.getDurationSeconds() > MAX_SUSTAINED_SECONDS ? extraEventCount : 0;
-            return cusum.getScore() - ignoredCount * Cusum.EVENT_SCORE >= CLOSE_SCORE;
+            return cusum.getScore() >= CLOSE_SCORE;
         }
 
         void updateDrainRate() {
@@ -101,7 +94,6 @@ final class GrossHarmRule {
             if (detector.cusum.advanceTime(context.getTimeSeconds())) {
                 detector.runNumber++;
                 detector.runRate = 0;
-                detector.extraEventCount = 0;
             }
             detector.runRate = Math.max(detector.runRate, detector.rate);
             int siteCount =
@@ -109,7 +101,6 @@ final class GrossHarmRule {
             if (siteCount < MIN_SITE_EVENT_LIMIT || siteCount < computeSiteEventLimit(detector.cusum)) {
                 detector.siteCounts[siteIndex] = detector.runNumber;
                 detector.siteCounts[siteIndex + 1] = siteCount + 1;
-                detector.extraEventCount += siteCount < MIN_SITE_EVENT_LIMIT ? 0 : 1;
                 detector.cusum.addEvent(context.getTimeSeconds());
                 if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
                     alarms.add(getIndex(scopes[position], metric));
@@ -120,13 +111,7 @@ final class GrossHarmRule {
 
     /** At a high rate, five events from every site would not even cover the drain. */
     private double computeSiteEventLimit(Cusum cusum) {
-        if (layout.getSiteCount() >= MANY_SITE_COUNT) {
-            return 6 * cusum.getDrainRate() / layout.getSiteCount();
-        }
-        // While controls can excuse a rise, each site may also offset its share of the drain. Three sites never
-        // suffice.
-        double drainedCount = cusum.getDrainRate() * cusum.getDurationSeconds() / Cusum.EVENT_SCORE;
-        return MIN_SITE_EVENT_LIMIT + (context.stage.getSchedule().isLast() ? 0 : Math.floor(drainedCount / 3));
+        return layout.getSiteCount() >= MANY_SITE_COUNT ? 6 * cusum.getDrainRate() / layout.getSiteCount() : 0;
     }
 
     void addBacklog(int cohort, int metric, double expectedCount) {
@@ -244,7 +229,7 @@ final class GrossHarmRule {
         double controlRate = sumUsualRates(scope, metric) - detector.runRate;
         // A few cohorts on the old model are no controls: at 100%, they are there because they were suspected.
         return controlRate >= detector.runRate / 10
-                && counts[0] >= MIN_EXCUSING_EVENT_COUNT
+                && counts[0] >= MIN_EXPLAINING_EVENT_COUNT
                 && 3 * counts[0] * detector.runRate >= counts[1] * controlRate;
     }
 }

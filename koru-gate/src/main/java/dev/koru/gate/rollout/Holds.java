@@ -76,9 +76,10 @@ final class Holds {
                         .toArray());
         addCohortHold(
                 Kind.KIND_WARNING,
-                "Canary cohorts have far more incidents than the controls at their sites",
-                monitors.cohortRule.listWarnings().stream()
-                        .mapToInt(CohortRule.Warning::cohort)
+                "The incidents of these canary cohorts do not yet exclude harm, so the stage collects more data",
+                IntStream.concat(
+                                monitors.cohortRule.listWarnings().stream().mapToInt(CohortRule.Warning::cohort),
+                                new RateWarnings(context, monitors.rateRule).streamCanaries())
                         .distinct()
                         .toArray());
         addCohortHold(
@@ -99,6 +100,15 @@ final class Holds {
                         * sumCanaries(cohort ->
                                 context.observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING))
                 < sumCanaries(cohort -> context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING));
+    }
+
+    /** Returns whether the canaries have worked too little, although none is silent or failed to switch. */
+    boolean isWorkMissing() {
+        return sumCandidateSeconds() < computeRequiredSeconds()
+                && !isCandidateMissing()
+                && sumCanaries(cohort ->
+                                context.observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT))
+                        == 0;
     }
 
     /**
@@ -228,30 +238,35 @@ final class Holds {
                     IntStream.empty());
             return;
         }
-        Origin origin = stage.getOrigin();
-        long plannedMillis = stage.getSchedule().isCertifying()
-                ? soakMillis
-                : stage.getRecord().getPeriodMillis();
-        double robotCount = layout.streamCohorts()
-                .filter(cohort -> context.assignments.isCanary(cohort) && context.assignments.isEligible(cohort))
-                .map(layout::getRobotCount)
-                .sum();
-        double requiredSeconds = Math.max(
-                1, MIN_WORK_SHARE * stage.getRecord().getWorkingShare() * robotCount * (double) plannedMillis / 1000);
-        double seconds = layout.streamCohorts()
-                .filter(context.assignments::isEligible)
-                .mapToDouble(origin::getCandidateSeconds)
-                .sum();
-        if (seconds < requiredSeconds && stage.getRecord().getScored()) {
+        if (stage.getRecord().getScored() && sumCandidateSeconds() < computeRequiredSeconds()) {
             addHold(
                     Kind.KIND_LOW_WORKING_TIME,
                     String.format(
                             Locale.ROOT,
                             "Robots have worked %.0f s on the candidate in this stage; %.0f s are required",
-                            seconds,
-                            requiredSeconds),
+                            sumCandidateSeconds(),
+                            computeRequiredSeconds()),
                     IntStream.empty());
         }
+    }
+
+    private double computeRequiredSeconds() {
+        long plannedMillis = stage.getSchedule().isCertifying()
+                ? stage.getSchedule().getSoakMillis()
+                : stage.getRecord().getPeriodMillis();
+        double robotCount = layout.streamCohorts()
+                .filter(cohort -> context.assignments.isCanary(cohort) && context.assignments.isEligible(cohort))
+                .map(layout::getRobotCount)
+                .sum();
+        return Math.max(
+                1, MIN_WORK_SHARE * stage.getRecord().getWorkingShare() * robotCount * (double) plannedMillis / 1000);
+    }
+
+    private double sumCandidateSeconds() {
+        return layout.streamCohorts()
+                .filter(context.assignments::isEligible)
+                .mapToDouble(stage.getOrigin()::getCandidateSeconds)
+                .sum();
     }
 
     private double sumCanaries(IntToDoubleFunction value) {

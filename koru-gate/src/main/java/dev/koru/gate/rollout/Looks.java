@@ -49,7 +49,7 @@ final class Looks {
             DrawLooks draw = draws[stageIndex];
             if (origin == null) {
                 draws[stageIndex] = null;
-            } else if (draw == null || !origin.equals(draw.getOrigin())) {
+            } else if (draw == null || !draw.isCurrent(origin)) {
                 draws[stageIndex] = new DrawLooks(context, stageIndex, origin);
             } else {
                 draw.runDueLooks();

@@ -10,6 +10,7 @@ final class Monitors implements CountListener {
 
     final Detectors detectors;
     final CohortRule cohortRule;
+    final RateRule rateRule;
     final AvailabilityRules availability;
     final DenseLooks denseLooks;
     final Looks looks;
@@ -28,6 +29,7 @@ final class Monitors implements CountListener {
         grossHarm = new GrossHarmRule(context);
         burstWeights = new BurstWeights(context);
         cohortRule = new CohortRule(context);
+        rateRule = new RateRule(context);
         detectors = new Detectors(context, grossHarm, cohortRule);
         availability = new AvailabilityRules(context);
         denseLooks = new DenseLooks(context);
@@ -53,7 +55,10 @@ final class Monitors implements CountListener {
             return;
         }
         boolean onCandidate = modelId == candidateModelId;
-        boolean inWashout = context.assignments.isInWashout(cohort) && !context.layout.isAvailability(metric);
+        // Robots that are about to leave the candidate are in no warm-up.
+        boolean inWashout = context.assignments.isInWashout(cohort)
+                && !context.layout.isAvailability(metric)
+                && (!onCandidate || context.assignments.isOnCandidate(cohort));
         if (onCandidate
                 && burstWeights.addEvent(cohort, metric, kind)
                 && !inWashout
@@ -64,12 +69,12 @@ final class Monitors implements CountListener {
             return;
         }
         looks.addEvent(cohort, metric, kind, onCandidate, inWashout);
+        rateRule.addEvent(cohort, metric, kind, onCandidate, inWashout);
         if (kind.isCounted()) {
             grossHarm.addLevelEvent(cohort, metric);
             cohortRule.addEvent(cohort, metric);
         }
-        // Robots that are about to leave the candidate are in no warm-up.
-        if (onCandidate && (!inWashout || !context.assignments.isOnCandidate(cohort))) {
+        if (onCandidate && !inWashout) {
             detectors.addEvent(cohort, metric, kind);
         }
     }
@@ -98,6 +103,7 @@ final class Monitors implements CountListener {
         denseLooks.runDueLooks();
         grossHarm.confirmAlarms();
         cohortRule.runTests();
+        rateRule.runTests();
         availability.runChecks();
         detectors.confirmFastAlarms();
         denseDetectors.finishDueInterval();

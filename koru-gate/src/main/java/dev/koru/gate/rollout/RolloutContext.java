@@ -75,11 +75,11 @@ final class RolloutContext {
         return Arrays.stream(layout.getMembers(scope)).filter(assignments::isEligible);
     }
 
-    Period createStagePeriod(Draw draw) {
+    Period createStagePeriod(Draw draw, Period.Rates rates) {
         return new Period(
                 observations,
                 baselines,
-                offsets::getRate,
+                rates,
                 draw.sampleRows(StageSchedule.MAX_TESTED_COHORT_COUNT, createLookRandom(getTimeMillis(), -1, 0)));
     }
 

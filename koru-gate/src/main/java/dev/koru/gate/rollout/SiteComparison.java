@@ -44,11 +44,16 @@ final class SiteComparison {
         this.metric = metric;
         this.canary = canary;
         metricId = context.layout.getMetricId(metric);
-        double count = getRecentCount(cohort);
         double uncertainty =
                 1 + UNCERTAIN_EVENT_COUNT / (UNCERTAIN_EVENT_COUNT + context.baselines.getEventCount(metric, cohort));
-        ownLevel = Math.max(
-                uncertainty,
+        ownLevel = Math.max(uncertainty, computeRecentLevel());
+    }
+
+    /** Returns a lower bound, at least 1, on how much worse than its site the cohort was in the last hour. */
+    double computeRecentLevel() {
+        double count = getRecentCount(cohort);
+        return Math.max(
+                1,
                 (count - 2 * Math.sqrt(count))
                         / Math.max(getRecentExpectedCount(cohort) * computeRecentSiteLevel(), 0.1));
     }
@@ -67,9 +72,9 @@ final class SiteComparison {
         Counts own = totals.own().addCounts(start.own(), -1);
         Counts controls = totals.controls().addCounts(start.controls(), -1);
         // Controls whose events never pause have few counted ones, and would look quiet.
-        boolean controlsFlooded = controls.rawCount() > BurstWeights.INTENSE_RAW_COUNT * (controls.eventCount() + 1)
+        boolean controlsSaturated = controls.rawCount() > BurstWeights.INTENSE_RAW_COUNT * (controls.eventCount() + 1)
                 && 2 * (double) controls.rawCount() * own.seconds() > (double) own.rawCount() * controls.seconds();
-        if (controls.seconds() <= Math.max(0, own.seconds() / 4) || controlsFlooded) {
+        if (controls.seconds() <= Math.max(0, own.seconds() / 4) || controlsSaturated) {
             return new Result(0, 0, 0, 0);
         }
         Layout layout = context.layout;

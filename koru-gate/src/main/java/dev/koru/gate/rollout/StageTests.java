@@ -1,9 +1,12 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.RecentTotals;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
+import dev.koru.gate.experiment.ArmTotals;
 import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.proto.BetRecord;
@@ -37,6 +40,13 @@ final class StageTests {
 
     /** A test with less progress after the horizon is limited by drift, which only a new draw removes. */
     private static final double MIN_HORIZON_PROGRESS = 0.5;
+
+    /** With probes off, drift bounds the evidence. After the timeout, this share of it suffices for the required limit. */
+    private static final double MIN_UNSWAPPED_PROGRESS = 0.25;
+
+    // The weights of the previous estimate in a correction by the stage's events, and by those of the last hour.
+    private static final double STAGE_PRIOR_EVENT_COUNT = 20;
+    private static final double RECENT_PRIOR_EVENT_COUNT = 100;
 
     private static final long REDRAW_INTERVAL_MILLIS = 60_000;
 
@@ -113,10 +123,12 @@ final class StageTests {
                     : ErrorBudget.getSeriesShare(periodNumber - fixedPeriodCount, StageSchedule.HORIZON_PERIOD_COUNT);
             double logLevel = Math.log(ErrorBudget.CERTIFICATION_LEVEL / 2 * share);
             updatePendingTests(test -> test.toBuilder()
-                    .setProgress(Math.log(counts.get(test.getMetric())
-                                    .createCertificationSample(test, random)
-                                    .computePValue(-1))
-                            / logLevel)
+                    .setProgress(Math.max(
+                            Math.log(counts.get(test.getMetric())
+                                            .createCertificationSample(test, random)
+                                            .computePValue(-1))
+                                    / logLevel,
+                            stage.getSchedule().isLargeFleet() ? 0 : computeBaselineProgress(test)))
                     .build());
         }
         if (endsDraw) {
@@ -124,7 +136,10 @@ final class StageTests {
         }
         if (endsDraw && context.canSwitchBack()) {
             updatePendingTests(test -> addCertificationBets(
-                    test, counts.get(test.getMetric()), ErrorBudget.CERTIFICATION_LEVEL / (looks ? 2 : 1), random));
+                    test,
+                    counts.get(test.getMetric()),
+                    ErrorBudget.CERTIFICATION_LEVEL / (looks || isRequired(test) ? 2 : 1),
+                    random));
         }
         List<BetRecord> keptTests = stage.getRecord().getCertificationsList().stream()
                 .filter(test -> !isLeftToWatch(test))
@@ -139,7 +154,9 @@ final class StageTests {
                         .anyMatch(test -> test.getProgress() < MIN_HORIZON_PROGRESS);
         if ((endsDraw || futile) && !certified && context.canSwitchBack() && !decision.isFinal()) {
             startSwapPeriod(decision);
-        } else if (futile && layout.getSpec().getProbesOff()) {
+        } else if (futile
+                && layout.getSpec().getProbesOff()
+                && (countTimeouts() >= 1 || stage.getSchedule().isStated(layout.getFleetScope()))) {
             reportUncertifiable(decision, "probes are off");
         }
     }
@@ -159,19 +176,65 @@ final class StageTests {
         stage.setRecord(stage.getRecord().toBuilder().clearCertifications().addAllCertifications(tests));
     }
 
+    /** Without swaps, one draw of a few cohorts proves nothing, so the baselines must stand in for the further draws. */
+    private double computeBaselineProgress(BetRecord test) {
+        Origin origin = stage.getOrigin();
+        int metric = test.getMetric();
+        ArmTotals totals = new ArmTotals();
+        context.streamEligible(test.getScope()).forEach(cohort -> {
+            boolean canary = context.assignments.isCanary(cohort);
+            totals.addCohort(
+                    canary,
+                    origin.getIncrease(canary ? Field.CANDIDATE_COUNTED : Field.COUNTED, metric, cohort),
+                    context.baselines.getRate(metric, cohort)
+                            * (canary ? origin.getCandidateSeconds(cohort) : origin.getWorkingSeconds(cohort)),
+                    context.baselines.getEventCount(metric, cohort));
+        });
+        return totals.computeEvidence(test.getLimit(), 0) / Math.log(ErrorBudget.CERTIFICATION_LEVEL);
+    }
+
+    private boolean isRequired(BetRecord test) {
+        StageSchedule.Limit required = stage.getSchedule().getRequiredLimit();
+        return test.getScope() == required.scope()
+                && test.getMetric() == required.metric()
+                && test.getLimit() >= required.ratio();
+    }
+
+    private long countTimeouts() {
+        return stage.getElapsedMillis()
+                / Math.max(
+                        1,
+                        StageSchedule.getCertificationTimeoutMillis(
+                                stage.getRecord().getPeriodMillis()));
+    }
+
+    private boolean hasHarmEvidence(BetRecord certification) {
+        return context.records.readRecord(KEY, CountTestsRecord.parser()).stream()
+                .flatMap(record -> record.getTestsList().stream())
+                .anyMatch(test -> test.getScope() == certification.getScope()
+                        && test.getMetric() == certification.getMetric()
+                        && Wealth.computeProgress(test, ErrorBudget.CERTIFICATION_LEVEL) > 0);
+    }
+
     private boolean isLeftToWatch(BetRecord test) {
-        long timeoutMillis = stage.getSchedule()
-                .getCertificationTimeoutMillis(
-                        test.getScope(), test.getMetric(), stage.getRecord().getPeriodMillis());
         // A lone cohort has no control in any period, so further periods add almost no evidence.
         boolean unprovable =
                 context.streamEligible(layout.getFleetScope()).limit(2).count() == 1
                         && !stage.getSchedule().getStage().hasFleetLimit()
                         && !stage.getSchedule().getStage().hasClassLimit()
                         && stage.getRecord().getFinishedPeriodCount() >= StageSchedule.HORIZON_PERIOD_COUNT;
-        return context.streamEligible(test.getScope()).findAny().isEmpty()
-                || unprovable
-                || (test.getProgress() > 0 && test.getProgress() < 1 && stage.getElapsedMillis() >= timeoutMillis);
+        if (context.streamEligible(test.getScope()).findAny().isEmpty() || unprovable) {
+            return true;
+        }
+        if (test.getProgress() >= 1
+                || countTimeouts() == 0
+                || stage.getSchedule().isStated(test.getScope())) {
+            return false;
+        }
+        if (isRequired(test)) {
+            return !context.canSwitchBack() && test.getProgress() >= MIN_UNSWAPPED_PROGRESS;
+        }
+        return test.getProgress() > 0 || (countTimeouts() >= 2 && !hasHarmEvidence(test));
     }
 
     private static BetRecord addCertificationBets(
@@ -244,21 +307,50 @@ final class StageTests {
                     Evidence.getDefaultInstance(),
                     "One draw could not certify the stage, so its cohorts now alternate between the two models.");
         }
+        // A small fleet's periods last hours, in which its idle cohorts may start to work.
         int[] cohorts = Arrays.stream(uncertified)
                 .filter(cohort -> decision.canRedraw(cohort)
                         && !decision.getConditions().paused()
-                        && context.observations.getWorkingCount(cohort) > 0
+                        && (isWorking(cohort) || !stage.getSchedule().isLargeFleet())
                         && !probes.isInProbedScope(cohort))
                 .toArray();
-        if (cohorts.length == 0) {
+        if (Arrays.stream(cohorts).noneMatch(this::isWorking)) {
             stage.getExperiment().endPeriod();
             return;
         }
+        double[] rates = layout.streamCohorts()
+                .mapToDouble(cohort -> context.baselines.getRate(0, cohort)
+                        * (context.observations.getUsualWorkingCount(cohort)
+                                + context.observations.getWorkingCount(cohort)))
+                .toArray();
         Draw draw = Draw.drawShare(
-                layout, cohorts, Math.min(0.5, stage.getSchedule().getStage().getFraction()), decision.getRandom());
-        stage.getExperiment().startPeriod(context.createStagePeriod(draw));
+                layout,
+                cohorts,
+                Math.min(0.5, stage.getSchedule().getStage().getFraction()),
+                cohort -> rates[cohort],
+                decision.getRandom());
+        stage.getExperiment().startPeriod(context.createStagePeriod(draw, this::predictRate));
         for (int row = 0; row < draw.getDrawnCount(); row++) {
             assignments.setSwapArm(draw.getCohorts()[row], Assignments.Arm.ofModel(draw.isCanary(row)));
         }
+    }
+
+    /**
+     * Returns a cohort's baseline, corrected by its events on both models in this stage and then in the last hour. A swap can
+     * last for days, and a wrong rate makes its bets lose. Any rate that precedes the draw keeps them valid.
+     */
+    private double predictRate(int metric, int cohort) {
+        Origin origin = stage.getOrigin();
+        double rate = context.baselines.getRate(metric, cohort);
+        rate *= (origin.getIncrease(Field.COUNTED, metric, cohort) + STAGE_PRIOR_EVENT_COUNT)
+                / (rate * origin.getWorkingSeconds(cohort) + STAGE_PRIOR_EVENT_COUNT);
+        RecentTotals recent = context.observations.getCohort(cohort).getRecentTotals();
+        return rate
+                * (recent.getEventCount(layout.getMetricId(metric)) + RECENT_PRIOR_EVENT_COUNT)
+                / (rate * recent.getWorkingSeconds() + RECENT_PRIOR_EVENT_COUNT);
+    }
+
+    private boolean isWorking(int cohort) {
+        return context.observations.getWorkingCount(cohort) > 0;
     }
 }

@@ -4,10 +4,13 @@ import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Wealth;
+import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.StageRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
@@ -51,16 +54,30 @@ final class Stages {
     }
 
     /**
-     * Returns whether the stage must draw again, because other rollouts have taken all of its canaries. A stage whose
-     * canaries the gate itself reverted waits for an operator instead.
+     * Returns whether the stage must draw again, because other rollouts have taken its canaries or they do not work. A stage
+     * whose canaries the gate itself reverted waits for an operator instead.
      */
     boolean needsNewCanaries(Decision decision) {
         return !decision.getConditions().paused()
-                && layout.streamCohorts()
-                        .filter(assignments::isCanary)
-                        .allMatch(cohort -> assignments.isExcluded(cohort) && !assignments.isRevertedByGate(cohort))
+                && (areCanariesIdle()
+                        || layout.streamCohorts()
+                                .filter(assignments::isCanary)
+                                .allMatch(cohort ->
+                                        assignments.isExcluded(cohort) && !assignments.isRevertedByGate(cohort)))
                 && streamControls().findAny().isPresent()
                 && streamControls().noneMatch(decision::isFrozen);
+    }
+
+    /** Returns whether a narrow stage still lacks working time a day after its planned end, while the fleet works. */
+    private boolean areCanariesIdle() {
+        return stage.getSchedule().isNarrow()
+                && !layout.getSpec().getShadow()
+                && stage.getSchedule().getStage().getPilotSiteIdsCount() == 0
+                && stage.getElapsedMillis() > stage.getRecord().getPeriodMillis() + FleetHistory.DAY_MILLIS
+                && probes.getProbes().isEmpty()
+                && layout.streamCohorts().noneMatch(assignments::isRevertedByGate)
+                && context.observations.isFleetWorking()
+                && new Holds(context).isWorkMissing();
     }
 
     /** Begins the next stage, or the current one anew, and returns the cohorts that it adds. */
@@ -129,9 +146,18 @@ final class Stages {
                     MIN_LONGEST_WINDOW_MILLIS,
                     periodMillis * (schedule.isCertifying() ? schedule.getFixedPeriodCount() : 1)));
         }
-        schedule.listLimits(context.baselines, workingCounts)
-                .forEach(limit -> record.addCertifications(Wealth.createTest(limit.scope(), limit.metric()).toBuilder()
-                        .setLimit(limit.ratio())));
+        List<StageSchedule.Limit> limits = new ArrayList<>(schedule.listLimits(context.baselines, workingCounts));
+        // A fleet can be far noisier than planned. The tighter limit is then left to the watch, and this one remains.
+        StageSchedule.Limit required = schedule.getRequiredLimit();
+        if (!schedule.isStated(required.scope())
+                && limits.stream()
+                        .anyMatch(limit -> limit.scope() == required.scope()
+                                && limit.metric() == required.metric()
+                                && limit.ratio() < required.ratio())) {
+            limits.add(0, required);
+        }
+        limits.forEach(limit -> record.addCertifications(
+                Wealth.createTest(limit.scope(), limit.metric()).toBuilder().setLimit(limit.ratio())));
         int[] canaries = IntStream.concat(
                         layout.streamCohorts().filter(assignments::isCanary),
                         draw.stream().flatMapToInt(Draw::streamCanaryCohorts))
@@ -141,7 +167,8 @@ final class Stages {
                         .mapToDouble(cohort -> workingCounts[cohort])
                         .sum()
                 / Math.max(1, Arrays.stream(canaries).map(layout::getRobotCount).sum())));
-        draw.ifPresent(drawn -> stage.getExperiment().startPeriod(context.createStagePeriod(drawn)));
+        draw.ifPresent(
+                drawn -> stage.getExperiment().startPeriod(context.createStagePeriod(drawn, context.offsets::getRate)));
     }
 
     private Optional<Draw> drawCanaries(StageSchedule schedule, int stageIndex, Decision decision) {
@@ -150,7 +177,8 @@ final class Stages {
         int[] candidates = streamControls()
                 .filter(cohort -> !probes.isInProbedScope(cohort))
                 .toArray();
-        int missingCount = countMissingCanaries(schedule);
+        int missingCount =
+                stageIndex == stage.getIndex() ? countReplacements(schedule) : countMissingCanaries(schedule);
         candidates = narrowCandidates(candidates, cohort -> !decision.isFrozen(cohort), missingCount);
         candidates = narrowCandidates(
                 candidates, cohort -> context.observations.getUsualWorkingCount(cohort) > 0, missingCount);
@@ -198,6 +226,16 @@ final class Stages {
                 || schedule.getStage()
                         .getPilotSiteIdsList()
                         .contains(layout.getPlan().getCohorts(cohort).getSiteId());
+    }
+
+    /** Returns how many canaries a repeated draw adds: those that left the rollout, or else those that do not work. */
+    private int countReplacements(StageSchedule schedule) {
+        int missingCount = countMissingCanaries(schedule);
+        long idleCount = layout.streamCohorts()
+                .filter(cohort ->
+                        assignments.isOnCandidate(cohort) && context.observations.getWorkingCount(cohort) == 0)
+                .count();
+        return missingCount > 0 ? missingCount : (int) Math.max(1, Math.min(schedule.getCanaryCount(), idleCount));
     }
 
     private int countMissingCanaries(StageSchedule schedule) {

@@ -44,7 +44,12 @@ class PlannerTest {
                 total += budget.getLookLevel(0, scope, metric)
                         + budget.getLookLevel(1, scope, metric)
                         + budget.getLookLevel(2, scope, metric)
-                        + (layout.isDense(metric) ? 0 : budget.getCountTestLevel(scope, metric));
+                        + (layout.isDense(metric)
+                                ? 0
+                                : budget.getCountTestLevel(scope, metric)
+                                        + budget.getRateLevel(0, scope, metric)
+                                        + budget.getRateLevel(1, scope, metric)
+                                        + budget.getRateLevel(2, scope, metric));
             }
         }
         assertThat(total).isBetween(0.0084, 0.0085);

@@ -7,7 +7,9 @@ import dev.koru.gate.count.PartitionCounter;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +34,32 @@ class AvailabilityRulesTest {
         fleet.assertNoRollback();
         assertThat(fleet.awaitRollback(Duration.ofMinutes(2)).getCohortIdsList())
                 .containsExactly(lostId);
+    }
+
+    /** The lease returns a silent robot to the old model after 120 s. It then reports, and gets the candidate again. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.01, 1})
+    void rollsBackAModelThatTakesTheLinkDownAfterEachLeaseExpiry(double fraction) {
+        fleet.setBehavior(robot -> {
+            long phaseSeconds = robot.secondsSinceAssignment % 130;
+            robot.reporting = !robot.onCandidate || phaseSeconds < 10;
+        });
+        fleet.start(createSpec(fraction));
+        assertWholeRollback(Duration.ofMinutes(15), "silence");
+        assertThat(fleet.gate.getSaved().promoted()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void usesAFewCohortsOnTheOldModelToTellHarmFromAnOutage(boolean outage) {
+        fleet.startWatch(createSpec());
+        BitSet excluded = new BitSet();
+        IntStream.range(0, 4).forEach(site -> excluded.set(site * SimulatedFleet.COHORTS_PER_SITE + 1));
+        fleet.gate.setExcludedCohorts(excluded);
+        fleet.runFor(Duration.ofMinutes(1));
+        fleet.setBehavior(robot -> robot.reporting = !outage && excluded.get(robot.cohort.id()));
+        fleet.runFor(Duration.ofMinutes(1));
+        assertThat(fleet.listRollbacks()).hasSize(outage ? 0 : 1);
     }
 
     @Test

@@ -175,13 +175,14 @@ class CountingTest {
     }
 
     @Test
-    void letsTheLooksDecideALateOnsetBeforeAProbeStarts() {
+    void letsTheStageDecideALateOnsetBeforeAProbeStarts() {
         fleet.importHistory(age -> 1);
         fleet.start(createSpec(0.5));
         fleet.runFor(Duration.ofSeconds(90));
         fleet.setBehavior(multiplyTakeovers(4));
         assertThat(fleet.awaitRollback(Duration.ofMinutes(1)).getEvidence().getRule())
-                .isEqualTo(Evidence.Rule.RULE_LOOK);
+                .isIn(Evidence.Rule.RULE_LOOK, Evidence.Rule.RULE_RATE);
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.BitSet;
@@ -34,8 +35,28 @@ class CustomSpecsTest {
     }
 
     @Test
-    void stageThatCannotPassWithoutProbesPages() {
+    void goodModelIsPromotedWithoutProbesOrSwaps() {
+        fleet.importHistory(age -> 1);
         fleet.start(SimulatedFleet.createSpec(0.5).setProbesOff(true));
+        fleet.awaitPromotion(Duration.ofDays(4));
+        assertThat(fleet.steps).allMatch(step -> step.getOldArmCohortIdsCount() == 0);
+    }
+
+    @Test
+    void stageDrawsAgainWhenItsCanariesNeverWork() {
+        fleet.start(SimulatedFleet.createSpec(0.1, 0.5));
+        List<Integer> canaries = fleet.listCandidateCohortIds();
+        fleet.setBehavior(robot -> robot.working &= !canaries.contains(robot.cohort.id()));
+        assertThat(fleet.runUntil(() -> fleet.gate.getSaved().stageIndex() == 1, Duration.ofDays(3)))
+                .isTrue();
+        fleet.assertNoRollback();
+    }
+
+    @Test
+    void stageThatCannotPassWithoutProbesPages() {
+        GateSpec.Builder spec = SimulatedFleet.createSpec(0.5).setProbesOff(true);
+        spec.getStagesBuilder(0).setFleetLimit(1.1);
+        fleet.start(spec);
         fleet.runFor(Duration.ofDays(1));
         assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM))
                 .anyMatch(notice -> notice.getPage() && notice.getMessage().contains("unlikely to pass"));

@@ -48,7 +48,7 @@ class GateTrialTest {
 
         assertThat(summary.rollbackCount()).isEqualTo(6);
         assertThat(summary.falseRollbackCount()).isZero();
-        assertThat(summary.exposureCutP95Seconds()).isBetween(1.0, 120.0);
+        assertThat(summary.detectionP95Seconds()).isBetween(1.0, 120.0);
     }
 
     @ParameterizedTest

@@ -1,0 +1,199 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.Baselines;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.ArmTotals;
+import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
+
+/**
+ * Compares the rates of one metric on the candidate and on other models, from a past time until now. Counts are Poisson around
+ * the baselines. The level of each site is unknown, and the canaries of a site may have a <em>disturbance</em> of their own: a
+ * shock, or an obstruction that affects a few robots. One site therefore gives limited evidence, and that of several multiplies.
+ */
+final class RateComparison {
+    /** The controls of a class determine its level once they have about this many events. */
+    private static final double CLASS_PRIOR_EVENT_COUNT = 20;
+
+    /** Without events, the level of a site is known as well as if it had this many. */
+    private static final double SITE_PRIOR_EVENT_COUNT = 2;
+
+    /** A disturbance of ten minutes, once a day. A longer window holds more of them, but each changes its rate less. */
+    private static final double DISTURBANCE_PROBABILITY = 0.007;
+
+    /** A disturbance explains any ratio up to this. */
+    private static final double DISTURBANCE_RATIO = 4;
+
+    // A wide stage can last for days. After its first hour, a site with few canaries may have a rare, larger
+    // disturbance.
+    private static final double RARE_DISTURBANCE_RATIO = 12;
+    private static final long RARE_DISTURBANCE_MILLIS = 3_600_000;
+    private static final int MAX_DISTURBED_COHORT_COUNT = 2;
+
+    private static final int OBSTRUCTED_ROBOT_COUNT = 3;
+
+    /** No obstruction gives events to this share of the robots, and to twice OBSTRUCTED_ROBOT_COUNT. */
+    private static final double UNOBSTRUCTED_SHARE = 0.75;
+
+    /** The log likelihood ratio against an obstruction, for each further robot with an event. */
+    private static final double EVIDENCE_PER_ROBOT = 0.8;
+
+    private static final double DEBOUNCE_SECONDS = 30;
+    private static final long RECOUNT_MILLIS = 60_000;
+
+    /** The lower limit of the share of working time in which the debounce lets an event count. */
+    private static final double MIN_COUNTABLE_SHARE = 0.1;
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final int metric;
+
+    // By arm (control, candidate) and cohort.
+    private final double[][] counts;
+    private final double[][] expectedCounts;
+
+    /**
+     * @param recounts the minutes of continuing bursts, in which their robots could have no counted event
+     * @param ownLevels by cohort, how much worse than its site it was before it became a canary; 0 omits its time on the candidate
+     */
+    RateComparison(
+            RolloutContext context, int metric, long startMillis, EventLog recounts, IntToDoubleFunction ownLevels) {
+        this.context = context;
+        this.metric = metric;
+        layout = context.layout;
+        long nowMillis = context.getTimeMillis();
+        double seconds = (double) (nowMillis - startMillis) / 1000;
+        counts = new double[2][layout.getCohortCount()];
+        double[][] blockedSeconds = new double[2][layout.getCohortCount()];
+        context.eventLog.visitEvents(metric, startMillis, (timeMillis, cohort, flags) -> {
+            int arm = flags & EventLog.ON_CANDIDATE;
+            if ((flags & EventLog.COUNTED) != 0 && (arm == 0 || (flags & EventLog.IN_WASHOUT) == 0)) {
+                counts[arm][cohort]++;
+                blockedSeconds[arm][cohort] += Math.min(DEBOUNCE_SECONDS, (double) (nowMillis - timeMillis) / 1000);
+            }
+        });
+        recounts.visitEvents(
+                metric,
+                Math.min(startMillis, nowMillis - RECOUNT_MILLIS),
+                (timeMillis, cohort, flags) ->
+                        blockedSeconds[flags][cohort] += Math.min(seconds, RECOUNT_MILLIS / 1000.0));
+        expectedCounts = new double[2][layout.getCohortCount()];
+        WorkLog.Interval interval = context.workLog.getInterval(startMillis);
+        double toleratedRatio = Tolerances.getToleratedRatio(layout.getMetric(metric));
+        for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
+            for (int arm = 0; arm < 2; arm++) {
+                double workingSeconds = interval.getModelSeconds(cohort, arm == 1);
+                // An offset can outlast its rise, and would make a control look quiet.
+                expectedCounts[arm][cohort] = (arm == 1
+                                ? context.offsets.getRate(metric, cohort)
+                                        * toleratedRatio
+                                        * ownLevels.applyAsDouble(cohort)
+                                : context.baselines.getRate(metric, cohort))
+                        * Math.max(MIN_COUNTABLE_SHARE * workingSeconds, workingSeconds - blockedSeconds[arm][cohort]);
+            }
+            if (context.assignments.isExcluded(cohort)) {
+                counts[0][cohort] = 0;
+                expectedCounts[0][cohort] = 0;
+            }
+        }
+        for (int scope = layout.getFleetScope(); scope >= layout.getFirstPooledScope(); scope--) {
+            fitLevel(scope);
+        }
+    }
+
+    /**
+     * Returns the log likelihood ratio of a candidate that multiplies the rate in a pooled {@code scope} by {@code ratio}, to one
+     * that changes nothing, if disturbances are possible. It is 0 at most if the scope has no controls.
+     */
+    double computeHarmEvidence(int scope, double ratio) {
+        double evidence = 0;
+        for (int site = layout.getCohortCount(); site < layout.getFirstPooledScope(); site++) {
+            evidence += computeSiteEvidence(site, scope, ratio);
+        }
+        return Math.min(evidence, sumArms(scope, scope).computeEvidence(ratio, 0));
+    }
+
+    /** Returns the same for any scope, if there are no disturbances. */
+    double computePlainEvidence(int scope, double ratio) {
+        return Arrays.stream(layout.getMembers(scope))
+                .filter(cohort -> expectedCounts[1][cohort] > 0)
+                .map(layout::getSite)
+                .distinct()
+                .mapToDouble(site -> sumArms(site, scope).computeEvidence(ratio, SITE_PRIOR_EVENT_COUNT))
+                .sum();
+    }
+
+    /** Returns the events that the canaries of {@code scope} would have had on the old model. */
+    double getExpectedCount(int scope) {
+        return sumMembers(expectedCounts[1], scope);
+    }
+
+    private double computeSiteEvidence(int site, int scope, double ratio) {
+        ArmTotals totals = sumArms(site, scope);
+        if (totals.getCandidateExpectedCount() == 0) {
+            return 0;
+        }
+        double affectedCount = 0;
+        double robotCount = 0;
+        int canaryCount = 0;
+        for (int cohort : layout.getMembers(site)) {
+            if (isTestedCanary(cohort, scope)) {
+                canaryCount++;
+                affectedCount += Math.min(
+                        counts[1][cohort],
+                        context.observations.getCohort(cohort).countAffectedRobots(layout.getMetricId(metric)));
+                robotCount += context.observations.getUsualWorkingCount(cohort);
+            }
+        }
+        double evidence = totals.computeEvidence(ratio, SITE_PRIOR_EVENT_COUNT);
+        boolean longStage =
+                !context.stage.getSchedule().isNarrow() && context.stage.getElapsedMillis() > RARE_DISTURBANCE_MILLIS;
+        double disturbanceRatio =
+                longStage && canaryCount <= MAX_DISTURBED_COHORT_COUNT ? RARE_DISTURBANCE_RATIO : DISTURBANCE_RATIO;
+        double excessEvidence =
+                evidence - totals.computeEvidence(Math.min(ratio, disturbanceRatio), SITE_PRIOR_EVENT_COUNT);
+        if (affectedCount < Math.max(2 * OBSTRUCTED_ROBOT_COUNT, UNOBSTRUCTED_SHARE * robotCount)) {
+            excessEvidence =
+                    Math.min(excessEvidence, EVIDENCE_PER_ROBOT * Math.max(0, affectedCount - OBSTRUCTED_ROBOT_COUNT));
+        }
+        return -Math.log((1 - DISTURBANCE_PROBABILITY) * Math.exp(-evidence)
+                + DISTURBANCE_PROBABILITY * Math.exp(-excessEvidence));
+    }
+
+    /** Sums the controls of {@code area}, and those of its canaries that are in {@code scope}. */
+    private ArmTotals sumArms(int area, int scope) {
+        ArmTotals totals = new ArmTotals();
+        for (int cohort : layout.getMembers(area)) {
+            double baselineEventCount = context.baselines.getEventCount(metric, cohort);
+            totals.addCohort(false, counts[0][cohort], expectedCounts[0][cohort], baselineEventCount);
+            if (isTestedCanary(cohort, scope)) {
+                totals.addCohort(true, counts[1][cohort], expectedCounts[1][cohort], baselineEventCount);
+            }
+        }
+        return totals;
+    }
+
+    private boolean isTestedCanary(int cohort, int scope) {
+        return expectedCounts[1][cohort] > 0
+                && layout.isMember(cohort, scope)
+                && context.assignments.isEligible(cohort);
+    }
+
+    /** Scales the expected counts of {@code scope} to the level of its controls. */
+    private void fitLevel(int scope) {
+        double priorCount = scope == layout.getFleetScope() ? Baselines.PRIOR_EVENT_COUNT : CLASS_PRIOR_EVENT_COUNT;
+        double level =
+                (sumMembers(counts[0], scope) + priorCount) / (sumMembers(expectedCounts[0], scope) + priorCount);
+        for (int cohort : layout.getMembers(scope)) {
+            expectedCounts[0][cohort] *= level;
+            expectedCounts[1][cohort] *= level;
+        }
+    }
+
+    private double sumMembers(double[] values, int scope) {
+        return Arrays.stream(layout.getMembers(scope))
+                .mapToDouble(cohort -> values[cohort])
+                .sum();
+    }
+}

@@ -1,0 +1,270 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.IncidentKind;
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.StageSchedule;
+import dev.koru.protocol.wire.Evidence;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Rolls back when the canaries of a pooled scope have several times the rate that their baselines and the controls predict. A
+ * draw of k canaries cannot give a p-value below their share to the power of k, whereas a {@link RateComparison} gains from every
+ * event. Its error rate depends on its model of the noise, so it only runs in stages with few canaries.
+ */
+final class RateRule {
+    private static final int MIN_AVERAGED_CANARY_COUNT = 15;
+
+    // The rate ratios on which the rule bets, and their prior probabilities.
+    private static final double[] RATIOS = {1.5, 3, 10, 30};
+    private static final double[] RATIO_WEIGHTS = {0.05, 0.4, 0.5, 0.05};
+
+    /** The prior probability that harm starts with the stage. Half of the rest starts within MEDIAN_ONSET_SECONDS. */
+    private static final double IMMEDIATE_ONSET_SHARE = 0.8;
+
+    private static final double MEDIAN_ONSET_SECONDS = 1200;
+
+    private static final int ONSET_CANDIDATE_COUNT = 64;
+
+    /** Saves time: a test reads the controls only above this log likelihood ratio against the baselines. */
+    private static final double MIN_STRENGTH = 4;
+
+    /** Saves time: a test runs again when its window has this share of new events. */
+    private static final double RETEST_SHARE = 0.05;
+
+    private static final long RATE_LIFETIME_MILLIS = 10_000;
+
+    /** The evidence for this ratio grows where the rate is over six times that on the old model. */
+    private static final double PROBE_RATIO = 18;
+
+    private static final long PROBE_TEST_INTERVAL_MILLIS = 3000;
+    private static final long PROBE_TEST_MILLIS = 45_000;
+
+    private record ProbeStart(int scope, int metric, long timeMillis) {}
+
+    /** The events of one pooled scope and metric on the candidate in this stage. */
+    private static final class Test {
+        final int scope;
+        final int metric;
+        final long[] recentMillis = new long[ONSET_CANDIDATE_COUNT];
+        int eventCount;
+        int nextImmediateCount;
+        int nextLateCount;
+        double rate;
+        long rateExpiryMillis;
+
+        Test(int scope, int metric) {
+            this.scope = scope;
+            this.metric = metric;
+        }
+    }
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final int metricCount;
+    private final EventLog recounts;
+
+    // Both by scope * metric count + metric.
+    private final Map<Integer, Test> tests = new HashMap<>();
+    private final Map<Integer, Double> ownLevels = new HashMap<>();
+
+    private final Set<Test> changedTests = new LinkedHashSet<>();
+    private final List<ProbeStart> probeStarts = new ArrayList<>();
+    private long nextProbeTestMillis;
+    private int stageIndex = -1;
+    private boolean active;
+
+    RateRule(RolloutContext context) {
+        this.context = context;
+        layout = context.layout;
+        metricCount = layout.getIncidentMetricCount();
+        recounts = new EventLog(layout, context.getTimeMillis());
+    }
+
+    void addEvent(int cohort, int metric, IncidentKind kind, boolean onCandidate, boolean inWashout) {
+        if (layout.isAvailability(metric)) {
+            return;
+        }
+        if (kind == IncidentKind.RECOUNT) {
+            recounts.addEvent(metric, context.getTimeMillis(), cohort, onCandidate ? EventLog.ON_CANDIDATE : 0);
+        } else if (active && kind.isCounted() && onCandidate && !inWashout) {
+            int[] scopes = layout.getScopes(cohort);
+            for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+                int scope = scopes[position];
+                Test test = tests.computeIfAbsent(scope * metricCount + metric, index -> new Test(scope, metric));
+                test.recentMillis[test.eventCount++ % ONSET_CANDIDATE_COUNT] = context.getTimeMillis();
+                changedTests.add(test);
+            }
+        }
+    }
+
+    void runTests() {
+        if (stageIndex != context.stage.getIndex()) {
+            startStage();
+        }
+        if (!probeStarts.isEmpty() && context.getTimeMillis() >= nextProbeTestMillis) {
+            nextProbeTestMillis = context.getTimeMillis() + PROBE_TEST_INTERVAL_MILLIS;
+            probeStarts.removeIf(start -> !testProbeStart(start));
+        }
+        if (changedTests.isEmpty()) {
+            return;
+        }
+        for (Test test : changedTests) {
+            boolean duplicatesFleet = test.scope != layout.getFleetScope()
+                    && layout.getMembers(test.scope).length == layout.getCohortCount();
+            if (!duplicatesFleet && (testImmediateOnset(test) || testLateOnset(test))) {
+                raiseAlarm(test.scope, test.metric);
+            }
+        }
+        changedTests.clear();
+    }
+
+    /** Returns the comparison since {@code startMillis} of the canaries that pass {@code filter}; empty if events are missing. */
+    Optional<RateComparison> compareRates(int metric, long startMillis, IntPredicate filter) {
+        return startMillis < context.eventLog.getCompleteSinceMillis(metric)
+                ? Optional.empty()
+                : Optional.of(new RateComparison(
+                        context,
+                        metric,
+                        startMillis,
+                        recounts,
+                        cohort ->
+                                filter.test(cohort) ? ownLevels.getOrDefault(cohort * metricCount + metric, 1.0) : 0));
+    }
+
+    /**
+     * Compares the robots that have not switched yet with those that have, while a probe of {@code suspicion} takes its scope off
+     * the candidate. With slow switches or late reports, the probe starts before the gross harm rule has seen the whole rise.
+     */
+    void followProbe(Alarm suspicion) {
+        int metric = suspicion.metric();
+        if (layout.isPooled(suspicion.scope()) && !layout.isDense(metric) && !layout.isAvailability(metric)) {
+            probeStarts.add(new ProbeStart(suspicion.scope(), metric, context.getTimeMillis()));
+            nextProbeTestMillis = context.getTimeMillis() + PROBE_TEST_INTERVAL_MILLIS;
+            // Interpolation from an earlier sample would overstate the working time on the candidate.
+            context.workLog.recordSample(1);
+        }
+    }
+
+    /** Returns whether the test must be repeated. */
+    private boolean testProbeStart(ProbeStart start) {
+        if (compareRates(start.metric(), start.timeMillis(), cohort -> true)
+                .filter(comparison -> comparison.computeHarmEvidence(start.scope(), PROBE_RATIO) >= Cusum.THRESHOLD)
+                .isPresent()) {
+            raiseAlarm(start.scope(), start.metric());
+            return false;
+        }
+        return context.getTimeMillis() - start.timeMillis() < PROBE_TEST_MILLIS;
+    }
+
+    private void raiseAlarm(int scope, int metric) {
+        context.alarms.raiseAlarm(Alarm.ofRule(
+                Evidence.Rule.RULE_RATE,
+                scope,
+                metric,
+                "Robots on the candidate had several times the rate that their history and the old model predict."));
+    }
+
+    private void startStage() {
+        stageIndex = context.stage.getIndex();
+        active = context.stage.getSchedule().hasFewCanaries();
+        tests.clear();
+        changedTests.clear();
+        for (int cohort = 0; active && cohort < layout.getCohortCount(); cohort++) {
+            for (int metric = 0; context.assignments.isCanary(cohort) && metric < metricCount; metric++) {
+                ownLevels.putIfAbsent(
+                        cohort * metricCount + metric,
+                        new SiteComparison(context, cohort, metric, true).computeRecentLevel());
+            }
+        }
+    }
+
+    /** Returns the smallest ratio that the drift of a few canaries, or poor baselines over hours, cannot imitate. */
+    double getMinRatio(int scope) {
+        StageSchedule schedule = context.stage.getSchedule();
+        boolean averagesDrift = stageIndex == 0
+                && scope == layout.getFleetScope()
+                && schedule.getCanaryCount() >= MIN_AVERAGED_CANARY_COUNT;
+        return RATIOS[!schedule.isNarrow() || layout.isCohort(scope) ? 2 : averagesDrift ? 0 : 1];
+    }
+
+    long getStartMillis() {
+        return context.stage.getRecord().getStartMillis() + layout.getSpec().getWarmUpMillis();
+    }
+
+    private boolean testImmediateOnset(Test test) {
+        if (test.eventCount < test.nextImmediateCount) {
+            return false;
+        }
+        test.nextImmediateCount = test.eventCount + (int) (RETEST_SHARE * test.eventCount);
+        WorkLog.Interval interval = context.workLog.getInterval(getStartMillis());
+        double expectedCount = Arrays.stream(layout.getMembers(test.scope))
+                .mapToDouble(
+                        cohort -> context.offsets.getRate(test.metric, cohort) * interval.getModelSeconds(cohort, true))
+                .sum();
+        // The controls may have half of their baselines.
+        return Alarm.computeStrength(test.eventCount, expectedCount / 2) >= MIN_STRENGTH
+                && isSignificant(test, getStartMillis(), IMMEDIATE_ONSET_SHARE);
+    }
+
+    /** Tests the onset that the baselines make most likely. */
+    private boolean testLateOnset(Test test) {
+        long nowMillis = context.getTimeMillis();
+        if (test.eventCount < test.nextLateCount) {
+            return false;
+        }
+        if (nowMillis >= test.rateExpiryMillis) {
+            test.rateExpiryMillis = nowMillis + RATE_LIFETIME_MILLIS;
+            test.rate = Arrays.stream(layout.getMembers(test.scope))
+                    .mapToDouble(cohort -> context.offsets.getRate(test.metric, cohort)
+                            * context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING))
+                    .sum();
+        }
+        double bestStrength = MIN_STRENGTH;
+        long bestWindowMillis = 0;
+        for (int count = 2; count <= Math.min(test.eventCount, ONSET_CANDIDATE_COUNT); count++) {
+            // A summary brings the events of a second.
+            long windowMillis = nowMillis - test.recentMillis[(test.eventCount - count) % ONSET_CANDIDATE_COUNT] + 999;
+            double strength = Alarm.computeStrength(count, test.rate * (double) windowMillis / 1000);
+            if (strength > bestStrength) {
+                bestStrength = strength;
+                bestWindowMillis = windowMillis;
+                test.nextLateCount = test.eventCount + (int) (RETEST_SHARE * count);
+            }
+        }
+        double scaleSeconds =
+                MEDIAN_ONSET_SECONDS + (double) Math.max(0, nowMillis - bestWindowMillis - getStartMillis()) / 1000;
+        double windowSeconds = (double) bestWindowMillis / 1000;
+        return bestWindowMillis > 0
+                && isSignificant(
+                        test,
+                        nowMillis - bestWindowMillis,
+                        (1 - IMMEDIATE_ONSET_SHARE)
+                                * MEDIAN_ONSET_SECONDS
+                                * (1 / scaleSeconds - 1 / (scaleSeconds + windowSeconds)));
+    }
+
+    private boolean isSignificant(Test test, long onsetMillis, double onsetProbability) {
+        RateComparison comparison =
+                compareRates(test.metric, onsetMillis, cohort -> true).orElse(null);
+        if (comparison == null) {
+            return false;
+        }
+        double likelihoodRatio = IntStream.range(0, RATIOS.length)
+                .filter(bet -> RATIOS[bet] >= getMinRatio(test.scope))
+                .mapToDouble(
+                        bet -> RATIO_WEIGHTS[bet] * Math.exp(comparison.computeHarmEvidence(test.scope, RATIOS[bet])))
+                .sum();
+        return likelihoodRatio * onsetProbability * context.budget.getRateLevel(stageIndex, test.scope, test.metric)
+                >= 1;
+    }
+}

@@ -1,0 +1,95 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.design.Layout;
+import dev.koru.gate.design.StageSchedule;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Prolongs a stage whose tests have passed while its data cannot exclude harm in the first metric. A rollback needs far more
+ * evidence than a wait, and without the wait such harm would reach the next stage before its test decides.
+ */
+final class RateWarnings {
+    /** The fleet holds the first stage above this log likelihood ratio. Classes and cohorts are many, and do so above 0. */
+    private static final double FLEET_THRESHOLD = -2;
+
+    /** With fewer expected events, a good model may not reach FLEET_THRESHOLD, and 0 applies. */
+    private static final double MIN_EXPECTED_COUNT = 20;
+
+    /** The thresholds rise by this much for each factor of e in the length of the stage, so that a good model's wait is short. */
+    private static final double THRESHOLD_GROWTH = 2;
+
+    private static final int MAX_WAIT_FACTOR = 12;
+
+    /** Among more canaries, one is always above its threshold. */
+    private static final int MAX_CANARY_COUNT = 50;
+
+    private static final long RECENT_MILLIS = 600_000;
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final RateRule rateRule;
+
+    RateWarnings(RolloutContext context, RateRule rateRule) {
+        this.context = context;
+        this.rateRule = rateRule;
+        layout = context.layout;
+    }
+
+    /** Returns the canaries of the scopes that hold the stage. */
+    IntStream streamCanaries() {
+        StageState stage = context.stage;
+        StageSchedule schedule = stage.getSchedule();
+        long plannedMillis = Math.max(stage.getRecord().getPeriodMillis(), schedule.getSoakMillis());
+        if (schedule.isLast()
+                || layout.isAvailability(0)
+                || !stage.getRecord().getScored()
+                || stage.getElapsedMillis() < schedule.getSoakMillis()
+                || stage.getElapsedMillis() > MAX_WAIT_FACTOR * plannedMillis) {
+            return IntStream.empty();
+        }
+        double thresholdIncrease =
+                THRESHOLD_GROWTH * Math.log(Math.max(1, (double) stage.getElapsedMillis() / (double) plannedMillis));
+        IntStream scopes =
+                stage.getIndex() == 0 ? streamFirstStageScopes(thresholdIncrease) : streamAgedScopes(thresholdIncrease);
+        return scopes.flatMap(context::streamEligible).filter(context.assignments::isCanary);
+    }
+
+    private IntStream streamFirstStageScopes(double thresholdIncrease) {
+        StageSchedule schedule = context.stage.getSchedule();
+        // A certifying stage has limits of its own.
+        IntStream pooled = schedule.isCertifying() ? IntStream.empty() : Arrays.stream(layout.listPooledScopes());
+        IntStream cohorts = schedule.isNarrow() && schedule.getCanaryCount() <= MAX_CANARY_COUNT
+                ? layout.streamCohorts().filter(context.assignments::isCanary)
+                : IntStream.empty();
+        return rateRule.compareRates(0, rateRule.getStartMillis(), cohort -> true)
+                .map(comparison -> IntStream.concat(pooled, cohorts)
+                        .filter(scope -> comparison.computePlainEvidence(scope, rateRule.getMinRatio(scope))
+                                > thresholdIncrease
+                                        + (scope == layout.getFleetScope()
+                                                        && comparison.getExpectedCount(scope) >= MIN_EXPECTED_COUNT
+                                                ? FLEET_THRESHOLD
+                                                : 0)))
+                .orElseGet(IntStream::empty);
+    }
+
+    /** A restart can flatter a certifying stage's own canaries for a while, so those of earlier stages must agree with them. */
+    private IntStream streamAgedScopes(double thresholdIncrease) {
+        StageSchedule schedule = context.stage.getSchedule();
+        if (!schedule.isCertifying() || context.stage.isSwapping()) {
+            return IntStream.empty();
+        }
+        long minAgeMillis = context.stage.getElapsedMillis() + RECENT_MILLIS / 2;
+        double limit = Math.max(
+                schedule.getRequiredLimit().ratio(), schedule.getStage().getFleetLimit());
+        return rateRule
+                .compareRates(
+                        0,
+                        context.getTimeMillis() - RECENT_MILLIS,
+                        cohort -> context.assignments.getMillisSinceSwitch(cohort) > minAgeMillis)
+                .filter(comparison ->
+                        comparison.computePlainEvidence(layout.getFleetScope(), limit) > thresholdIncrease)
+                .stream()
+                .mapToInt(comparison -> layout.getFleetScope());
+    }
+}
