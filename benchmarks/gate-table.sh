@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures the tables of docs/gate-results.md. Each job writes NAME.json, and NAME.log with its trials' decisions.
 # Jobs that have a result file are skipped, so an interrupted run can be resumed.
+# The parts NAME.1, NAME.2, ... of a long job are independent samples of one row.
 #
 # JOB_PATTERN      a regular expression that selects jobs by name
 # SHARD            I/N runs every N-th selected job, starting with the I-th (from 0), for N machines
@@ -56,7 +57,6 @@ evaluate_scenarios life-2000 drawn/good-life.yaml 640 1 fleet.robots=2000
 evaluate_scenarios life-500 drawn/good-life.yaml 1000 1 fleet.robots=500
 evaluate_scenarios life-50 drawn/good-life.yaml 1000 1 fleet.robots=50
 evaluate_scenarios promotion-42000 drawn/good-life.yaml 640 16 evaluation.watch_duration=0s
-evaluate_scenarios life-42000 drawn/good-life.yaml 16 1
 evaluate_scenarios drawn-harm-42000 drawn/harm.yaml 240 8
 evaluate_scenarios drawn-harm-2000 drawn/harm.yaml 1000 4 fleet.robots=2000
 
@@ -90,6 +90,10 @@ evaluate_scenarios good 'good/*.yaml' 20 20
 add_job peers compare stage-1-held.yaml delay/*-x{3,10}.yaml --good-trials "$(scale_count 800)" \
   --trials "$(scale_count 60)" --trials-per-fleet 10 --set fleet.drawn=true --set history.duration=1d \
   --set nuisance.lasting_changes.per_week=2 --set 'evaluation.stage_holds=[4h]'
+
+for part in {1..60}; do
+  evaluate_scenarios "life-42000.$part" drawn/good-life.yaml 8 1
+done
 
 # Each job uses all cores. Three at a time keep them busy while one waits for its last trials.
 ((${#jobs[@]} == 0)) || printf '%s\n' "${jobs[@]}" |

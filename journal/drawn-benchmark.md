@@ -35,3 +35,14 @@ The sites used to run 30 s ahead of the gate. Probes switch robots in any second
 
 `FastPathAgreementTest` sends the same fleets through per-second summaries. It takes gaps, backlogs and dense values from each robot's state, not from the fast path.
 It does not cover stalls or crashes.
+
+## A second attempt at speed
+
+The aim was a table that fits on 16 cores. It failed: a week at 42,000 robots still costs over two CPU minutes. On the shared machine, a load outside a core's
+own cache took 180 ns, and an event touches about 25 cache lines. No line of the profile had more than 5%.
+
+| Change | Gain |
+|---|---|
+| Dense sums read by offset, site counts only for an alarm, and all robot signals and due sites prefetched in batches | Three trials of 12 h: 29.8, 15.8 and 24.5 s before; 20.4, 13.0 and 10.6 s after. These changes were not timed separately |
+| All jobs in one JVM | Compilation took 28 to 44% of a one-minute job |
+| JDK 25 with compact object headers | None that the noise would show |

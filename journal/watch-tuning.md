@@ -39,3 +39,58 @@ wrong answers, and missed the targets for local harm. All figures here are from 
 
 Seven settings gave 10 to 13 escapes in the same 320 drawn harms. With the final ones, all 11 were single cohorts with few events. Seven raised
 no alarm, and four were in a probe at the end. The old-model time ranged from 0.7% to 2.6% over these settings, so more probes buy almost nothing.
+
+## Second pass: ablations and the cost of a good week
+
+Seed 77, with the same fleets and events for every variant. Unless stated, fleets have 2,000 robots, costs are means of 20 or 24 lives,
+and delays are medians of 100 or 150 trials. The share left on the old model is noisy: one site in one life moves it by 0.3 points.
+
+### Wrong answers
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Throughput halved at one site was never found | Demand at a site halves several times a day, so the detector ignored local scopes | `DenseLevelDetector` compares with the history over hours: 0 escapes of 20, in 8 h. It costs about 0.4 switches per robot |
+| With that detector, 16 of 20 halved cohorts still escaped | The probe cleared after three periods while its own estimate was 0.5 | It stays open while the estimate is bad (12 of 20), has 80 s periods (3), and has no limit of 40 periods (1) |
+| No reaction to x60 in a fleet of tiny cohorts | The obstruction filter waited for five affected robots | It waits for no more than are working |
+| A replayed backlog started probes | One window could raise a cohort's slow alarm. And a minute of replayed work outweighed the fleet's last 10 s in the dense detector | Cohorts get the sites' cap per window, and a cohort with a backlog skips that interval. My first test passed without the cap, and I had not suspected the second cause |
+| A candidate that removes most takeovers started probes of the other metrics | Share tests and the activity factor assumed that no metric falls | Both scale the other metrics by their fall in the fleet. The backlog test exposed this by accident |
+
+### Ablations
+
+I expected to delete two or three rules. Each one that I removed cost something, so all remain.
+
+| Removed | Effect |
+|---|---|
+| Nothing | 23.9 switches; 33 cohort and 18 site probes; 0.9 pages; site x3 cut in 30 min |
+| The obstruction filter's bucket | 39 cohort probes; 1.4 pages |
+| Class factor and activity | 25.2 switches; 48 cohort and 24 site probes; site x3 in 34 min |
+| Fast tests of sites and cohorts | 23.4 switches, and the same delays in the table. But harm to all metrics of a site would then need five windows. Merely doubling their allowance failed the test of a lone flooded canary |
+
+### Costs
+
+Four lives at 42,000 robots had 18.7 switches per robot: 9.6 from pooled probes, 3.5 from sites, 3.3 from dense probes, 1.2 from cohorts and 1.1 from the stages.
+
+| Change | Gain | Kept |
+|---|---|---|
+| The second probe of a rise on both models switches a sample | 12,000 robots, 10 lives: 20.0 to 17.6 switches; old-model time 1.16% to 0.70% | Yes |
+| A class alarm probes the fleet if the fleet's score is high | 17.6 to 17.9 switches | No |
+| A dense probe of a large change ends after three periods if its estimate is good | Dense class probes: 19 to 9 switches on a flight trace | Yes |
+| Six windows for a slow alarm | 0.8 fewer switches; site x3 in 38 min instead of 30 | No |
+| Leaving cohorts on the old model needs more evidence early than late | Left at 50 robots: 3.1% to 1.9% (200 lives). At 500 it rose to 0.9%, because one shock inflates a Poisson likelihood | Yes |
+| The e-value must support that evidence | 50 robots: 0.6%; 500 robots: 0.1% | Yes |
+
+Ten switches are out of reach with these delay targets. The benchmark doubles the fleet's rate twice a week. Cutting the exposure to fleet x2 within 15 s
+means a probe each time, at two switches, and a cut of site x3 within 30 minutes costs about three a week.
+
+### One cohort
+
+| Setting | Escapes of 200 drawn cohort harms | Cohort x10: cut; final | Cohort probes; their switches |
+|---|---|---|---|
+| Margin of 1.5 standard errors, share threshold 10 | 15 | 16.1; 117 min | 36; 1.5 |
+| 0.75, 10 | 12 | | 35; 1.6 |
+| 0.3, 8.5 | 9 | | 51; 2.3 |
+| 0.5, 8, with the e-value condition (chosen) | 12 | 14.5; 116 min | about 60; 3 |
+
+Periods of 3.2 and 6 events gave 117 and 113 min. A lone cohort wins at most one bit per period, and a large fleet's error budget demands about 19.
+Keeping a cohort's scores through wider probes gave 11 escapes instead of 12, and was dropped. The remaining escapes are quiet cohorts at x3 to x7,
+which raise their alarm after a day or more, or whose probe clears by chance.

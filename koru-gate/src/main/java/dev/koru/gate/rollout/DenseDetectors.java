@@ -10,6 +10,7 @@ import java.util.BitSet;
 /** Feeds the {@link DenseDetector} and the {@link DenseLevelDetector} of each dense metric. */
 final class DenseDetectors {
     private static final long INTERVAL_MILLIS = 10_000;
+    private static final double MAX_PUBLICATION_DELAY_SECONDS = 4;
     private static final double MIN_SWITCHED_SHARE = 0.8;
 
     private final RolloutContext context;
@@ -19,6 +20,8 @@ final class DenseDetectors {
     private final Arm[] arms;
 
     private final BitSet changedCohorts = new BitSet();
+    private final double[] reportedSeconds;
+    private double intervalStartSeconds;
     private long nextIntervalMillis;
     private long nextWindowMillis;
 
@@ -33,6 +36,7 @@ final class DenseDetectors {
                 .mapToObj(metric -> new DenseLevelDetector(context, metric))
                 .toArray(DenseLevelDetector[]::new);
         arms = new Arm[context.layout.getCohortCount()];
+        reportedSeconds = new double[arms.length];
         Arrays.fill(arms, Arm.NONE);
         changedCohorts.set(0, arms.length);
     }
@@ -51,8 +55,9 @@ final class DenseDetectors {
             arms[cohort] = findSettledArm(cohort);
             changedCohorts.set(cohort, context.assignments.isInWashout(cohort));
         }
+        Arm[] timelyArms = excludeBacklogs();
         for (DenseDetector detector : detectors) {
-            detector.finishInterval(arms);
+            detector.finishInterval(timelyArms);
         }
         if (context.getTimeMillis() >= nextWindowMillis) {
             nextWindowMillis = context.getTimeMillis() + DenseLevelDetector.WINDOW_MILLIS;
@@ -60,6 +65,21 @@ final class DenseDetectors {
                 detector.finishWindow(arms);
             }
         }
+    }
+
+    /** Returns the arms without the cohorts that have just reported a backlog, which would outweigh the interval's own data. */
+    private Arm[] excludeBacklogs() {
+        double maxSeconds = context.getTimeSeconds() - intervalStartSeconds + MAX_PUBLICATION_DELAY_SECONDS;
+        intervalStartSeconds = context.getTimeSeconds();
+        Arm[] timelyArms = arms.clone();
+        for (int cohort = 0; cohort < arms.length; cohort++) {
+            double seconds = context.observations.getSums(cohort).getDenominator(BuiltInMetrics.WORKING_SHARE);
+            if (seconds - reportedSeconds[cohort] > maxSeconds * context.layout.getRobotCount(cohort)) {
+                timelyArms[cohort] = Arm.NONE;
+            }
+            reportedSeconds[cohort] = seconds;
+        }
+        return timelyArms;
     }
 
     private Arm findSettledArm(int cohort) {

@@ -39,9 +39,6 @@ final class DenseProbe extends Probe {
 
     private static final int MAX_PERIOD_COUNT = 12;
 
-    /** A few cohorts gain evidence slowly and can lose an early bet, so a bad estimate keeps their probe open this long. */
-    private static final int MAX_DOUBTFUL_PERIOD_COUNT = 40;
-
     /** With fewer cohorts, certification takes too many switches, and a lost bet on gross harm clears instead. */
     static final int MIN_CERTIFIED_COHORT_COUNT = 16;
 
@@ -156,12 +153,13 @@ final class DenseProbe extends Probe {
         int periodLimit = memberCount < MIN_CERTIFIED_COHORT_COUNT || (wideLimit && context.stage.getIndex() > 0)
                 ? MAX_PERIOD_COUNT / 3
                 : MAX_PERIOD_COUNT;
-        // Beyond the limit, a probe continues only while it keeps gaining evidence.
+        // Beyond the limit, a probe continues only while it gains evidence or its estimate is bad. A few cohorts can
+        // lose an early bet.
         int extraPeriodCount = state.getFinishedPeriodCount() + 2 - periodLimit;
         return pending.isEmpty()
                 || (extraPeriodCount > 0
                         && getHarmProgress() < MIN_PROGRESS_PER_PERIOD * extraPeriodCount
-                        && !(state.getFinishedPeriodCount() < MAX_DOUBTFUL_PERIOD_COUNT && isEstimateBeyondLimit()));
+                        && !isEstimateBeyondLimit());
     }
 
     /** Returns whether the suspected metric looks worse than the first stage's limit, or only one arm has been observed. */

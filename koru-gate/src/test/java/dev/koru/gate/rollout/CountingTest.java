@@ -105,7 +105,7 @@ class CountingTest {
         fleet.importHistory(age -> 1);
         fleet.start(createSpec(0.5));
         fleet.runFor(Duration.ofSeconds(90));
-        replayThreeHours(4, 360);
+        replayThreeHours(4);
         fleet.setBehavior(multiplyTakeovers(10));
 
         assertThat(fleet.awaitRollback(Duration.ofSeconds(10)).getCohortIdsList())
@@ -118,10 +118,11 @@ class CountingTest {
         fleet.importHistory(age -> 1);
         fleet.startWatch(createSpec());
 
-        replayThreeHours(36, 360);
+        replayThreeHours(36);
         fleet.runFor(Duration.ofMinutes(20));
 
         fleet.assertNoRollback();
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
     }
 
     @Test
@@ -130,7 +131,11 @@ class CountingTest {
         fleet.importHistory(age -> 1);
         fleet.startWatch(createSpec());
 
-        replayThreeHours(100, 2 * SimulatedFleet.ROBOTS_PER_COHORT);
+        for (int ageSeconds : new int[] {55, 20}) {
+            for (int robotId = 0; robotId < SimulatedFleet.ROBOTS_PER_COHORT; robotId++) {
+                replaySecond(robotId, ageSeconds, 1);
+            }
+        }
         fleet.runFor(Duration.ofMinutes(30));
 
         assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
@@ -221,29 +226,33 @@ class CountingTest {
     }
 
     /** Sends the reports of five sites that are between 10 s and three hours old. */
-    private void replayThreeHours(int hourlyTakeoverCount, int robotCount) {
-        for (int robotId = 0; robotId < robotCount; robotId++) {
-            long modelId = fleet.gate.isOnCandidate(robotId / SimulatedFleet.ROBOTS_PER_COHORT)
-                    ? SimulatedFleet.CANDIDATE_MODEL_ID
-                    : SimulatedFleet.OLD_MODEL_ID;
+    private void replayThreeHours(int hourlyTakeoverCount) {
+        for (int robotId = 0; robotId < 360; robotId++) {
             for (int ageSeconds = 11; ageSeconds <= 3 * 3600; ageSeconds++) {
-                int takeoverCount = (ageSeconds + 7 * robotId) % (3600 / hourlyTakeoverCount) == 0 ? 1 : 0;
-                fleet.gate
-                        .getSummaries()
-                        .addSummary(
-                                robotId,
-                                modelId,
-                                fleet.nowMillis - 1000L * ageSeconds,
-                                1000,
-                                1000,
-                                takeoverCount,
-                                0,
-                                0,
-                                0,
-                                0,
-                                0);
+                replaySecond(
+                        robotId, ageSeconds, (ageSeconds + 7 * robotId) % (3600 / hourlyTakeoverCount) == 0 ? 1 : 0);
             }
         }
+    }
+
+    private void replaySecond(int robotId, int ageSeconds, int takeoverCount) {
+        long modelId = fleet.gate.isOnCandidate(robotId / SimulatedFleet.ROBOTS_PER_COHORT)
+                ? SimulatedFleet.CANDIDATE_MODEL_ID
+                : SimulatedFleet.OLD_MODEL_ID;
+        fleet.gate
+                .getSummaries()
+                .addSummary(
+                        robotId,
+                        modelId,
+                        fleet.nowMillis - 1000L * ageSeconds,
+                        1000,
+                        1000,
+                        takeoverCount,
+                        0,
+                        0,
+                        0,
+                        0,
+                        0);
     }
 
     private void postCollision(long occurredMillis, long modelId) {
