@@ -99,9 +99,21 @@ public final class ModelServer {
 
     /** Starts serving one of {@link ModelServices}. Any thread may call it. */
     public Cancellable listen(Network network, Service<ModelChunkRequest, ModelChunk> service) {
+        return listen(network, service, List.of(this));
+    }
+
+    /** Distributes the connections over {@code servers}, which have different event loops and apply their limits separately. */
+    public static Cancellable listen(
+            Network network, Service<ModelChunkRequest, ModelChunk> service, List<ModelServer> servers) {
         int maxPeerConnections =
                 service.port().getClientKind() == PeerKind.ROBOT ? MAX_CONNECTIONS_PER_ROBOT : MAX_CONNECTIONS;
-        return network.listen(service, List.of(eventLoop), connection -> openSession(connection, maxPeerConnections));
+        List<EventLoop> eventLoops =
+                servers.stream().map(server -> server.eventLoop).toList();
+        return network.listen(
+                service,
+                eventLoops,
+                connection -> servers.get(eventLoops.indexOf(connection.getEventLoop()))
+                        .openSession(connection, maxPeerConnections));
     }
 
     private Session openSession(Connection<ModelChunk> connection, int maxPeerConnections) {

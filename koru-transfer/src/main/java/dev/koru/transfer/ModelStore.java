@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -169,13 +170,13 @@ public final class ModelStore {
     }
 
     /** Returns {@code byteCount} unverified bytes of a partial download, or none if they have not all arrived. */
-    synchronized ByteString readDownload(String digest, long offset, int byteCount) throws IOException {
-        String name = checkDigest(digest) + DOWNLOAD_SUFFIX;
-        if (byteCount == 0 || !disk.exists(name)) {
+    ByteString readDownload(String digest, long offset, int byteCount) throws IOException {
+        Optional<DiskFile> download = openIfPresent(checkDigest(digest) + DOWNLOAD_SUFFIX);
+        if (download.isEmpty()) {
             return ByteString.EMPTY;
         }
-        try (DiskFile file = disk.openFile(name)) {
-            if (file.getSize() < offset + byteCount) {
+        try (DiskFile file = download.get()) {
+            if (byteCount == 0 || file.getSize() < offset + byteCount) {
                 return ByteString.EMPTY;
             }
             byte[] data = new byte[byteCount];
@@ -233,12 +234,14 @@ public final class ModelStore {
         }
     }
 
-    /** Excludes deletions, because {@link Disk#openFile} would create an empty model. */
-    private synchronized DiskFile openModel(String digest) throws IOException {
-        if (!contains(digest)) {
-            throw new IOException("model " + digest + " is not stored");
-        }
-        return disk.openFile(digest);
+    private DiskFile openModel(String digest) throws IOException {
+        return openIfPresent(checkDigest(digest))
+                .orElseThrow(() -> new IOException("model " + digest + " is not stored"));
+    }
+
+    /** Excludes deletions and renames, because {@link Disk#openFile} would create an empty file. */
+    private synchronized Optional<DiskFile> openIfPresent(String name) throws IOException {
+        return disk.exists(name) ? Optional.of(disk.openFile(name)) : Optional.empty();
     }
 
     private synchronized void deleteFile(String name) throws IOException {

@@ -13,13 +13,18 @@ import dev.koru.transfer.ModelServices;
 import dev.koru.transfer.ModelStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link SiteCache} under the identity of an enrolled robot. */
 public final class SiteCacheDaemon implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteCacheDaemon.class);
+
+    /** One event loop encrypts and sends about 5 Gbit/s. */
+    private static final int SERVER_COUNT = 4;
 
     private final Closeable directoryLock;
     private final SystemEnvironment environment;
@@ -48,8 +53,12 @@ public final class SiteCacheDaemon implements Closeable {
                 eventLoop,
                 worker,
                 environment.createRandom()));
-        new ModelServer(store, eventLoop, environment.createWorker("model-reads"), cache)
-                .listen(network, ModelServices.ROBOT_MODELS);
+        List<ModelServer> servers = IntStream.range(0, SERVER_COUNT)
+                .mapToObj(index -> environment.createEventLoop("model-server"))
+                .map(loop ->
+                        new ModelServer(store, loop, environment.createWorker("model-reads"), cache.createPolicy(loop)))
+                .toList();
+        ModelServer.listen(network, ModelServices.ROBOT_MODELS, servers);
         CertificateRenewer.create(directory, credentials, addresses, network::setCredentials)
                 .start(environment, eventLoop, () -> false);
         LOG.info("The site cache listens on {}:{}", listenAddress.host(), listenAddress.getPort(Port.ROBOT_MODELS));

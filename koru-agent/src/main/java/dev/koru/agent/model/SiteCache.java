@@ -5,12 +5,12 @@ import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,9 +18,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Downloads each model once for all robots of a site, and keeps the 8 most recently requested ones. Robots verify what
  * they receive, so the cache needs no trust. They follow a download that makes progress, and otherwise go to a
- * gateway. Confined to the event loop of its context.
+ * gateway. It runs on the event loop of its context, and its servers on theirs.
  */
-public final class SiteCache implements ModelServer.Policy {
+public final class SiteCache {
     private static final Logger LOG = LoggerFactory.getLogger(SiteCache.class);
     private static final int MAX_MODELS = 8;
     private static final long AUTHORIZATION_MILLIS = 5000;
@@ -30,7 +30,7 @@ public final class SiteCache implements ModelServer.Policy {
     private final ModelSource source;
     private final ReadAuthorizer authorizer;
     private final Set<String> recentDigests = new LinkedHashSet<>();
-    private final Map<String, Fetch> fetches = new HashMap<>();
+    private final Map<String, Fetch> fetches = new ConcurrentHashMap<>();
 
     public SiteCache(ModelDownloader.Context context) {
         eventLoop = context.eventLoop();
@@ -38,19 +38,9 @@ public final class SiteCache implements ModelServer.Policy {
         authorizer = new ReadAuthorizer(context);
     }
 
-    @Override
-    public void authorizeRead(String peerName, String digest, Consumer<Boolean> onDecision) {
-        authorizer.authorizeRead(peerName, digest, authorized -> {
-            if (authorized) {
-                recordUse(digest);
-            }
-            onDecision.accept(authorized);
-        });
-    }
-
-    @Override
-    public long getAuthorizationMillis() {
-        return AUTHORIZATION_MILLIS;
+    /** Returns the policy of a {@link ModelServer} that runs on {@code serverLoop}. */
+    public ModelServer.Policy createPolicy(EventLoop serverLoop) {
+        return new ServerPolicy(serverLoop);
     }
 
     private void recordUse(String digest) {
@@ -61,40 +51,68 @@ public final class SiteCache implements ModelServer.Policy {
         }
     }
 
-    @Override
-    public void onMiss(String digest) {
-        fetches.computeIfAbsent(digest, Fetch::new);
-    }
-
-    @Override
-    public boolean isFetching(String digest) {
-        Fetch fetch = fetches.get(digest);
-        return fetch != null && eventLoop.getTimeMillis() - fetch.progressMillis < PROGRESS_TIMEOUT_MILLIS;
-    }
-
-    @Override
-    public OptionalLong findFetchSize(String digest) {
-        Fetch fetch = fetches.get(digest);
-        return fetch != null && isFetching(digest) ? fetch.sizeBytes : OptionalLong.empty();
-    }
-
     private void evictModel(String digest) {
         recentDigests.remove(digest);
         Fetch fetch = fetches.remove(digest);
         if (fetch != null) {
-            fetch.download.cancel();
+            // The start of its download may still be queued.
+            eventLoop.execute(() -> fetch.download.cancel());
         }
         source.retainModels(List.copyOf(recentDigests));
     }
 
+    private final class ServerPolicy implements ModelServer.Policy {
+        private final EventLoop serverLoop;
+
+        ServerPolicy(EventLoop serverLoop) {
+            this.serverLoop = serverLoop;
+        }
+
+        @Override
+        public void authorizeRead(String peerName, String digest, Consumer<Boolean> onDecision) {
+            eventLoop.execute(() -> authorizer.authorizeRead(peerName, digest, authorized -> {
+                if (authorized) {
+                    recordUse(digest);
+                }
+                serverLoop.execute(() -> onDecision.accept(authorized));
+            }));
+        }
+
+        @Override
+        public long getAuthorizationMillis() {
+            return AUTHORIZATION_MILLIS;
+        }
+
+        @Override
+        public void onMiss(String digest) {
+            fetches.computeIfAbsent(digest, Fetch::new);
+        }
+
+        @Override
+        public boolean isFetching(String digest) {
+            Fetch fetch = fetches.get(digest);
+            return fetch != null && eventLoop.getTimeMillis() - fetch.progressMillis < PROGRESS_TIMEOUT_MILLIS;
+        }
+
+        @Override
+        public OptionalLong findFetchSize(String digest) {
+            Fetch fetch = fetches.get(digest);
+            return fetch != null && isFetching(digest) ? fetch.sizeBytes : OptionalLong.empty();
+        }
+    }
+
     private final class Fetch implements ModelDownloader.Listener {
         private final String digest;
-        private final Cancellable download;
-        private OptionalLong sizeBytes = OptionalLong.empty();
-        private long progressMillis = eventLoop.getTimeMillis();
+        private Cancellable download = () -> {};
+        private volatile OptionalLong sizeBytes = OptionalLong.empty();
+        private volatile long progressMillis = eventLoop.getTimeMillis();
 
         Fetch(String digest) {
             this.digest = digest;
+            eventLoop.execute(this::startDownload);
+        }
+
+        private void startDownload() {
             download = source.fetchModel(
                     ModelManifest.newBuilder()
                             .setDigest(digest)

@@ -297,7 +297,7 @@ class ModelTransferTest {
 
     private void startCache(SimulatedMachine machine, String originName) throws IOException {
         ModelDownloader.Context context = createContext(machine, originName);
-        startServer(context, new SiteCache(context));
+        startServer(context, new SiteCache(context).createPolicy(context.eventLoop()));
     }
 
     private CompletableFuture<Boolean> startDownload(SimulatedMachine machine, long maxSizeBytes, String... serverNames)
