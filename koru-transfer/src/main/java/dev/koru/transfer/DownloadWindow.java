@@ -13,6 +13,7 @@ final class DownloadWindow {
     private static final int MAX_LIMIT_BYTES = 16 * ModelStore.CHUNK_BYTES;
     private static final int CHUNKS_PER_WINDOW = 8;
     private static final long MIN_QUEUE_ALLOWANCE_MILLIS = 100;
+    private static final long IDLE_QUEUE_MILLIS = 25;
 
     private record Request(int sizeBytes, long sendTimeMillis) {}
 
@@ -34,14 +35,18 @@ final class DownloadWindow {
         return sizeBytes;
     }
 
-    /** Removes the oldest request. The limit doubles or halves in one round trip. */
+    /** Removes the oldest request. In one round trip the limit quadruples on an idle link, doubles or halves. */
     void completeRequest(long nowMillis, int serverDelayMillis) {
         Request request = requests.remove();
         requestedBytes -= request.sizeBytes();
         long latencyMillis = nowMillis - request.sendTimeMillis() - serverDelayMillis;
         minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
-        boolean queued = latencyMillis - minLatencyMillis > Math.max(MIN_QUEUE_ALLOWANCE_MILLIS, minLatencyMillis);
-        limitBytes += queued ? -request.sizeBytes() / 2 : request.sizeBytes();
+        long queueMillis = latencyMillis - minLatencyMillis;
+        if (queueMillis > Math.max(MIN_QUEUE_ALLOWANCE_MILLIS, minLatencyMillis)) {
+            limitBytes -= request.sizeBytes() / 2;
+        } else {
+            limitBytes += (queueMillis < IDLE_QUEUE_MILLIS ? 3 : 1) * request.sizeBytes();
+        }
         limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(MAX_LIMIT_BYTES, limitBytes));
     }
 }
