@@ -1,5 +1,6 @@
 package dev.koru.api.policy;
 
+import dev.koru.api.rollout.StageSpec;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -56,12 +57,11 @@ public record Policy(
                     maxPercent > 0 && maxPercent < 100,
                     "max_percent must be above 0 and below 100, but is " + maxPercent);
             Validation.requireRange("min_soak_seconds", minSoakSeconds, 0, MAX_DURATION_SECONDS);
-            Validation.requireRange("max_fleet_rate_ratio", maxFleetRateRatio, 1, MAX_RATE_RATIO);
+            StageSpec.checkRateRatio("max_fleet_rate_ratio", maxFleetRateRatio);
         }
     }
 
     private static final long MAX_DURATION_SECONDS = Duration.ofDays(365).toSeconds();
-    private static final long MAX_RATE_RATIO = 100;
 
     public static final Policy DEFAULT = Json.MAPPER.convertValue(Map.of(), Policy.class);
 
@@ -72,7 +72,7 @@ public record Policy(
         maxWarmUpSeconds =
                 requireNonNullElse(maxWarmUpSeconds, Duration.ofMinutes(10).toSeconds());
         minWatchSeconds = requireNonNullElse(minWatchSeconds, Duration.ofDays(1).toSeconds());
-        Validation.requireRange("max_rate_ratio", maxRateRatio, 1, MAX_RATE_RATIO);
+        StageSpec.checkRateRatio("max_rate_ratio", maxRateRatio);
         Validation.requireRange("max_warm_up_seconds", maxWarmUpSeconds, 0, MAX_DURATION_SECONDS);
         Validation.requireRange("min_watch_seconds", minWatchSeconds, 0, MAX_DURATION_SECONDS);
     }

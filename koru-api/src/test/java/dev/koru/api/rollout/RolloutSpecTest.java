@@ -72,6 +72,7 @@ class RolloutSpecTest {
             stages: [{percent: 150}]              | stages[0]: percent must be above 0 and at most 100
             stages: [{percent: 10}, {percent: 5}] | stage 2 (percent 5.0) must be wider than stage 1
             stages: [{percent: 10}]               | the last stage must have percent 100
+            stages: [{percent: 100, max_fleet_rate_ratio: 1}] | max_fleet_rate_ratio must be above 1
             name: other                           | Duplicate field 'name'
             shadow: maybe                         | shadow: expected true or false
             selector: {sites: [null]}             | selector.sites[0]: a value is required
