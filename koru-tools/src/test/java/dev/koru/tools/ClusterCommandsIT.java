@@ -19,6 +19,17 @@ class ClusterCommandsIT {
     static final ClusterExtension cluster = new ClusterExtension();
 
     @Test
+    void listsWhyARobotCannotConnect() {
+        cluster.runCommand("fleet revoke rome-pick", 0);
+        cluster.runCommand("enrollment reset rome-tote", 0);
+
+        assertThat(cluster.runCommand("robot list", 0).output())
+                .containsPattern("rome-pick .*revoked")
+                .containsPattern("rome-tote .*enrollment was reset")
+                .containsPattern("riga-pick .*not yet enrolled");
+    }
+
+    @Test
     void addsAndRemovesASiteCache() {
         assertThat(cluster.runCommand("cluster settings --site-cache bonn-tote=[fd00::5]:7400", 0)
                         .output())

@@ -32,7 +32,7 @@ class ClusterServiceTest {
     void replacementOfLostControllerRestoresFaultTolerance() {
         cluster.getMachine("c1").kill();
         assertThat(cluster.call(api -> api.cluster().getStatus()).warnings())
-                .anyMatch(warning -> warning.contains("koru node replace c1"));
+                .anyMatch(warning -> warning.matches(".*koru node replace c1 c1-new --host \\S+ --base-port \\d+"));
 
         cluster.mutate(
                 (api, context) -> api.cluster().replaceNode(context, "c1", ControllerCluster.createNodeSpec("c4")));
