@@ -2,6 +2,7 @@ import contextlib
 import os
 import signal
 import socket
+import subprocess
 import time
 from pathlib import Path
 
@@ -188,6 +189,12 @@ class NetworkTest(RobotFixture):
 
         self.wait_for_text(self.agent_log, "Renewed the certificate")
         self.wait_until(lambda: self.get_status()["gateway"] is not None)
+
+    def test_enrollment_says_when_it_cannot_use_the_installed_model(self) -> None:
+        command = f"{KORU} agent enroll {self.robot_id} --directory {self.directory} --installed-model"
+        self.assertIn("is a directory", subprocess.getoutput(f"{command} ."))
+        self.enroll_robot()
+        self.assertIn("has no effect", subprocess.getoutput(f"{command} fleet.csv"))
 
     def test_enrolling_again_repairs_the_files_of_a_running_agent(self) -> None:
         self.enroll_robot()

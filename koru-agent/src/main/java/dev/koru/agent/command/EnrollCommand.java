@@ -19,6 +19,7 @@ import dev.koru.security.SecretFiles;
 import dev.koru.security.TrustRoots;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -94,6 +95,9 @@ final class EnrollCommand implements Callable<Integer> {
         AgentDirectory directory = directoryOption.getDirectory();
         String installedModelFile =
                 installedModel == null ? null : installedModel.toRealPath().toString();
+        Validation.require(
+                installedModel == null || !Files.isDirectory(installedModel),
+                "--installed-model is a directory, expected one file");
         ClientProfile profile = remoteCluster == null
                 ? ClientProfile.read(clusterDirectory)
                 : new ClientProfile(remoteCluster.endpoints, remoteCluster.caCertificateFile, remoteCluster.tokenFile);
@@ -130,6 +134,13 @@ final class EnrollCommand implements Callable<Integer> {
             writeConfig(
                     directory,
                     DaemonConfig.createDefault(enrollment.gateways(), profile.endpoints(), installedModelFile));
+        } else if (installedModelFile != null
+                && !new String(Files.readAllBytes(directory.getConfigFile()), StandardCharsets.UTF_8)
+                        .contains(installedModelFile)) {
+            command.commandLine()
+                    .getErr()
+                    .println("warning: " + directory.getConfigFile()
+                            + " is kept, so --installed-model has no effect; set installed_model there");
         }
         command.commandLine()
                 .getOut()

@@ -45,6 +45,9 @@ final class InstalledModel {
 
     private String readDigest(Path path) throws IOException {
         if (digest == null) {
+            if (Files.isDirectory(path)) {
+                throw new IOException("installed_model " + path + " is a directory, expected one file");
+            }
             try (InputStream content = Files.newInputStream(path)) {
                 digest = ModelDigests.computeDigest(content);
             }

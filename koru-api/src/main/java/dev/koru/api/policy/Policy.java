@@ -1,12 +1,12 @@
 package dev.koru.api.policy;
 
-import dev.koru.api.rollout.StageSpec;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
+import dev.koru.api.rollout.StageSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

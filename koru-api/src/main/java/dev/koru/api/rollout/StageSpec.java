@@ -38,12 +38,14 @@ public record StageSpec(
         Validation.requireRange("timeout_seconds", timeoutSeconds, 1, MAX_DURATION_SECONDS);
         checkRateRatio("max_fleet_rate_ratio", maxFleetRateRatio);
         checkRateRatio("max_class_rate_ratio", maxClassRateRatio);
-}
+    }
 
-/** Refuses 1, because no amount of data shows that an equally good model is below it. */
-public static void checkRateRatio(String field, @Nullable Double ratio) {
-Validation.require(ratio == null || (ratio > 1 && ratio <= MAX_RATE_RATIO), field + " must be above 1 and at most " + MAX_RATE_RATIO + ", but is " + ratio);
-}
+    /** Refuses 1, because no amount of data shows that an equally good model is below it. */
+    public static void checkRateRatio(String field, @Nullable Double ratio) {
+        Validation.require(
+                ratio == null || (ratio > 1 && ratio <= MAX_RATE_RATIO),
+                field + " must be above 1 and at most " + MAX_RATE_RATIO + ", but is " + ratio);
+    }
 
     /** Creates a stage without pilot sites. */
     public StageSpec(

@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import java.util.Set;
 import dev.koru.api.json.Json;
 import dev.koru.api.robot.LiveRobot;
 import dev.koru.api.robot.LiveState;
@@ -16,6 +15,7 @@ import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.protocol.wire.WorstRobots;
 import java.time.Instant;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds names to the robot states that partitions return. */
@@ -26,14 +26,14 @@ final class RobotDescriber {
     private final FleetTable table;
     private final Assignments assignments;
     private final ModelNames models;
-private final Set<String> revokedNames;
+    private final Set<String> revokedNames;
 
     RobotDescriber(ControllerState state) {
         this.state = state;
         table = state.getInventory().getTable();
         assignments = DesiredStates.buildAssignments(state);
         models = new ModelNames(state);
-revokedNames = Set.copyOf(state.getRevocations().getRobotNamesList());
+        revokedNames = Set.copyOf(state.getRevocations().getRobotNamesList());
     }
 
     LiveRobot describeRobot(RobotStatusPage.Robot robot) {
@@ -72,12 +72,12 @@ revokedNames = Set.copyOf(state.getRevocations().getRobotNamesList());
     }
 
     private @Nullable String findCause(RobotStatusPage.Robot robot) {
-if (revokedNames.contains(getRobotName(robot.getRobotId()))) {
-return "revoked; enroll the machine under a new robot id";
-}
-if (!robot.getConnected() && Enrollments.isWithdrawn(state, robot.getRobotId())) {
-return "its enrollment was reset; enroll it again";
-}
+        if (revokedNames.contains(getRobotName(robot.getRobotId()))) {
+            return "revoked; enroll the machine under a new robot id";
+        }
+        if (!robot.getConnected() && Enrollments.isWithdrawn(state, robot.getRobotId())) {
+            return "its enrollment was reset; enroll it again";
+        }
         if (!robot.hasStatus() && !Enrollments.isEnrolled(state, robot.getRobotId())) {
             return "not yet enrolled";
         }

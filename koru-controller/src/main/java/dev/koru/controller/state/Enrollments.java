@@ -35,9 +35,9 @@ public final class Enrollments {
         return fingerprint != UNKNOWN_KEY && fingerprint != WITHDRAWN_KEY;
     }
 
-public static boolean isWithdrawn(ControllerState state, int robotId) {
-return getFingerprint(state.getAccess(), robotId) == WITHDRAWN_KEY;
-}
+    public static boolean isWithdrawn(ControllerState state, int robotId) {
+        return getFingerprint(state.getAccess(), robotId) == WITHDRAWN_KEY;
+    }
 
     /** Returns whether a certified key has not been replaced or withdrawn. */
     public static boolean isRenewable(ControllerState state, int robotId, long fingerprint) {
