@@ -48,7 +48,7 @@ test("a notification leads to the harmed robots and the onset", { timeout: 300_0
     },
     rates: { per_robot_hour: 0.2 },
     nuisance: { enabled: false },
-
+    // The harm is extreme only so that the gate finds it within seconds.
     effects: [{ scope: "site", name: SITE, factor: 2000, onset: `${ONSET_SECONDS}s` }],
     rollout: { stages: [{ percent: 50, require_approval: true }, { percent: 100 }] },
     live: { warm_up: "2s", timeout: "10m" },
@@ -56,13 +56,18 @@ test("a notification leads to the harmed robots and the onset", { timeout: 300_0
   const [request, response] = await once(receiver, "request");
   const event = await json(request);
   response.end();
-  assert.match(event.summary, new RegExp(SITE));
+  assert.match(event.summary, new RegExp(`takeover is worse on the candidate in site ${SITE}: .* Since about `));
 
   const page = await signIn(browser, event.url, cluster.adminToken, { viewport: { width: 1280, height: 1340 } });
   await page.locator("#worst-robots").getByText(SITE).first().waitFor();
   await page.locator("#chart text").getByText("onset").waitFor();
   await page.locator("#progress:not(:empty)").waitFor();
-  await page.screenshot({ path: "target/dashboard.png" });
+  assert.equal(
+    await page.locator("#worst-robots tr", { hasNotText: SITE }).count(),
+    1,
+    "only the header names no harmed cohort",
+  );
+
   assert.match(await page.locator("#worst-cohorts a").first().innerText(), new RegExp(`^${SITE}/`));
   assert.equal(await page.locator("#evidence button").first().getAttribute("class"), "link bad");
   assert.ok(await page.locator("#evidence").evaluate((panel) => panel.scrollWidth <= panel.clientWidth));

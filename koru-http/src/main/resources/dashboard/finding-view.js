@@ -61,7 +61,10 @@ export class FindingView {
         test.series.length > 0 ? createChart(test, this.#decisions, getElement("chart").clientWidth) : "",
         ...test.notes.map((note) => createElement("p", "caption", note)),
       );
-      setContent("worst-sites", createContributions("Worst sites", test.worst_sites));
+      setContent(
+        "worst-sites",
+        createContributions("Worst sites", ["site", "cohort"].includes(test.scope) ? [] : test.worst_sites),
+      );
       setContent("worst-cohorts", createContributions("Worst cohorts", test.worst_cohorts));
       if (getTestKey(test) !== this.#rankedKey) {
         this.#pollWorstRobots(test);
@@ -91,7 +94,10 @@ export class FindingView {
         formatCohort(robot),
         formatCount(robot.event_count),
       ]);
-      setContent("worst-robots", rows.length > 0 ? createTable(["Worst robots", "Cohort", "On this model"], rows) : "");
+      setContent(
+        "worst-robots",
+        rows.length > 0 ? createTable(["Worst robots", "Cohort", "Reported on this model"], rows) : "",
+      );
     };
     pollOnChange("worst robots", () => String(Math.floor(Date.now() / WORST_ROBOT_PERIOD_MILLIS)), refresh, signal);
   }

@@ -107,7 +107,7 @@ final class ExplainCommand extends RolloutTargetCommand {
     private static String formatArm(
             @Nullable Double value, long eventCount, @Nullable Long rawEventCount, double exposureSeconds) {
         return value != null
-                ? new BigDecimal(value, new MathContext(4)).toPlainString()
+                ? Evidence.formatValue(value)
                 : eventCount + (rawEventCount == null ? "" : " (" + rawEventCount + ")") + " in "
                         + TextFormats.formatSeconds(exposureSeconds);
     }

@@ -7,7 +7,7 @@ import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.controller.state.DecisionSummaries;
+import dev.koru.controller.gate.DecisionSummaries;
 import dev.koru.controller.state.Rollouts;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,5 +1,7 @@
 package dev.koru.controller.gate;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import dev.koru.api.json.Json;
 import dev.koru.api.rollout.Evidence;
 import java.time.temporal.ChronoUnit;
@@ -8,7 +10,7 @@ import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the reason that is saved with a rollback and sent to webhooks. */
+/** Writes the evidence of a rollback or suspicion in words. */
 final class EvidenceText {
     private static final int MAX_NAMED_COHORT_COUNT = 3;
     private static final double SECONDS_PER_HOUR = 3600;
@@ -60,7 +62,7 @@ final class EvidenceText {
     private static String formatArm(
             @Nullable Double value, long eventCount, @Nullable Long rawEventCount, double workingSeconds) {
         return value != null
-                ? String.format(Locale.ROOT, "%.4g", value)
+                ? Evidence.formatValue(value)
                 : String.format(
                         Locale.ROOT,
                         "%d events (%d reported) in %.2f robot-hours",

@@ -1,5 +1,8 @@
 package dev.koru.controller.api;
 
+import java.net.URI;
+import dev.koru.api.webhook.WebhookSpec;
+import dev.koru.api.webhook.WebhookBatch;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -46,6 +49,7 @@ class FindingsTest {
         cluster.startRelease();
         cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);
         cluster.runSeconds(300);
+cluster.mutate((api, context) -> api.webhooks().createWebhook(context, new WebhookSpec("pager", URI.create("http://localhost"), "0123456789abcdef")));
         String digest = ControllerCluster.getDigest("v2");
         cluster.getEdge()
                 .setTakeoverFactors(cohortId -> cohortId < Inventories.COHORTS_PER_SITE
@@ -53,7 +57,9 @@ class FindingsTest {
                         ? 12
                         : 1);
         cluster.awaitRelease(status -> status.oldArmCohortCount() > 0);
-        cluster.await(cluster.requestRollback(cluster.awaitLeader()));
+assertThat(cluster.callForList(api -> api.webhooks().listPendingBatches())).flatExtracting(WebhookBatch::notifications).extracting(WebhookBatch.Notification::summary)
+.anySatisfy(summary -> assertThat(summary).contains("probe start", "Metric takeover is worse", "site-0"));
+cluster.await(cluster.requestRollback(cluster.awaitLeader()));
 
         Explanation explanation = cluster.call(api -> api.rollouts().explainRollout("release"));
 
