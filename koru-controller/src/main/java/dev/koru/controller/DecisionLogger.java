@@ -1,7 +1,7 @@
 package dev.koru.controller;
 
-import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.gate.DecisionSummaries;
+import dev.koru.controller.proto.ControllerState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

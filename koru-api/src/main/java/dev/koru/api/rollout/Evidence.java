@@ -2,9 +2,9 @@ package dev.koru.api.rollout;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.util.Locale;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,8 +99,10 @@ public record Evidence(
             long canaryEventCount,
             long controlEventCount) {}
 
-/** Formats a measured value with four significant digits, and with an exponent only if it is extreme. */
-public static String formatValue(double value) {
-return Math.abs(value) >= 1e-4 && Math.abs(value) < 1e12 ? new BigDecimal(value, new MathContext(4)).toPlainString() : String.format(Locale.ROOT, "%.4g", value);
-}
+    /** Formats a measured value with four significant digits, and with an exponent only if it is extreme. */
+    public static String formatValue(double value) {
+        return Math.abs(value) >= 1e-4 && Math.abs(value) < 1e12
+                ? new BigDecimal(value, new MathContext(4)).toPlainString()
+                : String.format(Locale.ROOT, "%.4g", value);
+    }
 }

@@ -11,8 +11,6 @@ import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

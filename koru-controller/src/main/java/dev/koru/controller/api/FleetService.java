@@ -12,6 +12,7 @@ import dev.koru.api.fleet.Robot;
 import dev.koru.api.fleet.RobotQuery;
 import dev.koru.api.fleet.RobotRetirement;
 import dev.koru.controller.peer.Futures;
+import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommitImport;
 import dev.koru.controller.proto.ControllerState;
@@ -129,7 +130,10 @@ public final class FleetService implements FleetApi {
     /** Saves one fragment at a time, so that a rollback waits behind one fragment at most. A refused import saves none. */
     private CompletableFuture<Command.Builder> stageImport(
             ControllerState state, Command.Builder command, List<InventoryFragment> fragments) {
-        simulateImport(state, command, fragments);
+        Policies.checkImport(
+                state,
+                simulateImport(state, command, fragments),
+                command.getOrigin().getActor());
         CompletableFuture<ControllerState> staged = CompletableFuture.completedFuture(state);
         for (InventoryFragment fragment : fragments) {
             staged = staged.thenCompose(previous -> requests.saveCommand(createStagingCommand(fragment)));

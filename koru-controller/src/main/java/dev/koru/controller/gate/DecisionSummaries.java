@@ -1,22 +1,23 @@
 package dev.koru.controller.gate;
 
-import java.util.Set;
-import java.util.EnumSet;
-import dev.koru.controller.state.Cohorts;
 import dev.koru.api.json.Json;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.protocol.wire.FleetTable;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Describes decisions for people: in log lines and notifications. */
 public final class DecisionSummaries {
     private static final int MAX_NAMED_COHORT_COUNT = 3;
-    private static final Set<DecisionRecord.Kind> SUSPICION_KINDS = EnumSet.of(DecisionRecord.Kind.PROBE_START, DecisionRecord.Kind.PAGE, DecisionRecord.Kind.ALARM);
-private static final Pattern CONTROL_CHARACTERS = Pattern.compile("\\p{Cc}+");
+    private static final Set<DecisionRecord.Kind> SUSPICION_KINDS =
+            EnumSet.of(DecisionRecord.Kind.PROBE_START, DecisionRecord.Kind.PAGE, DecisionRecord.Kind.ALARM);
+    private static final Pattern CONTROL_CHARACTERS = Pattern.compile("\\p{Cc}+");
 
     private DecisionSummaries() {}
 
@@ -36,13 +37,16 @@ private static final Pattern CONTROL_CHARACTERS = Pattern.compile("\\p{Cc}+");
     }
 
     /** The saved reason of a rollback has its evidence in words, but that of a probe or page does not. */
-private static String describeSuspicion(ControllerState state, DecisionRecord decision) {
-return SUSPICION_KINDS.contains(decision.getKind()) && decision.getGateEvidenceCount() > 0
-? " " + EvidenceText.summarizeEvidence(new EvidenceDescriber(state.getInventory().getTable()).describeEvidence(decision.getGateEvidence(0)))
-: "";
-}
+    private static String describeSuspicion(ControllerState state, DecisionRecord decision) {
+        return SUSPICION_KINDS.contains(decision.getKind()) && decision.getGateEvidenceCount() > 0
+                ? " "
+                        + EvidenceText.summarizeEvidence(
+                                new EvidenceDescriber(state.getInventory().getTable())
+                                        .describeEvidence(decision.getGateEvidence(0)))
+                : "";
+    }
 
-private static String describeCohorts(FleetTable table, List<Integer> cohortIds) {
+    private static String describeCohorts(FleetTable table, List<Integer> cohortIds) {
         if (cohortIds.isEmpty()) {
             return "";
         }

@@ -1,7 +1,5 @@
 package dev.koru.controller.gate;
 
-import java.math.BigDecimal;
-import java.math.MathContext;
 import dev.koru.api.json.Json;
 import dev.koru.api.rollout.Evidence;
 import java.time.temporal.ChronoUnit;

@@ -49,6 +49,12 @@ public final class Policies {
         AccessControl.findToken(state, actor).ifPresent(token -> TokenScope.checkCohorts(state, token, cohortIds, ""));
     }
 
+    /** Throws {@link ApiException} if {@code actor} may not issue the import that leads from {@code before} to {@code after}. */
+    public static void checkImport(ControllerState before, ControllerState after, String actor) {
+        AccessControl.findToken(before, actor)
+                .ifPresent(token -> new RolloutRules(getPolicy(before), token).checkImport(before, after));
+    }
+
     static boolean hasStarted(ControllerState state, TokenRecord token, String rolloutNameOrId) {
         int rolloutIndex = Rollouts.getIndex(state, rolloutNameOrId);
         return state.getDecisionsList().stream()

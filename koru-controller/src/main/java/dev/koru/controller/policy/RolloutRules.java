@@ -12,6 +12,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AccessControl;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.ImportImpact;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.FleetTable;
@@ -33,7 +34,7 @@ final class RolloutRules {
 
     /** Throws {@link ApiException} with every violation. */
     void checkCommand(ControllerState state, Command command) {
-        if (AccessControl.isAdmin(token) && !policy.appliesToAdmins()) {
+        if (isExempt()) {
             return;
         }
         if (command.hasStartRollout()) {
@@ -52,6 +53,28 @@ final class RolloutRules {
                             state, token, command.getChangeRollout().getRollout()),
                     "it started this rollout, so another token must approve");
         }
+        throwViolations();
+    }
+
+    /** An import that moves many robots into canary cohorts widens the stage as an override does. */
+    void checkImport(ControllerState before, ControllerState after) {
+        List<RolloutRecord> rollouts = Rollouts.listActive(after);
+        if (isExempt() || mayOverride() || rollouts.isEmpty()) {
+            return;
+        }
+        ImportImpact impact = new ImportImpact(before, after);
+        rollouts.forEach(rollout -> require(
+                !impact.switchesManyRobots(rollout.getModel().getName()),
+                "an import that moves this many robots to the model of the active rollout '" + rollout.getName()
+                        + "' needs a token in override_tokens"));
+        throwViolations();
+    }
+
+    private boolean isExempt() {
+        return AccessControl.isAdmin(token) && !policy.appliesToAdmins();
+    }
+
+    private void throwViolations() {
         if (!violations.isEmpty()) {
             throw ApiException.forbidden("the policy forbids this for token '%s': %s. See 'koru policy show'"
                     .formatted(token.getName(), String.join("; ", violations)));

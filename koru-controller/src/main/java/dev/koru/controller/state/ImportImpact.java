@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.api.fleet.ImportPreview;
+import dev.koru.api.fleet.ModelChange;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.protocol.wire.Assignments;
@@ -12,8 +13,8 @@ import java.util.TreeMap;
 
 /** The effect of an import on robots. An import is no decision, so one that changes their model needs a confirmation. */
 public final class ImportImpact {
-    private static final int MAX_UNCONFIRMED_RETIREMENTS = 100;
-    private static final int MAX_UNCONFIRMED_RETIREMENT_PERCENT = 10;
+    private static final int MAX_ROUTINE_ROBOT_COUNT = 100;
+    private static final int MAX_ROUTINE_PERCENT = 10;
 
     private final Inventory before;
     private final Inventory after;
@@ -56,14 +57,26 @@ public final class ImportImpact {
     /** Lists the effects that need a confirmation, as verb phrases. */
     List<String> listConsequences() {
         List<String> consequences = new ArrayList<>(changes.describeChanges());
-        int robotCount = Cohorts.summarizeFleet(before).robotCount();
-        if (retiredCount
-                > Math.min(
-                        MAX_UNCONFIRMED_RETIREMENTS,
-                        Math.max(1, robotCount * MAX_UNCONFIRMED_RETIREMENT_PERCENT / 100))) {
-            consequences.add("retire " + retiredCount + " of " + robotCount + " robots");
+        if (retiredCount > getRoutineLimit()) {
+            consequences.add("retire " + retiredCount + " of "
+                    + Cohorts.summarizeFleet(before).robotCount() + " robots");
         }
         return consequences;
+    }
+
+    /** Returns whether more than a routine number of robots switch to the model {@code modelName}. */
+    public boolean switchesManyRobots(String modelName) {
+        return changes.listChanges().stream()
+                        .filter(change -> modelName.equals(change.toModel()))
+                        .mapToInt(ModelChange::robotCount)
+                        .sum()
+                > getRoutineLimit();
+    }
+
+    private int getRoutineLimit() {
+        return Math.min(
+                MAX_ROUTINE_ROBOT_COUNT,
+                Math.max(1, Cohorts.summarizeFleet(before).robotCount() * MAX_ROUTINE_PERCENT / 100));
     }
 
     private void compareRobots(Assignments previousAssignments) {

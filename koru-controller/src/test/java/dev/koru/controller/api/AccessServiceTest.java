@@ -14,9 +14,12 @@ import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.access.TokenSecrets;
+import dev.koru.api.fleet.Cohort;
+import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.controller.testing.Inventories;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Identity;
 import dev.koru.security.Pem;
@@ -27,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class AccessServiceTest {
@@ -64,6 +68,35 @@ class AccessServiceTest {
         Instant expiresAt = Instant.parse("2100-01-01T00:00:00Z");
         assertThat(createAdminToken("temporary", expiresAt).expiresAt()).isEqualTo(expiresAt);
         assertFails(ErrorCode.CONFLICT, "last admin token that does not expire", this::revokeAdminToken);
+    }
+
+    @Test
+    void operatorCannotWidenAStageByMovingRobotsIntoACanaryCohort() {
+        cluster.mutate((api, context) -> api.access()
+                .createToken(
+                        context,
+                        new TokenRequest(
+                                "operator", Role.OPERATOR, TokenSecrets.computeDigest("operator"), null, null)));
+        cluster.startRelease();
+        Cohort canary = cluster.callForList(api -> api.fleet().listCohorts())
+                .get(cluster.getEdge().listCanaries().get(0));
+        IntFunction<FleetSummary> moveRobots = count -> cluster.call(api -> api.fleet()
+                .importInventory(
+                        new MutationContext("operator", "move-" + count),
+                        new InventoryImport(
+                                Inventories.createRows(10, 10).stream()
+                                        .limit(count)
+                                        .map(row -> new InventoryRow(
+                                                row.robotId(), canary.site(), canary.hardwareRevision(), canary.task()))
+                                        .toList(),
+                                false,
+                                true)));
+
+        assertFails(
+                ErrorCode.FORBIDDEN,
+                "needs a token in override_tokens",
+                () -> assertThat(moveRobots.apply(400)).isNull());
+        assertThat(moveRobots.apply(25).robotCount()).isEqualTo(400);
     }
 
     @Test

@@ -1,8 +1,5 @@
 package dev.koru.controller.api;
 
-import java.net.URI;
-import dev.koru.api.webhook.WebhookSpec;
-import dev.koru.api.webhook.WebhookBatch;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -15,10 +12,13 @@ import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.RolloutState;
+import dev.koru.api.webhook.WebhookBatch;
+import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.Inventories;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.WorstRobots;
+import java.net.URI;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -49,7 +49,8 @@ class FindingsTest {
         cluster.startRelease();
         cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);
         cluster.runSeconds(300);
-cluster.mutate((api, context) -> api.webhooks().createWebhook(context, new WebhookSpec("pager", URI.create("http://localhost"), "0123456789abcdef")));
+        cluster.mutate((api, context) -> api.webhooks()
+                .createWebhook(context, new WebhookSpec("pager", URI.create("http://localhost"), "0123456789abcdef")));
         String digest = ControllerCluster.getDigest("v2");
         cluster.getEdge()
                 .setTakeoverFactors(cohortId -> cohortId < Inventories.COHORTS_PER_SITE
@@ -57,9 +58,12 @@ cluster.mutate((api, context) -> api.webhooks().createWebhook(context, new Webho
                         ? 12
                         : 1);
         cluster.awaitRelease(status -> status.oldArmCohortCount() > 0);
-assertThat(cluster.callForList(api -> api.webhooks().listPendingBatches())).flatExtracting(WebhookBatch::notifications).extracting(WebhookBatch.Notification::summary)
-.anySatisfy(summary -> assertThat(summary).contains("probe start", "Metric takeover is worse", "site-0"));
-cluster.await(cluster.requestRollback(cluster.awaitLeader()));
+        assertThat(cluster.callForList(api -> api.webhooks().listPendingBatches()))
+                .flatExtracting(WebhookBatch::notifications)
+                .extracting(WebhookBatch.Notification::summary)
+                .anySatisfy(
+                        summary -> assertThat(summary).contains("probe start", "Metric takeover is worse", "site-0"));
+        cluster.await(cluster.requestRollback(cluster.awaitLeader()));
 
         Explanation explanation = cluster.call(api -> api.rollouts().explainRollout("release"));
 
