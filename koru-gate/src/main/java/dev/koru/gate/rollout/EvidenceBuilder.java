@@ -49,7 +49,9 @@ final class EvidenceBuilder {
             evidence.addNotes(alarm.note());
         }
         long hintMillis = WARM_UP_HINT_MILLIS + layout.getSpec().getWarmUpMillis();
+        // A probe of incidents does not count the first minute after its own switches.
         if (!alarm.isSuspicion()
+                && (alarm.rule() != Evidence.Rule.RULE_PROBE || layout.isDense(alarm.metric()))
                 && !layout.isAvailability(alarm.metric())
                 && Arrays.stream(layout.getMembers(alarm.scope()))
                                 .filter(context.assignments::isOnCandidate)

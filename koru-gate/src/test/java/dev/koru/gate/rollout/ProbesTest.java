@@ -86,6 +86,8 @@ class ProbesTest {
             fleet.gate.failOver();
             assertThat(fleet.gate.explain().probes().get(0).evidence().getHarmProgress())
                     .isEqualTo(progress);
+            assertThat(fleet.gate.explain().probes().get(0).evidence().getNotesList())
+                    .isEmpty();
             fleet.runFor(Duration.ofSeconds(100));
         }
         assertThat(fleet.awaitRollback(Duration.ZERO).getCohortIdsList()).isEqualTo(SITE_COHORT_IDS);
