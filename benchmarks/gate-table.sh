@@ -60,7 +60,7 @@ evaluate_scenarios promotion-42000 drawn/good-life.yaml 640 16 evaluation.watch_
 evaluate_scenarios drawn-harm-42000 drawn/harm.yaml 240 8
 evaluate_scenarios drawn-harm-2000 drawn/harm.yaml 1000 4 fleet.robots=2000
 
-for name in bad-release subtle-regression cohort-regression; do
+for name in bad-release subtle-regression cohort-regression site-regression; do
   evaluate_scenarios "stage-$name" "../$name.yaml" 200 200
 done
 evaluate_scenarios stage-late-x10 delay/fleet-x10.yaml 200 200 effects.0.onset=10m
