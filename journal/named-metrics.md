@@ -32,4 +32,41 @@ value is its difference from the column's median, split into a Huffman-coded hig
 The first guess, 6 bits, was the worst. The larger surprise was the stream table: wider rows left each robot eight rows per
 segment, and its name and boot id cost 1.67 bytes per report. Segments with readings are therefore twice as large.
 
-Totals of named metrics are per site. Per robot they would have doubled the state that every block touches.
+## Totals by robot
+
+Totals of named metrics were first per site, to keep the state that each block touches small. But the built-in totals of a
+site are those of the robots that are there now, and operators could not find the robot behind a metric. A dense table of
+1,024 names would take 688 MB for 42,000 robots if one release sent order numbers as names. So each robot has a short list of
+the series that it has sent, which a block updates once per metric.
+
+## Posted incidents
+
+They are rows of the report segments, with the sequence number 0. A separate file would have needed its own retention,
+repair and archive, and `gate replay` a second input. Idempotency keys stay in the partition that counted them, so a posting
+that was repeated after its robot had moved counted twice. Moving the keys would need a handoff for every import. Instead
+the controller asks the other partitions first.
+
+## CPU in a storm
+
+With 12 metrics a storm used 3.99 cores, against a target of 3.5. The study had assumed eight measured values. In the
+scenario, six of the seven readings of a report are counters of rare events, nearly always 0. They took 12 of its 17 bytes,
+and each was decoded six times: on the gateway, before the proposal, on three replicas and for the segment.
+
+The table has milliseconds of thread CPU time per second, from one simultaneous pair of runs of a harness that drives one
+partition's state machine with 42,000 robots on a busy host. Each change affects its own rows.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Summing blocks on the gateway | 63 | 32 | Up to nine counters of 0 take three bytes, and decoding allocates no report |
+| Validation before the proposal | 43 | 22 | The same |
+| Applying reports, per replica | 78 | 43 | The same |
+| Encoding segments | 107 | 34 | The same |
+| Snapshots, per replica | 30 | 11 | The same, because the log grows by 6 instead of 9 MB/s |
+| Applying summaries, per replica | 107 | 67 | A partition keeps no decaying sums, which only gates read |
+| Count updates | 20 | 9 | An array of versions replaces a walk over a tree of all cohorts |
+| All, with three replicas | 878 | 460 | |
+
+On 15 virtual machines (seed 4201), the servers then used 3.4 cores without the HTTP threads that served the sampler, and
+3.7 with them: gateways 1.85, ingest 1.2 and controllers 0.34. Freshness p99 was 257 ms with a generator lag of 410 ms.
+The servers' inlining limits cost these paths about 20%. What remains is mostly cache misses
+on a summary's cohort, and summing readings.

@@ -26,3 +26,11 @@ its ancestors. A parent waits 250 ms after the view changes, so that gateways re
 A new replica now votes only after it has copied the segments. A second failure during the copy therefore stops the
 partition, where it used to continue. In return a node is not ready, and so no automation replaces the next disk, while it
 lacks confirmed reports.
+
+## At 42,000 robots
+
+With 600 robots, the moving sites' summaries wait for 0.65 s, which is the drain delay, two commits and the clients'
+reconnections. With 42,000 they waited for 2.4 s, also in the split without a killed node, and freshness p99 over the storm was
+1.8 s. Cold code sets the rest: 170 ms for the parent's split, 120 ms for serializing 2.5 MB, 510 ms for the child's
+parsing and 80 ms for its first configuration and counts, plus four collections of 50 to 90 ms. A handoff with only the child's
+robots would halve the parsing, but must keep every robot that may still send reports from the child's sites. It was not built.

@@ -113,3 +113,89 @@ That is at most 0.1 s of the 3.2 s, and fits the median's growth from about 220 
   fleet's gate plan at that moment. A plan per partition would bound the second cost.
 - A run on 1,000 machines did not fit the budget. 1,000 worker processes on 234 machines took its place, with a clock
   error of 8 ms.
+
+## Elections without a fault
+
+At 250,000 robots the controllers had four elections and a partition two, and an import of 1,000,000 robots changed the
+leader. Earlier work had shortened the long tasks one by one, and each time another appeared: a snapshot capture takes 30 to
+160 ms, the first count of robot states 250 ms, and the first configuration of 62,500 robots 360 ms, mostly in cold code.
+
+| Option | Verdict |
+|---|---|
+| A longer election timeout | Delays every failover from a frozen or cut-off leader |
+| Apply entries on another thread than Raft's | Every query and proposal would cross threads. Not built |
+| **The thread that reads Raft connections sends a busy notice, for up to 1.5 s** | Chosen. A frozen process sends none, so its failover is unchanged |
+
+The notice restarts the followers' election timeouts and nothing else, so a follower still acts on its own alarm after
+150 ms of silence. The first version armed it at each tick, and missed a leader that stalled before its first tick.
+
+In the next run the controllers had no election, and two imports of 1,000,000 robots had none. The partitions still had
+three. All came in a wave of connections or reverts, which replaces every robot's status at 5.5 µs each, and two coincide
+with a young collection of over 0.25 s on the leader. A notice cannot cover a pause of the whole process. The next thing to
+try is a timeout that grows by the longest pause that a follower has had itself. One partition with 1,000,000 robots needs
+about 3 s for its first configuration, and also has elections.
+
+## The whole inventory on ingest nodes
+
+Left as it is. A controller serializes each view once for all subscribers, and gateways need every robot. A view per
+partition would add work on the controllers, and a partition needs the names of robots that left it before their first report.
+With 1,000,000 robots, the thread that receives the view had 31 to 40 profile samples on each node, against 271 to 310 of the partition's.
+
+## The start of a stage at 60,000 cohorts
+
+Also left. The profile is flat: of 222 samples on the leader's gate thread, restoring the saved state has 43, the draws 33,
+building the gate 29 and the origin counts 18. No single change would give more than a fifth.
+
+## Earlier runs of the current gate
+
+These predate the busy notice and the faster first rollback. The run with 1,000,000 robots had
+3 controllers of 8 cores, 16 ingest machines of 5 with 16 partitions, 66 gateway machines of 7 and 106 worker machines of 6.
+
+### 250,000 robots
+
+`growth-250k.yaml` (`dd020973`, seed 2601) has 60,000 cohorts and a storm of 2.5 million reports/s. About 135,000 robots
+revert. This run was stopped during its history check.
+
+| | First rollout | Second rollout |
+|---|---|---|
+| `onset_to_revert_ms` | 4,941 | 4,669 |
+| `evidence_to_revert_ms` | 3,195 | 3,028 |
+| `saved_to_revert_ms` | 2,946 | 2,886 |
+| Generator lag during the rollback, s | 1.9 | 1.5 |
+
+The times include the limits of the test machines: during the rollback the workers were 98% busy, and the gateways'
+machines dropped about 100,000 packets/s. Freshness p99 was about 190 ms in the storm, and up to 4.5 s while a stage
+activated. The controllers held four elections and one partition held two, without any fault.
+
+`stage-start.yaml --set fleet.robots=250000 --set live.repeat=10 --set history.duration=2d` (`1af37c90`, seed 2603) starts
+ten harmless rollouts on 14,881 cohorts without a storm, and an operator rolls each back.
+
+| | |
+|---|---|
+| Rollbacks by the gate | 0 of 10 |
+| Violations; lost reports; reports counted twice | 0; 0; 0, with 122,877,922 stored |
+| `saved_to_revert_ms` for about 136,000 robots | 2,655 in the first rollout, then 870 to 1,565 |
+| Freshness: p99; maximum | 371 ms; 8.1 s |
+| Controller epoch, without any fault | Rose from 3 to 7 |
+
+Both runs predate the gate's own event loop.
+
+### 1,000,000 robots
+
+`growth-1m.yaml` (`08f9c204`, seed 2604) has 60,000 cohorts. **The run has no verdict on the promises, no revert times and
+no CPU figures.** The values below come from its progress log, which samples the fleet every 5 s.
+
+| | First rollout | Second | Third |
+|---|---|---|---|
+| Reports/s in the 15 s before the onset, millions | 9.9 | 9.9 | 10.0 |
+| Worst freshness p99 in those 15 s, ms | 503 | 907 | 397 |
+| Worst freshness p99 after the rollback, ms | 4,063 | 2,975 | 3,183 |
+| Evidence until the simulator logged the rollback, s | 0.58 | 0.54 | 0.57 |
+| Robots on the candidate before the rollback | 547,820 | 550,471 | 546,079 |
+| The same in the first sample after the evidence | 10,237 at 3.4 s | 2,650 at 2.3 s | 1,036 at 3.0 s |
+| The same 5 s later | 1,310 | 1,018 | 922 |
+| Robots of the whole fleet offline in that sample | 2,717 | 3,210 | 5,151 |
+| Largest generator lag during the rollback, ms | 2,974 | 1,443 | 840 |
+
+The import took 15 s with the gateways running, and the robots connected in 30 s. The controller epoch did not change.
+In the first rollout the gate started a probe on 613 robots before the onset.
