@@ -175,15 +175,28 @@ final class IncidentProbe extends Probe {
      * evidence that takes.
      */
     boolean pointsToCandidate() {
+        if (isAwaitingRobots()) {
+            return getElapsedMillis() >= TIMEOUT_MILLIS;
+        }
         return computeEvidence()
                 > Math.min(MAX_LEAVING_LOG_RATIO, LEAVING_LOG_RATIO_MILLIS / (double) Math.max(1, getElapsedMillis()));
     }
 
     @Override
     boolean hasTimedOut() {
+        if (isAwaitingRobots()) {
+            return false;
+        }
         return pointsToCandidate()
                 ? getElapsedMillis() >= MIN_TIMEOUT_MILLIS
                 : getElapsedMillis() >= (computeEvidence() > 0 ? 2 * TIMEOUT_MILLIS : TIMEOUT_MILLIS);
+    }
+
+    /** A fleet that is still silent may be so because of the candidate. A robot that reconnects must then get the old model. */
+    private boolean isAwaitingRobots() {
+        return context.layout.isAvailability(state.getMetric())
+                && context.layout.isPooled(state.getScope())
+                && state.getFinishedPeriodCount() == 0;
     }
 
     /** Returns the log likelihood ratio, as far as the e-value supports it. One shock in one period inflates only the former. */

@@ -31,9 +31,13 @@ final class RateComparison {
     private static final long RARE_DISTURBANCE_MILLIS = 3_600_000;
     private static final int MAX_DISTURBED_COHORT_COUNT = 2;
 
+    // An obstruction affects this many robots at most. A stage that has lasted this long may have met a rare, wider
+    // one.
     private static final int OBSTRUCTED_ROBOT_COUNT = 3;
+    private static final int RARE_OBSTRUCTED_ROBOT_COUNT = 6;
+    private static final long RARE_OBSTRUCTION_MILLIS = 1_200_000;
 
-    /** No obstruction gives events to this share of the robots, and to twice OBSTRUCTED_ROBOT_COUNT. */
+    /** No obstruction gives events to this share of the robots, if that is OBSTRUCTED_ROBOT_COUNT more than its limit. */
     private static final double UNOBSTRUCTED_SHARE = 0.75;
 
     /** The log likelihood ratio against an obstruction, for each further robot with an event. */
@@ -153,9 +157,12 @@ final class RateComparison {
                 longStage && canaryCount <= MAX_DISTURBED_COHORT_COUNT ? RARE_DISTURBANCE_RATIO : DISTURBANCE_RATIO;
         double excessEvidence =
                 evidence - totals.computeEvidence(Math.min(ratio, disturbanceRatio), SITE_PRIOR_EVENT_COUNT);
-        if (affectedCount < Math.max(2 * OBSTRUCTED_ROBOT_COUNT, UNOBSTRUCTED_SHARE * robotCount)) {
-            excessEvidence =
-                    Math.min(excessEvidence, EVIDENCE_PER_ROBOT * Math.max(0, affectedCount - OBSTRUCTED_ROBOT_COUNT));
+        double spreadCount = affectedCount
+                - (context.stage.getElapsedMillis() > RARE_OBSTRUCTION_MILLIS
+                        ? RARE_OBSTRUCTED_ROBOT_COUNT
+                        : OBSTRUCTED_ROBOT_COUNT);
+        if (spreadCount < OBSTRUCTED_ROBOT_COUNT || affectedCount < UNOBSTRUCTED_SHARE * robotCount) {
+            excessEvidence = Math.min(excessEvidence, EVIDENCE_PER_ROBOT * Math.max(0, spreadCount));
         }
         return -Math.log((1 - DISTURBANCE_PROBABILITY) * Math.exp(-evidence)
                 + DISTURBANCE_PROBABILITY * Math.exp(-excessEvidence));

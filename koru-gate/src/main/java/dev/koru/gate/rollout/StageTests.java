@@ -216,15 +216,19 @@ final class StageTests {
                         && Wealth.computeProgress(test, ErrorBudget.CERTIFICATION_LEVEL) > 0);
     }
 
-    private boolean isLeftToWatch(BetRecord test) {
-        // A lone cohort has no control in any period, so further periods add almost no evidence.
-        boolean unprovable =
-                context.streamEligible(layout.getFleetScope()).limit(2).count() == 1
+    /** A lone cohort has no control in any period, so further periods add almost no evidence. */
+    private boolean lacksControls(BetRecord test) {
+        return context.streamEligible(test.getScope()).findAny().isEmpty()
+                || (context.streamEligible(layout.getFleetScope()).limit(2).count() == 1
                         && !stage.getSchedule().getStage().hasFleetLimit()
                         && !stage.getSchedule().getStage().hasClassLimit()
-                        && stage.getRecord().getFinishedPeriodCount() >= StageSchedule.HORIZON_PERIOD_COUNT;
-        if (context.streamEligible(test.getScope()).findAny().isEmpty() || unprovable) {
-            return true;
+                        && stage.getRecord().getFinishedPeriodCount() >= StageSchedule.HORIZON_PERIOD_COUNT);
+    }
+
+    private boolean isLeftToWatch(BetRecord test) {
+        if (lacksControls(test)) {
+            // Cohorts that the gate itself took off the candidate are evidence against it, so the fleet's test stays.
+            return !isRequired(test) || layout.streamCohorts().noneMatch(context.assignments::isRevertedByGate);
         }
         if (test.getProgress() >= 1
                 || countTimeouts() == 0

@@ -80,7 +80,9 @@ class AvailabilityRulesTest {
         assertThat(fleet.listCandidateCohortIds().isEmpty()).isEqualTo(lastFlags == 0);
         fleet.runFor(Duration.ofHours(30));
         assertThat(fleet.gate.getSaved().promoted()).isFalse();
-        assertThat(fleet.listHoldKinds()).contains(GateHold.Kind.KIND_NOT_ON_CANDIDATE);
+        assertThat(fleet.listCandidateCohortIds().isEmpty()).isEqualTo(lastFlags == 0);
+        assertThat(fleet.listHoldKinds())
+                .contains(lastFlags == 0 ? GateHold.Kind.KIND_PROBE : GateHold.Kind.KIND_NOT_ON_CANDIDATE);
         assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM).isEmpty())
                 .isEqualTo(lastFlags == PartitionCounter.STOPPED);
     }

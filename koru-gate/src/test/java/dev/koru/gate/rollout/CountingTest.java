@@ -162,7 +162,7 @@ class CountingTest {
     }
 
     @Test
-    void excusesAGrossRiseThatTheControlsShare() {
+    void ignoresAGrossRiseThatTheControlsShare() {
         fleet.start(createSpec(0.5));
         fleet.runFor(Duration.ofMinutes(5));
         fleet.setBehavior(robot -> robot.takeoverFactor = 20);

@@ -2,6 +2,7 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
@@ -75,6 +76,25 @@ class CustomSpecsTest {
         startOnOneCohort();
         fleet.awaitRollback(Duration.ofDays(2));
         assertThat(fleet.gate.getSaved().promoted()).isFalse();
+    }
+
+    @Test
+    void loneCohortIsNotPromotedAfterTheGateRolledBackTheOther() {
+        fleet.start(SimulatedFleet.createSpec(0.5));
+        List<Integer> canaries = fleet.listCandidateCohortIds();
+        BitSet others = new BitSet();
+        others.set(0, SimulatedFleet.COHORTS_PER_SITE);
+        canaries.subList(0, 2).forEach(others::clear);
+        fleet.gate.setExcludedCohorts(others);
+        fleet.setBehavior(robot ->
+                robot.flags = robot.onCandidate && robot.cohort.id() == canaries.get(1) ? PartitionCounter.CRASHED : 0);
+        for (int hour = 0; hour < 48; hour++) {
+            fleet.runFor(Duration.ofHours(1));
+            fleet.gate.acknowledgeRollbacks();
+        }
+        assertThat(fleet.listRollbacks().stream().flatMap(rollback -> rollback.getCohortIdsList().stream()))
+                .containsExactly(canaries.get(1));
+        assertThat(fleet.gate.getSaved().stageIndex()).isZero();
     }
 
     private void startOnOneCohort() {
