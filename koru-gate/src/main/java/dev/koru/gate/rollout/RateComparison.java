@@ -19,8 +19,11 @@ final class RateComparison {
     /** Without events, the level of a site is known as well as if it had this many. */
     private static final double SITE_PRIOR_EVENT_COUNT = 2;
 
-    /** A disturbance of ten minutes, once a day. A longer window holds more of them, but each changes its rate less. */
-    private static final double DISTURBANCE_PROBABILITY = 0.007;
+    // The probability of a disturbance is that of ten minutes a day. It grows in proportion to a longer window than
+    // this.
+    private static final double MIN_DISTURBANCE_PROBABILITY = 0.007;
+    private static final double MAX_DISTURBANCE_PROBABILITY = 0.5;
+    private static final double NOMINAL_WINDOW_SECONDS = 1500;
 
     /** A disturbance explains any ratio up to this. */
     private static final double DISTURBANCE_RATIO = 4;
@@ -52,6 +55,7 @@ final class RateComparison {
     private final RolloutContext context;
     private final Layout layout;
     private final int metric;
+    private final double disturbanceProbability;
 
     // By arm (control, candidate) and cohort.
     private final double[][] counts;
@@ -68,6 +72,9 @@ final class RateComparison {
         layout = context.layout;
         long nowMillis = context.getTimeMillis();
         double seconds = (double) (nowMillis - startMillis) / 1000;
+        disturbanceProbability = Math.min(
+                MAX_DISTURBANCE_PROBABILITY,
+                MIN_DISTURBANCE_PROBABILITY * Math.max(1, seconds / NOMINAL_WINDOW_SECONDS));
         counts = new double[2][layout.getCohortCount()];
         double[][] blockedSeconds = new double[2][layout.getCohortCount()];
         context.eventLog.visitEvents(metric, startMillis, (timeMillis, cohort, flags) -> {
@@ -164,8 +171,8 @@ final class RateComparison {
         if (spreadCount < OBSTRUCTED_ROBOT_COUNT || affectedCount < UNOBSTRUCTED_SHARE * robotCount) {
             excessEvidence = Math.min(excessEvidence, EVIDENCE_PER_ROBOT * Math.max(0, spreadCount));
         }
-        return -Math.log((1 - DISTURBANCE_PROBABILITY) * Math.exp(-evidence)
-                + DISTURBANCE_PROBABILITY * Math.exp(-excessEvidence));
+        return -Math.log((1 - disturbanceProbability) * Math.exp(-evidence)
+                + disturbanceProbability * Math.exp(-excessEvidence));
     }
 
     /** Sums the controls of {@code area}, and those of its canaries that are in {@code scope}. */
