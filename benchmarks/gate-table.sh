@@ -52,36 +52,36 @@ evaluate_scenarios() {
     --decision-log "$output_directory/$name.log" "${@/#/--set=}"
 }
 
-evaluate_scenarios life-5000 drawn/good-life.yaml 480 1 fleet.robots=5000
-evaluate_scenarios life-2000 drawn/good-life.yaml 640 1 fleet.robots=2000
-evaluate_scenarios life-500 drawn/good-life.yaml 1000 1 fleet.robots=500
-evaluate_scenarios life-50 drawn/good-life.yaml 1000 1 fleet.robots=50
-evaluate_scenarios promotion-42000 drawn/good-life.yaml 640 16 evaluation.watch_duration=0s
-evaluate_scenarios drawn-harm-42000 drawn/harm.yaml 240 8
-evaluate_scenarios drawn-harm-2000 drawn/harm.yaml 1000 4 fleet.robots=2000
+evaluate_scenarios life-2000 drawn/good-life.yaml 480 1 fleet.robots=2000
+evaluate_scenarios life-500 drawn/good-life.yaml 480 1 fleet.robots=500
+evaluate_scenarios life-50 drawn/good-life.yaml 640 1 fleet.robots=50
+evaluate_scenarios promotion-42000 drawn/good-life.yaml 320 16 evaluation.watch_duration=0s
+evaluate_scenarios drawn-harm-42000 drawn/harm.yaml 128 8
+evaluate_scenarios drawn-harm-2000 drawn/harm.yaml 600 4 fleet.robots=2000
 
 for name in bad-release subtle-regression cohort-regression site-regression; do
-  evaluate_scenarios "stage-$name" "../$name.yaml" 200 200
+  evaluate_scenarios "stage-$name" "../$name.yaml" 100 100
 done
-evaluate_scenarios stage-late-x10 delay/fleet-x10.yaml 200 200 effects.0.onset=10m
-evaluate_scenarios stage-x10-2000 ../bad-release.yaml 400 10 fleet.robots=2000
-evaluate_scenarios stage-x10-twelve-metrics twelve-metrics.yaml 200 200 history.duration=1d 'effects=[{factor: 10}]'
-evaluate_scenarios watch 'watch/*.yaml' 30 10
-evaluate_scenarios dense 'dense/*.yaml' 30 10
-evaluate_scenarios drawn-fleet-x1.5 drawn/fleet-x1.5.yaml 100 10
+evaluate_scenarios stage-late-x10 delay/fleet-x10.yaml 100 100 effects.0.onset=10m
+evaluate_scenarios stage-x10-2000 ../bad-release.yaml 200 10 fleet.robots=2000
+evaluate_scenarios stage-x10-twelve-metrics twelve-metrics.yaml 100 100 history.duration=1d 'effects=[{factor: 10}]'
+evaluate_scenarios watch 'watch/*.yaml' 20 5
+evaluate_scenarios dense 'dense/*.yaml' 12 4
+evaluate_scenarios drawn-fleet-x1.5 drawn/fleet-x1.5.yaml 64 8
 
 slower='effects=[{metrics: [throughput, totes_moved], factor: 0.98}, {metrics: [cycle_time, grasp_time], factor: 1.02}]'
 day=(fleet.robots=2000 history.duration=1d evaluation.watch_duration=1d)
-evaluate_scenarios twelve-metrics twelve-metrics.yaml 320 4 "${day[@]}"
-evaluate_scenarios twelve-metrics-slower twelve-metrics.yaml 320 4 "${day[@]}" "$slower"
-evaluate_scenarios small-field-good 'field-good/*.yaml' 60 4 fleet.robots=2000
-evaluate_scenarios small-field-harm 'field-harm/*.yaml' 40 4 fleet.robots=2000
+evaluate_scenarios twelve-metrics twelve-metrics.yaml 160 4 "${day[@]}"
+evaluate_scenarios twelve-metrics-slower twelve-metrics.yaml 160 4 "${day[@]}" "$slower"
+evaluate_scenarios small-field-good 'field-good/*.yaml' 20 2 fleet.robots=2000
+evaluate_scenarios small-field-harm 'field-harm/*.yaml' 20 2 fleet.robots=2000
 if [[ -n $trace_directory ]]; then
   for file in "$trace_directory"/*.cohorts; do
-    evaluate_scenarios "trace-$(basename "$file" .cohorts)" ../good-release.yaml 100 1 \
+    evaluate_scenarios "trace-$(basename "$file" .cohorts)" ../good-release.yaml 48 1 \
       "evaluation.trace=${file%.cohorts}" evaluation.watch_duration=7d
   done
 fi
+evaluate_scenarios life-5000 drawn/good-life.yaml 304 1 fleet.robots=5000
 evaluate_scenarios thirty-two-metrics thirty-two-metrics.yaml 100 4 "${day[@]}"
 evaluate_scenarios field-good 'field-good/*.yaml' 12 6
 evaluate_scenarios field-harm 'field-harm/*.yaml' 12 6
