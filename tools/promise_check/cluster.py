@@ -30,14 +30,17 @@ def reserve_ports(base_port: int) -> bool:
         return False
 
 
-def write_nodes_file(nodes_file: Path) -> None:
-    """By default the ports are above those that `cluster init` selects, and below the ephemeral range."""
+def reserve_port_blocks() -> Iterator[int]:
+    """Yield base ports. By default they are above those that `cluster init` selects, and below the ephemeral range."""
     first_port, last_port = map(int, os.environ.get("KORU_PORT_RANGE", "16000-31999").split("-"))
     blocks = range(first_port, last_port, 10)
-    base_ports = filter(reserve_ports, random.SystemRandom().sample(blocks, len(blocks)))
+    return filter(reserve_ports, random.SystemRandom().sample(blocks, len(blocks)))
+
+
+def write_nodes_file(nodes_file: Path) -> None:
     nodes = [
         {"name": name, "host": "127.0.0.1", "base_port": base_port, "roles": ["controller", "ingest", "gateway"]}
-        for name, base_port in zip(NODE_NAMES, base_ports)
+        for name, base_port in zip(NODE_NAMES, reserve_port_blocks())
     ]
     nodes_file.write_text(json.dumps({"nodes": nodes, "partition_count": 3}))
 

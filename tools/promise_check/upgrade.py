@@ -2,18 +2,24 @@
 """Checks the promises across two upgrades, while robots report and an operator writes.
 
 The first stops all servers of an earlier release during a rollout. The second goes node by node to a feature level that
-only tests enable. Half of the agents stay on the earlier release.
+only tests enable. Half of the agents stay on the earlier release. Another cluster then gets the first upgrade node by
+node, against the instructions.
 
 Usage: upgrade.py LAUNCHER_OF_THE_EARLIER_RELEASE
 """
 
 import signal
 import sys
+import time
 from pathlib import Path
 
-from cluster import LAUNCHER, NODE_NAMES
+from cluster import LAUNCHER, NODE_NAMES, reserve_port_blocks
 from harness import PromiseCheck, run_check
 from timing import get_time, require_condition
+
+MIXED_RELEASE_SECONDS = 10
+# Several of the periods in which the leader compares the levels of the nodes.
+LEVEL_CHECK_SECONDS = 3
 
 
 def list_decisions(check: PromiseCheck) -> list[tuple]:
@@ -55,11 +61,15 @@ def upgrade_with_full_stop(check: PromiseCheck) -> None:
 
 
 def upgrade_node_by_node(check: PromiseCheck) -> None:
+    """The last node to be upgraded is only a gateway, whose level the leader learns from its heartbeats."""
+    check.run_koru(f"node add gateway --roles gateway --host 127.0.0.1 --base-port {next(reserve_port_blocks())}")
+    check.recover_cluster()
     level = check.read_resource("/cluster")["feature_level"]
     digest = check.start_rollout("rolling", len(check.robots))
     start_time = get_time()
     check.java_options += f" -Dkoru.test.maxFeatureLevel={level + 1}"
-    for name in NODE_NAMES:
+    for name in [*NODE_NAMES, "gateway"]:
+        time.sleep(LEVEL_CHECK_SECONDS)
         if check.read_resource("/cluster")["feature_level"] != level:
             check.violations.append(f"the feature level rose before {name} was upgraded")
         check.signal_nodes([name], signal.SIGKILL)
@@ -73,6 +83,30 @@ def upgrade_node_by_node(check: PromiseCheck) -> None:
     check.roll_back("rolling", digest)
 
 
+def upgrade_without_full_stop(check: PromiseCheck) -> None:
+    """The two old nodes save a rollback that the new one lacks. It must survive the rest of the upgrade."""
+    promoted_digest = promote_model(check, "promoted-before")
+    active_digest = check.start_rollout("active", len(check.robots))
+    check.recover_cluster()
+    check.launcher = LAUNCHER
+    check.restart_node(NODE_NAMES[0])
+    log = check.get_node_directory(NODE_NAMES[0]) / "server.log"
+    require_condition("refusal", lambda: "Refusing a node of an incompatible release" in log.read_text())
+
+    check.roll_back("active", active_digest)
+    require_model(check, promoted_digest)
+    expected_decisions = list_decisions(check)
+    for name in NODE_NAMES[1:]:
+        check.restart_node(name)
+        time.sleep(MIXED_RELEASE_SECONDS)
+    check.recover_cluster()
+
+    if list_decisions(check) != expected_decisions:
+        check.violations.append("P1: the upgrade without a full stop changed the saved decisions")
+    promote_model(check, "promoted-after")
+    check.check_robots([])
+
+
 def upgrade_cluster(check: PromiseCheck) -> None:
     upgrade_with_full_stop(check)
     upgrade_node_by_node(check)
@@ -80,4 +114,5 @@ def upgrade_cluster(check: PromiseCheck) -> None:
 
 
 if __name__ == "__main__":
-    sys.exit(run_check(Path(sys.argv[1]).resolve(), upgrade_cluster))
+    earlier_launcher = Path(sys.argv[1]).resolve()
+    sys.exit(max(run_check(earlier_launcher, script) for script in (upgrade_cluster, upgrade_without_full_stop)))
