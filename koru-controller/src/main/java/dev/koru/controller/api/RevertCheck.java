@@ -52,7 +52,7 @@ final class RevertCheck {
     private final List<Withdrawal> withdrawals;
     private final long leaseExpiryMillis;
 
-    /** A rebuild has erased the statuses, so a robot without one may run the promoted model. */
+    /** A rebuild or a recovery may have erased the statuses, so a robot without one may run the promoted model. */
     private final boolean statusesMayBeLost;
 
     private final BitSet withdrawnCohorts = new BitSet();
@@ -71,7 +71,7 @@ final class RevertCheck {
         leaseExpiryMillis = withdrawals.stream().allMatch(Withdrawal::leased)
                 ? state.getSettings().getLeaseMillis() + LEASE_MARGIN_MILLIS
                 : Long.MAX_VALUE;
-        statusesMayBeLost = leaseExpiryMillis == Long.MAX_VALUE && Withdrawal.predatesGeneration(state, rollout);
+        statusesMayBeLost = leaseExpiryMillis == Long.MAX_VALUE && Withdrawal.predatesRecovery(state, rollout);
         withdrawals.forEach(withdrawal -> withdrawnCohorts.or(withdrawal.cohortIds()));
 
         // The selector also covers cohorts that were no targets because they had the model already.

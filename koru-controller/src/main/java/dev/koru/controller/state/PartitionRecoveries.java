@@ -33,7 +33,8 @@ public final class PartitionRecoveries {
         if (!isUnknown(state, recovery.getPartitionId(), recovery.getGeneration())) {
             return;
         }
-        state.putPartitionGenerations(recovery.getPartitionId(), recovery.getGeneration());
+        state.putPartitionGenerations(recovery.getPartitionId(), recovery.getGeneration())
+                .setPartitionRecoveryStamp(state.getStamp());
         FleetTable table = state.getInventory().getTable();
         // An upgrade or a restore also reveals old recoveries, which do not concern the rollouts that started later.
         RollbackControl.rollBackMatches(

@@ -3,6 +3,7 @@ package dev.koru.controller.state;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.Stamp;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,10 +44,11 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
         return withdrawals;
     }
 
-    /** Returns whether {@code rollout} started before the latest restore, recovery or rebuild. */
-    public static boolean predatesGeneration(ControllerState state, RolloutRecord rollout) {
-        return listDecisions(state, rollout).get(0).getStamp().getGeneration()
-                < state.getStamp().getGeneration();
+    /** Returns whether {@code rollout} started before a restore, a rebuild, or a forced recovery of any group. */
+    public static boolean predatesRecovery(ControllerState state, RolloutRecord rollout) {
+        Stamp start = listDecisions(state, rollout).get(0).getStamp();
+        return start.getGeneration() < state.getStamp().getGeneration()
+                || Stamps.isOlder(start, state.getPartitionRecoveryStamp());
     }
 
     static List<DecisionRecord> listDecisions(ControllerState state, RolloutRecord rollout) {

@@ -19,6 +19,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
+import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
@@ -27,6 +28,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores a backup under production agents, which may have seen later decisions. */
 class RestoreTest {
@@ -75,11 +78,16 @@ class RestoreTest {
         assertThat(models).extracting(ModelInfo::recalled).containsExactly(false, true);
     }
 
-    @Test
-    void offlineRobotWhoseStatusWasLostIsAwaited() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offlineRobotWhoseStatusWasLostIsAwaited(boolean controllersSurvive) throws IOException {
         VirtualModel model = promoteModel();
         fleet.robots().get(0).getRobot().setLinkUp(false);
-        restoreBackup(createBackup(), true);
+        if (controllersSurvive) {
+            replacePartitions();
+        } else {
+            restoreBackup(createBackup(), true);
+        }
 
         assertThat(rollBack(model).countPendingReverts()).isOne();
 
@@ -198,6 +206,19 @@ class RestoreTest {
                         state.getTopology(),
                         state.getStamp().getGeneration());
             }
+        }
+        runSeconds(40);
+    }
+
+    /** Leaves the result of a forced recovery from an empty disk. */
+    private void replacePartitions() throws IOException {
+        Topology topology =
+                StateCodec.readState(new ByteArrayInputStream(createBackup())).getTopology();
+        for (VirtualNode node : fleet.cluster().listControllers()) {
+            node.getMachine().losePower();
+            Disk disk = node.getMachine().getDisk().getRoot();
+            disk.delete("ingest");
+            IngestNode.format(disk, node.getName(), topology, Simulation.START_TIME.getEpochSecond() + 3600);
         }
         runSeconds(40);
     }
