@@ -51,7 +51,9 @@ final class AvailabilityRules {
     // The cohorts on the candidate that are lost or have failed, with the time since which they have been.
     private final Map<Integer, Long> lostSinceMillis = new TreeMap<>();
     private final Map<Integer, Long> failedSinceMillis = new TreeMap<>();
-    /** The cohorts of {@link #lostSinceMillis} that report again, with the time since which they have. */
+    // The cohorts of lostSinceMillis that are silent now and those that report again, with the time since which they
+    // have.
+    private final Map<Integer, Long> silentSinceMillis = new TreeMap<>();
     private final Map<Integer, Long> recoveredSinceMillis = new TreeMap<>();
 
     private final BitSet changedCohorts = new BitSet();
@@ -132,13 +134,17 @@ final class AvailabilityRules {
     }
 
     private void trackLoss(int cohort, boolean silent) {
+        long nowMillis = context.getTimeMillis();
         boolean onCandidate = assignments.isOnCandidate(cohort);
         if (onCandidate && silent) {
-            lostSinceMillis.putIfAbsent(cohort, context.getTimeMillis());
+            lostSinceMillis.putIfAbsent(cohort, nowMillis);
+            silentSinceMillis.putIfAbsent(cohort, nowMillis);
             recoveredSinceMillis.remove(cohort);
         } else if (lostSinceMillis.containsKey(cohort)) {
-            if (onCandidate && context.getTimeMillis() - lostSinceMillis.get(cohort) >= LEASE_LOSS_MILLIS) {
-                recoveredSinceMillis.putIfAbsent(cohort, context.getTimeMillis());
+            // A silence that ends before any lease expires is a poor link, even if it recurs.
+            Long sinceMillis = silentSinceMillis.remove(cohort);
+            if (onCandidate && (sinceMillis == null || nowMillis - sinceMillis >= LEASE_LOSS_MILLIS)) {
+                recoveredSinceMillis.putIfAbsent(cohort, nowMillis);
             } else {
                 endLoss(cohort);
             }
@@ -153,8 +159,7 @@ final class AvailabilityRules {
 
     /** Returns the cohorts that are silent now, in a loss of at least {@code durationMillis}. */
     private IntStream streamLost(long durationMillis) {
-        return streamLasting(lostSinceMillis, durationMillis)
-                .filter(cohort -> !recoveredSinceMillis.containsKey(cohort));
+        return streamLasting(lostSinceMillis, durationMillis).filter(silentSinceMillis::containsKey);
     }
 
     private void trackCohort(Map<Integer, Long> sinceMillis, int cohort, boolean affected) {

@@ -41,6 +41,13 @@ final class RateRule {
     /** Saves time: a test runs again when its window has this share of new events. */
     private static final double RETEST_SHARE = 0.05;
 
+    // Robots whose events never pause add no more counted ones, but the evidence grows while their controls stay quiet.
+    // A test
+    // with this strength is therefore repeated without a new event.
+    private static final double REPEATED_STRENGTH = 12;
+    private static final long REPEAT_INTERVAL_MILLIS = 3000;
+    private static final long MAX_REPEATED_WINDOW_MILLIS = 30_000;
+
     private static final long RATE_LIFETIME_MILLIS = 10_000;
 
     /** The evidence for this ratio grows where the rate is over six times that on the old model. */
@@ -61,6 +68,7 @@ final class RateRule {
         int nextLateCount;
         double rate;
         long rateExpiryMillis;
+        long repeatEndMillis;
 
         Test(int scope, int metric) {
             this.scope = scope;
@@ -78,6 +86,8 @@ final class RateRule {
     private final Map<Integer, Double> ownLevels = new HashMap<>();
 
     private final Set<Test> changedTests = new LinkedHashSet<>();
+    private final Set<Test> repeatedTests = new LinkedHashSet<>();
+    private long nextRepeatMillis;
     private final List<ProbeStart> probeStarts = new ArrayList<>();
     private long nextProbeTestMillis;
     private int stageIndex = -1;
@@ -114,6 +124,11 @@ final class RateRule {
         if (!probeStarts.isEmpty() && context.getTimeMillis() >= nextProbeTestMillis) {
             nextProbeTestMillis = context.getTimeMillis() + PROBE_TEST_INTERVAL_MILLIS;
             probeStarts.removeIf(start -> !testProbeStart(start));
+        }
+        if (!repeatedTests.isEmpty() && context.getTimeMillis() >= nextRepeatMillis) {
+            nextRepeatMillis = context.getTimeMillis() + REPEAT_INTERVAL_MILLIS;
+            changedTests.addAll(repeatedTests);
+            repeatedTests.clear();
         }
         if (changedTests.isEmpty()) {
             return;
@@ -178,6 +193,7 @@ final class RateRule {
         stageIndex = context.stage.getIndex();
         active = context.stage.getSchedule().hasFewCanaries();
         tests.clear();
+        repeatedTests.clear();
         changedTests.clear();
         for (int cohort = 0; active && cohort < layout.getCohortCount(); cohort++) {
             for (int metric = 0; context.assignments.isCanary(cohort) && metric < metricCount; metric++) {
@@ -240,6 +256,12 @@ final class RateRule {
                 bestWindowMillis = windowMillis;
                 test.nextLateCount = test.eventCount + (int) (RETEST_SHARE * count);
             }
+        }
+        if (bestStrength >= REPEATED_STRENGTH) {
+            test.repeatEndMillis = nowMillis - bestWindowMillis + MAX_REPEATED_WINDOW_MILLIS;
+        }
+        if (nowMillis < test.repeatEndMillis) {
+            repeatedTests.add(test);
         }
         double scaleSeconds =
                 MEDIAN_ONSET_SECONDS + (double) Math.max(0, nowMillis - bestWindowMillis - getStartMillis()) / 1000;

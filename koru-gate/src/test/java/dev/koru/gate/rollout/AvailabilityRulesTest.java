@@ -4,6 +4,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.gate.count.PartitionCounter;
+import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
@@ -47,6 +48,18 @@ class AvailabilityRulesTest {
         fleet.start(createSpec(fraction));
         assertWholeRollback(Duration.ofMinutes(15), "silence");
         assertThat(fleet.gate.getSaved().promoted()).isFalse();
+    }
+
+    @Test
+    void doesNotJoinShortLossesIntoALastingOne() {
+        fleet.start(createSpec(0.1, 0.5));
+        int cohortId = fleet.listCandidateCohortIds().get(1);
+        fleet.setBehavior(robot -> robot.reporting = robot.cohort.id() != cohortId
+                || (robot.secondsSinceAssignment > 130 && robot.secondsSinceAssignment % 100 < 50)
+                || robot.secondsSinceAssignment < 10);
+        fleet.runFor(Duration.ofMinutes(15));
+        assertThat(fleet.listRollbacks())
+                .noneMatch(rollback -> rollback.getEvidence().getRule() == Evidence.Rule.RULE_SILENCE);
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,19 @@ class RateRuleTest {
         GateStep.Rollback rollback = fleet.awaitRollback(Duration.ofSeconds(timeoutSeconds));
         assertThat(rollback.getCohortIdsList()).isEmpty();
         assertThat(rollback.getEvidence().getRule()).isEqualTo(Evidence.Rule.RULE_RATE);
+    }
+
+    @Test
+    void rollsBackAFewRobotsThatEachHaveOneEndlessBurst() {
+        SimulatedFleet fleet = new SimulatedFleet(4, 3);
+        Consumer<RobotSecond> onePerCohort =
+                robot -> robot.reporting = robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT == 0;
+        fleet.setBehavior(onePerCohort);
+        fleet.start(createSpec(0.5));
+        fleet.runFor(Duration.ofSeconds(35));
+        fleet.setBehavior(onePerCohort.andThen(multiplyTakeovers(900)));
+        assertThat(fleet.awaitRollback(Duration.ofSeconds(12)).getCohortIdsList())
+                .isEmpty();
     }
 
     @ParameterizedTest
