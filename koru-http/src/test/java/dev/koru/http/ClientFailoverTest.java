@@ -94,6 +94,8 @@ class ClientFailoverTest {
 
     @Test
     void triesTheNextControllerWhileTheFirstHasNotAnswered() {
+        // The open connection lets the first node receive the request before the second is tried.
+        client.call(AccessEndpoints.GET_IDENTITY);
         CompletableFuture<Robot> blockedResponse = new CompletableFuture<>();
         first.setAnswer(METHOD, arguments -> blockedResponse.join());
         second.setAnswer(METHOD, arguments -> {
@@ -102,7 +104,7 @@ class ClientFailoverTest {
         });
 
         // The first response arrives only after the second request, and prevails over that request's refusal.
-        assertThat(revokeRobot(client)).isEqualTo(ROBOT);
+        assertThat(revokeRobot(client.withExtraDelay(Duration.ZERO))).isEqualTo(ROBOT);
     }
 
     @Test

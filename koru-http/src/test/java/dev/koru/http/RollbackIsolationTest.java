@@ -10,6 +10,7 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RollbackRequest;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -94,7 +95,7 @@ class RollbackIsolationTest {
 
     /** The second rollback has a body of about 500 KiB. */
     private void assertRollbackArrives() {
-        KoruClient client = StubNode.connect("admin", node.getUrl());
+        KoruClient client = StubNode.connect("admin", node.getUrl()).withExtraDelay(Duration.ZERO);
         for (int cohortCount : List.of(0, 100_000)) {
             RollbackRequest request = new RollbackRequest(Collections.nCopies(cohortCount, 1234), null);
             assertThatThrownBy(() -> client.rollouts().rollBack("picker", request))

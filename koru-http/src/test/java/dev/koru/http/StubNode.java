@@ -111,9 +111,11 @@ public final class StubNode implements AutoCloseable {
         return URI.create("https://" + HOST + ":" + server.getPort());
     }
 
+    /** The client tries the next endpoint only after a failure, however slow the machine is. */
     static KoruClient connect(String token, URI... endpoints) {
         return KoruClient.connect(List.of(endpoints), AUTHORITY.getTrustRoots().node(), token)
-                .withRetryTimeout(Duration.ZERO);
+                .withRetryTimeout(Duration.ZERO)
+                .withExtraDelay(Duration.ofMinutes(1));
     }
 
     public HttpResponse<String> send(String method, String target, String token, String body)

@@ -3,6 +3,7 @@ package dev.koru.api.client;
 import dev.koru.api.ApiException;
 import dev.koru.api.endpoint.Endpoint;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -50,6 +51,7 @@ final class AttemptRace<R> {
     record Winner<R>(Destination destination, R response) {}
 
     private final Endpoint.Kind kind;
+    private final Duration extraDelay;
     private final Sender<R> sender;
     private final AttemptFailures failures;
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
@@ -66,10 +68,12 @@ final class AttemptRace<R> {
             List<URI> servers,
             @Nullable Destination firstDestination,
             Endpoint.Kind kind,
+            Duration extraDelay,
             Sender<R> sender,
             AttemptFailures failures) {
         this.unresolvedServers = new ArrayDeque<>(servers);
         this.kind = kind;
+        this.extraDelay = extraDelay;
         this.sender = sender;
         this.failures = failures;
         if (firstDestination != null) {
@@ -105,9 +109,9 @@ final class AttemptRace<R> {
 
     private long getDelayMillis() {
         if (kind == Endpoint.Kind.REVERT || !isAwaitingResponse()) {
-            return CONNECT_DELAY_MILLIS;
+            return CONNECT_DELAY_MILLIS + extraDelay.toMillis();
         }
-        return kind.isSlow() ? Long.MAX_VALUE : RESPONSE_DELAY_MILLIS;
+        return kind.isSlow() ? Long.MAX_VALUE : RESPONSE_DELAY_MILLIS + extraDelay.toMillis();
     }
 
     private void startNextAttempt() {

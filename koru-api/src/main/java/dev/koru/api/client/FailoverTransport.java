@@ -28,10 +28,12 @@ final class FailoverTransport {
     private final HttpsTransport transport;
     private final List<URI> servers;
     private final Optional<LearnedEndpoints> learned;
+    private final Duration extraDelay;
     private volatile @Nullable Destination preferredDestination;
     private volatile boolean hasUnlistedLeader;
 
-    FailoverTransport(HttpsTransport transport, List<URI> servers, Optional<LearnedEndpoints> learned) {
+    FailoverTransport(
+            HttpsTransport transport, List<URI> servers, Optional<LearnedEndpoints> learned, Duration extraDelay) {
         Validation.require(!servers.isEmpty(), "at least one endpoint is required");
         for (URI server : servers) {
             Validation.require(
@@ -40,6 +42,7 @@ final class FailoverTransport {
         this.transport = transport;
         this.servers = List.copyOf(servers);
         this.learned = learned;
+        this.extraDelay = extraDelay;
     }
 
     static boolean isServerUrl(URI url) {
@@ -47,7 +50,11 @@ final class FailoverTransport {
     }
 
     FailoverTransport withLearnedEndpoints(LearnedEndpoints endpoints) {
-        return new FailoverTransport(transport, servers, Optional.of(endpoints));
+        return new FailoverTransport(transport, servers, Optional.of(endpoints), extraDelay);
+    }
+
+    FailoverTransport withExtraDelay(Duration delay) {
+        return new FailoverTransport(transport, servers, learned, delay);
     }
 
     /** Tries every destination at least once, even if {@code retryTimeout} is zero. */
@@ -71,7 +78,12 @@ final class FailoverTransport {
                 .toList();
         for (int roundIndex = 0; ; roundIndex++) {
             Optional<AttemptRace.Winner<R>> winner = new AttemptRace<>(
-                            candidates, preferredDestination, kind, createSender(request, readTimeout), failures)
+                            candidates,
+                            preferredDestination,
+                            kind,
+                            extraDelay,
+                            createSender(request, readTimeout.plus(extraDelay)),
+                            failures)
                     .findWinner();
             preferredDestination = winner.map(AttemptRace.Winner::destination).orElse(null);
             if (winner.isPresent()) {

@@ -51,7 +51,10 @@ public final class KoruClient {
                 "the token must be one word of printable ASCII characters");
         return new KoruClient(
                 new FailoverTransport(
-                        new HttpsTransport(trust, ProxySettings.readEnvironment()), endpoints, Optional.empty()),
+                        new HttpsTransport(trust, ProxySettings.readEnvironment()),
+                        endpoints,
+                        Optional.empty(),
+                        Duration.ZERO),
                 token,
                 null,
                 DEFAULT_RETRY_TIMEOUT);
@@ -72,6 +75,11 @@ public final class KoruClient {
 
     public KoruClient withLearnedEndpoints(LearnedEndpoints endpoints) {
         return new KoruClient(transport.withLearnedEndpoints(endpoints), token, idempotencyKey, retryTimeout);
+    }
+
+    /** Returns a client that waits {@code delay} longer for a server before it tries the next one or gives up. */
+    public KoruClient withExtraDelay(Duration delay) {
+        return new KoruClient(transport.withExtraDelay(delay), token, idempotencyKey, retryTimeout);
     }
 
     /** Returns a client that begins no further round of attempts after {@code timeout}. */
