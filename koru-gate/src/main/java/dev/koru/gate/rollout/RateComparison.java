@@ -52,6 +52,9 @@ final class RateComparison {
     /** The lower limit of the share of working time in which the debounce lets an event count. */
     private static final double MIN_COUNTABLE_SHARE = 0.1;
 
+    /** A site's counts say nothing about rates if the debounce blocks most of its controls, and at least this many robots. */
+    private static final int MIN_SATURATED_ROBOT_COUNT = 6;
+
     private final RolloutContext context;
     private final Layout layout;
     private final int metric;
@@ -106,6 +109,17 @@ final class RateComparison {
             if (context.assignments.isExcluded(cohort)) {
                 counts[0][cohort] = 0;
                 expectedCounts[0][cohort] = 0;
+            }
+        }
+        double minBlockedSeconds = MIN_SATURATED_ROBOT_COUNT * Math.min(seconds, DEBOUNCE_SECONDS);
+        for (int site = layout.getCohortCount(); site < layout.getFirstPooledScope(); site++) {
+            double siteBlockedSeconds = sumMembers(blockedSeconds[0], site);
+            if (siteBlockedSeconds >= minBlockedSeconds
+                    && 2 * siteBlockedSeconds
+                            > Arrays.stream(layout.getMembers(site))
+                                    .mapToDouble(cohort -> interval.getModelSeconds(cohort, false))
+                                    .sum()) {
+                omitSite(site);
             }
         }
         for (int scope = layout.getFleetScope(); scope >= layout.getFirstPooledScope(); scope--) {
@@ -192,6 +206,15 @@ final class RateComparison {
         return expectedCounts[1][cohort] > 0
                 && layout.isMember(cohort, scope)
                 && context.assignments.isEligible(cohort);
+    }
+
+    private void omitSite(int site) {
+        for (int cohort : layout.getMembers(site)) {
+            for (int arm = 0; arm < 2; arm++) {
+                counts[arm][cohort] = 0;
+                expectedCounts[arm][cohort] = 0;
+            }
+        }
     }
 
     /** Scales the expected counts of {@code scope} to the level of its controls. */

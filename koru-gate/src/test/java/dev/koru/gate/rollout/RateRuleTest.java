@@ -38,6 +38,16 @@ class RateRuleTest {
                 .isEmpty();
     }
 
+    @Test
+    void testsFromTheStartOfAStageThatPrecedesTheGate() {
+        SimulatedFleet fleet = startFleet(4, 4, 0.05);
+        fleet.runFor(Duration.ofSeconds(1));
+        fleet.gate.failOver();
+        fleet.setBehavior(multiplyTakeovers(3.5));
+        assertThat(fleet.awaitRollback(Duration.ofMinutes(10)).getEvidence().getRule())
+                .isEqualTo(Evidence.Rule.RULE_RATE);
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {5, 30, 1000})
     void ignoresARiseThatTheControlsShare(double factor) {
