@@ -90,10 +90,11 @@ final class DrawLooks {
                         && context.assignments.isCanary(period.getDraw().getCohorts()[row]))
                 .forEach(omittedRows::set);
         long longestMillis = context.stage.getRecord().getLongestWindowMillis(stageIndex);
+        // Windows of whole seconds would all end together, and evidence that just misses a look would wait for a
+        // second.
         windowMillis = DoubleStream.iterate(
-                        1, seconds -> 1000 * seconds <= (double) longestMillis, seconds -> seconds * WINDOW_GROWTH)
-                .mapToLong(seconds -> 1000 * Math.round(seconds))
-                .distinct()
+                        1000, millis -> millis <= (double) longestMillis, millis -> millis * WINDOW_GROWTH)
+                .mapToLong(Math::round)
                 .toArray();
         boolean catchesUp = context.getTimeMillis() - origin.getTimeMillis() < MAX_CATCH_UP_MILLIS;
         windowEndMillis = Arrays.stream(windowMillis)
