@@ -2,8 +2,8 @@
 
 import http.client
 import json
-import random
 import re
+import secrets
 import ssl
 import urllib.error
 import urllib.request
@@ -35,7 +35,7 @@ class Client:
         )
 
     def send_request(self, path: str, body: dict | None = None, timeout_seconds: float = 3) -> Call:
-        endpoint = random.choice(re.findall(r"https://[\w.:-]+", self._profile_file.read_text()))
+        endpoint = secrets.choice(re.findall(r"https://[\w.:-]+", self._profile_file.read_text()))
         request = urllib.request.Request(
             f"{endpoint}/v1{path}",
             None if body is None else json.dumps(body).encode(),
