@@ -125,6 +125,15 @@ final class RateComparison {
         for (int scope = layout.getFleetScope(); scope >= layout.getFirstPooledScope(); scope--) {
             fitLevel(scope);
         }
+        for (int site = layout.getCohortCount(); site < layout.getFirstPooledScope(); site++) {
+            // In a window of seconds, the prior of the site's level would outweigh even a hundredfold rise of its
+            // controls.
+            double count = sumMembers(counts[0], site);
+            double expectedCount = sumMembers(expectedCounts[0], site);
+            if (expectedCount > 0) {
+                scaleExpectedCounts(site, Math.max(1, (count - 2 * Math.sqrt(count)) / expectedCount));
+            }
+        }
     }
 
     /**
@@ -222,6 +231,10 @@ final class RateComparison {
         double priorCount = scope == layout.getFleetScope() ? Baselines.PRIOR_EVENT_COUNT : CLASS_PRIOR_EVENT_COUNT;
         double level =
                 (sumMembers(counts[0], scope) + priorCount) / (sumMembers(expectedCounts[0], scope) + priorCount);
+        scaleExpectedCounts(scope, level);
+    }
+
+    private void scaleExpectedCounts(int scope, double level) {
         for (int cohort : layout.getMembers(scope)) {
             expectedCounts[0][cohort] *= level;
             expectedCounts[1][cohort] *= level;

@@ -58,6 +58,16 @@ class RateRuleTest {
     }
 
     @Test
+    void ignoresAFloodOfEventsAtTheSiteOfTheOnlyCanary() {
+        SimulatedFleet fleet = startFleet(16, 1, 0.01);
+        int siteId = fleet.listCandidateCohortIds().get(0) / SimulatedFleet.COHORTS_PER_SITE;
+        fleet.runFor(Duration.ofSeconds(2));
+        fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.siteId() == siteId ? 3600 : 1);
+        fleet.runFor(Duration.ofMinutes(5));
+        fleet.assertNoRollback();
+    }
+
+    @Test
     void ignoresAnObstructionOfThreeRobotsInTheOnlyCanary() {
         SimulatedFleet fleet = startFleet(4, 0.2, 0.01);
         fleet.setBehavior(multiplyTakeovers(300, robot -> robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT < 3));
