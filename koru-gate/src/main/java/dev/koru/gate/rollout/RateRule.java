@@ -58,6 +58,10 @@ final class RateRule {
 
     private static final long PROBE_TEST_INTERVAL_MILLIS = 3000;
     private static final long PROBE_TEST_MILLIS = 45_000;
+    private static final long MIN_PROBE_TEST_MILLIS = 9000;
+
+    /** The share of the working time since a probe's start that must be on the candidate. */
+    private static final double MIN_UNSWITCHED_SHARE = 0.25;
 
     private record ProbeStart(int scope, int metric, long timeMillis) {}
 
@@ -175,13 +179,26 @@ final class RateRule {
 
     /** Returns whether the test must be repeated. */
     private boolean testProbeStart(ProbeStart start) {
-        if (compareRates(start.metric(), start.timeMillis(), cohort -> true)
-                .filter(comparison -> comparison.computeHarmEvidence(start.scope(), PROBE_RATIO) >= Cusum.THRESHOLD)
-                .isPresent()) {
+        if (isSwitchSlow(start)
+                && compareRates(start.metric(), start.timeMillis(), cohort -> true)
+                        .filter(comparison ->
+                                comparison.computeHarmEvidence(start.scope(), PROBE_RATIO) >= Cusum.THRESHOLD)
+                        .isPresent()) {
             raiseAlarm(start.scope(), start.metric());
             return false;
         }
         return context.getTimeMillis() - start.timeMillis() < PROBE_TEST_MILLIS;
+    }
+
+    /** After a fast switch, the robots that remain on the candidate are no sample: many lost their link in an incident. */
+    private boolean isSwitchSlow(ProbeStart start) {
+        WorkLog.Interval interval = context.workLog.getInterval(start.timeMillis());
+        return context.getTimeMillis() - start.timeMillis() >= MIN_PROBE_TEST_MILLIS
+                && Arrays.stream(layout.getMembers(start.scope()))
+                                .mapToDouble(cohort -> interval.getModelSeconds(cohort, true)
+                                        - MIN_UNSWITCHED_SHARE * interval.getWorkingSeconds(cohort))
+                                .sum()
+                        > 0;
     }
 
     private void raiseAlarm(int scope, int metric) {

@@ -200,6 +200,33 @@ class ProbesTest {
         assertThat(fleet.listNotices(Kind.KIND_PROBE_STARTED)).isEmpty();
     }
 
+    @Test
+    void attributesNoRiseToTheFewRobotsThatAProbeHasNotSwitched() {
+        SimulatedFleet large = startLargeWatch();
+        large.setBehavior(robot -> robot.takeoverFactor = 3);
+        large.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(5));
+        large.runFor(Duration.ofSeconds(20));
+        // Each of these robots lost its link in a takeover, and reports it now.
+        for (int robotId = 0; robotId < 1800; robotId += 6) {
+            large.gate
+                    .getSummaries()
+                    .addSummary(
+                            robotId,
+                            SimulatedFleet.CANDIDATE_MODEL_ID,
+                            large.nowMillis - 25_000,
+                            1000,
+                            1000,
+                            1,
+                            0,
+                            0,
+                            0,
+                            0,
+                            0);
+        }
+        large.runFor(Duration.ofSeconds(30));
+        large.assertNoRollback();
+    }
+
     private static SimulatedFleet startLargeWatch() {
         SimulatedFleet large = new SimulatedFleet(25, 3);
         large.importHistory(age -> 1);
