@@ -80,13 +80,20 @@ final class RateComparison {
                 MIN_DISTURBANCE_PROBABILITY * Math.max(1, seconds / NOMINAL_WINDOW_SECONDS));
         counts = new double[2][layout.getCohortCount()];
         double[][] blockedSeconds = new double[2][layout.getCohortCount()];
-        context.eventLog.visitEvents(metric, startMillis, (timeMillis, cohort, flags) -> {
-            int arm = flags & EventLog.ON_CANDIDATE;
-            if ((flags & EventLog.COUNTED) != 0 && (arm == 0 || (flags & EventLog.IN_WASHOUT) == 0)) {
-                counts[arm][cohort]++;
-                blockedSeconds[arm][cohort] += Math.min(DEBOUNCE_SECONDS, (double) (nowMillis - timeMillis) / 1000);
-            }
-        });
+        context.eventLog.visitEvents(
+                metric, startMillis - Math.round(1000 * DEBOUNCE_SECONDS), (timeMillis, cohort, flags) -> {
+                    int arm = flags & EventLog.ON_CANDIDATE;
+                    if (timeMillis < startMillis) {
+                        // An earlier event still blocks its robot. A rise can reach the controls just before the
+                        // window.
+                        blockedSeconds[arm][cohort] +=
+                                Math.min(seconds, DEBOUNCE_SECONDS - (double) (startMillis - timeMillis) / 1000);
+                    } else if ((flags & EventLog.COUNTED) != 0 && (arm == 0 || (flags & EventLog.IN_WASHOUT) == 0)) {
+                        counts[arm][cohort]++;
+                        blockedSeconds[arm][cohort] +=
+                                Math.min(DEBOUNCE_SECONDS, (double) (nowMillis - timeMillis) / 1000);
+                    }
+                });
         recounts.visitEvents(
                 metric,
                 Math.min(startMillis, nowMillis - RECOUNT_MILLIS),
@@ -111,10 +118,12 @@ final class RateComparison {
                 expectedCounts[0][cohort] = 0;
             }
         }
-        double minBlockedSeconds = MIN_SATURATED_ROBOT_COUNT * Math.min(seconds, DEBOUNCE_SECONDS);
+        double blockSeconds = Math.min(seconds, DEBOUNCE_SECONDS);
         for (int site = layout.getCohortCount(); site < layout.getFirstPooledScope(); site++) {
-            double siteBlockedSeconds = sumMembers(blockedSeconds[0], site);
-            if (siteBlockedSeconds >= minBlockedSeconds
+            // The latest events have blocked no time yet, but their robots are just as saturated.
+            double siteBlockedSeconds =
+                    Math.max(sumMembers(blockedSeconds[0], site), blockSeconds * sumMembers(counts[0], site));
+            if (siteBlockedSeconds >= MIN_SATURATED_ROBOT_COUNT * blockSeconds
                     && 2 * siteBlockedSeconds
                             > Arrays.stream(layout.getMembers(site))
                                     .mapToDouble(cohort -> interval.getModelSeconds(cohort, false))
