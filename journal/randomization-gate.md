@@ -78,4 +78,4 @@ A pooled probe waits while the gross score is at least 4. Once sites in small fl
 stay between 4 and the threshold. In one trial of `GateTrialTest` the probe waited 82 s, and the exposure was cut after 128 s
 against a bound of 120 s. The first guess, a run with fewer than four sites, was wrong: it had nine. Ending every wait at 60 s
 also preempted slow runs that would have decided: `FastPathAgreementTest` then rolled back 8 of 9. After 60 s, the length of a
-probe's washout, the wait now ignores only the events beyond five per site.
+probe's washout, the wait ignored only the events beyond five per site. The [rate rule](rate-rule.md) has since replaced that allowance, and the bound with it.
