@@ -30,6 +30,9 @@ measured only together, and with the new report confirmations. The first two row
 
 The option was not adopted: the last row shows that it only shortens the warm-up.
 
+**The spool's index.** Its second fsync raised the CPU with 12 metrics from 0.80%, 0.80% and 0.82% to 0.83%, 0.83% and 0.85%, with
+both versions running at once on a machine with free cores.
+
 **Worst case.** An offline agent was flooded through its socket at 28,000 to 37,000 reports a second until its spool was
 full, and killed and restarted three times. Its peak was 115 MiB.
 

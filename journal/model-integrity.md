@@ -40,3 +40,23 @@ the server.
 
 A site cache that served only complete files brought 200 MB to 8 robots in 34.7 s (one run), against 16 s for the link alone. Passing
 chunks on as they arrive gave 28.5, 28.7 and 29.7 s. Robots verify the file anyway.
+
+### 135 robots
+
+Real agents on one idle 32-vCPU machine, 200 MB over 100 Mbit/s and 100 ms. Every run put one copy on the link. Each row adds a change.
+
+| Change | In the cache | On all robots |
+|---|---|---|
+| None: the cache had the agent's JVM options | 121 s | 121 s (one run) |
+| C2 and a heap of 192 MiB for the cache | 43, 60 s | 55, 72 s |
+| Robots hash while they download | 44 to 51 s | 44.5, 47.0, 51.3 s |
+| Four event loops serve, and a fifth downloads | 20 s | 30.8, 31.5, 36.3 s |
+
+Eight robots had hidden the cache's CPU: one loop sends about 5 Gbit/s, and its own download queued behind the robots. The last row
+also has the faster window below, which saves under 1 s. The robots' CPU is the likely rest; they used about 8 s each with their start.
+
+### The start of a download
+
+Ten doublings at 200 ms left a download at 79% to 82% of 100 Mbit/s. Quadrupling while the queue is under 25 ms gives 86%, on a
+quieter machine. It raised the longest queue at 64 kbit/s from 1.9 to 2.8 s. Our guess was that a request without a predecessor makes
+the link look idle, but excluding those changed nothing (2.7 s). The spacing of consecutive chunks may tell the links apart; it was not tried.
