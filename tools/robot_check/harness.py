@@ -150,11 +150,13 @@ class RobotFixture(unittest.TestCase):
         Path("rollout.yaml").write_text(json.dumps({**spec, "shadow": True, "allow_unwatched": True}))
         run_koru("rollout start rollout.yaml")
 
-    def promote_model(self) -> None:
-        model_id = compute_digest(self.start_rollout())[:16]
+    def promote_model(self) -> str:
+        """Return the digest of the new model."""
+        digest = compute_digest(self.start_rollout())
         self.wait_for_gain("2.1")
         run_koru(f"rollout advance {self.robot_id} --override --reason test")
-        self.wait_until(lambda: self.get_status()["known_good_model_id"] == model_id)
+        self.wait_until(lambda: self.get_status()["known_good_model_id"] == digest[:16])
+        return digest
 
     def mount_file_system(self, target: Path, *arguments: Argument) -> None:
         target.mkdir(exist_ok=True)

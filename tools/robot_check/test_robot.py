@@ -82,6 +82,21 @@ class DiskTest(RobotFixture):
         self.wait_until(lambda: self.get_status()["condition"] == "download_stalled")
         self.assertIn("0 are available", self.get_cause())
 
+    def test_offline_robot_never_boots_a_damaged_model(self) -> None:
+        self.enroll_robot()
+        self.start_agent()
+        self.start_picker()
+        model_file = self.directory / "models" / self.promote_model()
+        self.doCleanups()
+        model_file.write_text(model_file.read_text().replace("2.1", "3.1"))
+        (self.directory / "agent.yaml").write_text("gateways: ['127.0.0.1:7500']\ndiscover_nodes: false")
+
+        self.start_agent()
+        self.start_picker()
+
+        self.wait_until(lambda: "gain=" in self.picker_log.read_text() or "damaged" in self.get_cause())
+        self.assertNotIn("gain=", self.picker_log.read_text())
+
     def test_first_release_of_the_client_never_loads_a_damaged_model(self) -> None:
         self.enroll_robot()
         self.start_agent()
