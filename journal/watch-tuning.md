@@ -94,3 +94,10 @@ means a probe each time, at two switches, and a cut of site x3 within 30 minutes
 Periods of 3.2 and 6 events gave 117 and 113 min. A lone cohort wins at most one bit per period, and a large fleet's error budget demands about 19.
 Keeping a cohort's scores through wider probes gave 11 escapes instead of 12, and was dropped. The remaining escapes are quiet cohorts at x3 to x7,
 which raise their alarm after a day or more, or whose probe clears by chance.
+
+### What the final run found
+
+On cba5529, the rate rule rolled back 4 of 480 good models at 2,000 robots, and one model before its harm at 42,000. Four of the five came seconds after a pooled probe had started,
+during a rise on both models. The rule compared the robots that had not switched yet with those that had. After a switch of 1 s, the former are mostly robots whose
+incident had cut their link. It now needs a quarter of the working time on the candidate: 0 of 480 on a new seed. The faulty test had also made fleet x3 after 100% look fast (7 s instead of 3.2 min).
+One false rollback of 320 in the field conditions remains unexplained: the rate rule, in a swap of `shift-end` at 2,000 robots, with seed 940000.
