@@ -38,6 +38,22 @@ older than the backup is ignored, since it can hold a revocation that a retry ha
 Taking the known-good models from that view too would save the `model baseline` step. It was rejected: the one gateway that
 survives may have missed the last rollback.
 
+## The history between a restore and the baseline
+
+A restore first deleted each cohort's history. An independent reading found four wrong results, each now a test:
+
+- After the runbook's `model baseline`, the model was the cohort's only one. Its rollback changed nothing.
+- A rollback revoked the model in every cohort without a baseline, including those that had run it before the rollout. Where it was
+  their only model, robots stopped. A returned order caused that without any command.
+- A recall that stopped the fleet needed no confirmation, because the cohorts already had no model.
+- `--wait` ignored offline robots in cohorts that only a lost advance had reached.
+
+The history now stays in the state without assigning anything, and the baseline resumes it. A fallback from it can have been withdrawn by
+a lost decision that nobody returns. The alternative is to have no fallback at all.
+
+The reference model then showed that a baseline is no longer always the oldest entry, and `DesiredStatesTest` that one rollout can now
+be withdrawn twice from a cohort.
+
 ## Revocations that only robots hold
 
 | Option | Verdict |

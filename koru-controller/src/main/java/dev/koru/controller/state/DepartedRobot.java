@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.Stamps;
@@ -28,15 +29,17 @@ public record DepartedRobot(int robotId, int formerCohortId, Stamp stamp) {
         withdrawals.forEach(withdrawal -> withdrawal.cohortIds().stream()
                 .forEach(cohortId -> withdrawalStamps.put(cohortId, withdrawal.stamp())));
         Map<Integer, Stamp> assignmentStamps = new HashMap<>();
-        Withdrawal.listDecisions(state, rollout)
-                .forEach(decision -> Withdrawal.getAssignedCohorts(state, decision).stream()
-                        .forEach(cohortId -> assignmentStamps.putIfAbsent(cohortId, decision.getStamp())));
+        List<DecisionRecord> decisions = Withdrawal.listDecisions(state, rollout);
+        decisions.forEach(decision -> Withdrawal.getAssignedCohorts(state, decision).stream()
+                .forEach(cohortId -> assignmentStamps.putIfAbsent(cohortId, decision.getStamp())));
 
         for (Departures departures : state.getInventory().getDeparturesList()) {
             for (int index = 0; index < departures.getRobotIdsCount(); index++) {
-                Stamp assigned = assignmentStamps.get(departures.getCohortIds(index));
+                // A restore may have lost the decision that assigned the model.
+                Stamp assigned = assignmentStamps.getOrDefault(
+                        departures.getCohortIds(index), decisions.get(0).getStamp());
                 Stamp withdrawn = withdrawalStamps.get(departures.getCohortIds(index));
-                if (assigned != null && withdrawn != null && !Stamps.isOlder(departures.getStamp(), assigned)) {
+                if (withdrawn != null && !Stamps.isOlder(departures.getStamp(), assigned)) {
                     int robotId = departures.getRobotIds(index);
                     Stamp left = Stamps.isOlder(withdrawn, departures.getStamp()) ? withdrawn : departures.getStamp();
                     Stamp current = withdrawalStamps.getOrDefault(

@@ -78,8 +78,11 @@ final class Fallbacks {
                 findOccupied(transaction.getState(), filter), findOccupied(transaction.getPreviousState(), filter));
     }
 
+    /** A cleared history counts, because the robots still run and store its models. */
     private static BitSet findOccupied(ControllerStateOrBuilder state, Predicate<Lineage> filter) {
         return Cohorts.intersect(
-                Lineages.findCohorts(state.getLineages(), filter), Cohorts.findOccupied(state.getInventory()));
+                Lineages.findCohorts(
+                        state.getLineages(), lineage -> filter.test(ClearedHistories.getLastKnownLineage(lineage))),
+                Cohorts.findOccupied(state.getInventory()));
     }
 }

@@ -75,15 +75,15 @@ public final class Generations {
                 .forEach(rollout -> state.addInterruptedRolloutIds(rollout.getId()));
         state.setLineages(lastKnownState.getLineages());
         for (RolloutRecord rollout : Rollouts.listActive(lastKnownState)) {
+            // The id is negated, so that a later rollback of the same rollout changes the directive again.
             Lineages.changeCohorts(
                     state,
                     Rollouts.getExposedCohorts(rollout)::get,
                     lineage -> lineage.toBuilder()
-                            .setWithdrawnRolloutId(rollout.getId())
+                            .setWithdrawnRolloutId(-rollout.getId())
                             .build());
         }
-        Lineages.changeAllCohorts(
-                state, lineage -> lineage.toBuilder().clearPromotions().build());
+        Lineages.changeAllCohorts(state, ClearedHistories::clearHistory);
         RolloutReconciler.reconcileRollouts(transaction);
         AuditLog.appendRecord(state, command);
         return state.build();

@@ -108,11 +108,10 @@ public final class Lineages {
     }
 
     static Lineage removeModel(Lineage lineage, String digest) {
+        Predicate<Lineage.Promotion> filter = promotion -> promotion.getDigest().equals(digest);
         return setPromotions(
-                        lineage,
-                        Lists.removeMatches(
-                                lineage.getPromotionsList(),
-                                promotion -> promotion.getDigest().equals(digest)))
+                        ClearedHistories.removePromotions(lineage, filter),
+                        Lists.removeMatches(lineage.getPromotionsList(), filter))
                 .build();
     }
 
@@ -127,10 +126,16 @@ public final class Lineages {
     }
 
     /**
-     * Undoes one rollout, and removes the fallbacks that {@code earlierRolloutIds} made of its model. If the model remains,
+     * Undoes one rollout, and removes the fallbacks that a baseline or {@code earlierRolloutIds} made of its model. If the model remains,
      * it is revoked only if robots must leave it now, because an agent may delete a revoked model.
      */
     static Lineage withdrawRollout(Lineage lineage, long rolloutId, String digest, Set<Long> earlierRolloutIds) {
+        if (ClearedHistories.keepsModel(lineage, digest, rolloutId)) {
+            return ClearedHistories.removePromotions(lineage, promotion -> promotion.getRolloutId() == rolloutId)
+                    .toBuilder()
+                    .setWithdrawnRolloutId(rolloutId)
+                    .build();
+        }
         boolean demoted = getPromotingRolloutId(lineage) == rolloutId
                 && !listFallbacks(lineage).isEmpty();
         Lineage.Builder remainder = demoted
@@ -141,8 +146,8 @@ public final class Lineages {
                                 lineage.getPromotionsList(), promotion -> promotion.getRolloutId() == rolloutId));
         Lineage withdrawn = removeFallbacks(
                 remainder.setWithdrawnRolloutId(rolloutId).build(),
-                promotion ->
-                        promotion.getDigest().equals(digest) && earlierRolloutIds.contains(promotion.getRolloutId()));
+                promotion -> promotion.getDigest().equals(digest)
+                        && (promotion.getRolloutId() == 0 || earlierRolloutIds.contains(promotion.getRolloutId())));
         return demoted || !hasModel(withdrawn, digest) ? addRevocation(withdrawn, digest) : withdrawn;
     }
 
@@ -204,6 +209,7 @@ public final class Lineages {
                         + Collections.frequency(lineage.getRevokedDigestsList(), knownGoodDigest))
                 .setReverted(!promotions.isEmpty() && (lineage.getReverted() || !isKnownGood(lineage, knownGoodDigest)))
                 .addAllPromotions(promotions)
+                .addAllClearedPromotions(lineage.getClearedPromotionsList())
                 .addAllRevokedDigests(Lists.removeMatches(lineage.getRevokedDigestsList(), knownGoodDigest::equals));
     }
 }

@@ -128,10 +128,15 @@ final class ModelControl {
                 Cohorts.toSet(accepting.stream().filter(cohortFilter)));
         int modelIndex = Models.getIndex(state, digest);
         state.setModels(modelIndex, state.getModels(modelIndex).toBuilder().setBaseline(true));
+        long interruptedRolloutId = latest.filter(rollout -> rollout.getState() != RolloutRecord.State.PROMOTED)
+                .map(RolloutRecord::getId)
+                .orElse(0L);
         Lineages.changeCohorts(
                 state,
                 cohortFilter,
-                lineage -> acceptsBaseline(lineage, digest) ? Lineages.promoteModel(lineage, digest, 0) : lineage);
+                lineage -> acceptsBaseline(lineage, digest)
+                        ? ClearedHistories.resumeHistory(lineage, digest, interruptedRolloutId)
+                        : lineage);
     }
 
     private static boolean acceptsBaseline(Lineage lineage, String digest) {

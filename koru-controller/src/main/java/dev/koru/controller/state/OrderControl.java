@@ -10,6 +10,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.RevertOrder;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -84,15 +85,10 @@ public final class OrderControl {
                 && isSettled(state, command.getRevertOrder().getOrderId());
     }
 
-    /** Saves an order by its digest and returns true, if a restore has erased or interrupted its target. */
+    /** Saves an order by its digest and returns true, if a restore has erased its target. */
     static boolean trySaveByDigest(Transaction transaction, Command command) {
         ControllerState.Builder state = transaction.getState();
         RevertOrder order = command.getRevertOrder();
-        if (state.getInterruptedRolloutIdsList().contains(order.getRolloutId())
-                && findRollout(state, order).orElseThrow().getState() == RolloutRecord.State.ROLLED_BACK) {
-            RecoveryControl.rollBackInterrupted(transaction, order);
-            return true;
-        }
         if (!command.hasRevertOrder()
                 || (order.getRolloutId() == 0
                         ? Models.findIndex(state, order.getDigest()).isPresent()
@@ -102,7 +98,14 @@ public final class OrderControl {
         if (order.getRolloutId() == 0) {
             RecoveryControl.recallUnregisteredModel(state, order.getDigest());
         }
-        revokeUnassignedModel(state, order.getDigest(), cohortId -> RevertOrders.coversCohort(order, cohortId));
+        BitSet earlierHolders = Lineages.findCohorts(
+                state.getLineages(),
+                lineage ->
+                        ClearedHistories.hasModelFromOtherDecision(lineage, order.getDigest(), order.getRolloutId()));
+        revokeUnassignedModel(
+                state,
+                order.getDigest(),
+                cohortId -> RevertOrders.coversCohort(order, cohortId) && !earlierHolders.get(cohortId));
         return true;
     }
 

@@ -3,13 +3,10 @@ package dev.koru.controller.state;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
-import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import dev.koru.controller.proto.TokenRecord;
-import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.Assignments;
-import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.ViewUpdate;
@@ -89,29 +86,17 @@ public final class RecoveryControl {
         }
     }
 
-    /** Returns the cohorts that have no known-good model since a restore, and may run the model of {@code rollout}. */
+    /** Returns the cohorts that have no known-good model since a restore, and may have got the model from {@code rollout}. */
     static BitSet findUnassignedCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
         return state.getInterruptedRolloutIdsList().contains(rollout.getId())
                 ? Lineages.findCohorts(
                         state.getLineages(),
                         lineage -> lineage.getPromotionsCount() == 0
                                 && !lineage.getRevokedDigestsList()
-                                        .contains(rollout.getModel().getDigest()))
+                                        .contains(rollout.getModel().getDigest())
+                                && !ClearedHistories.hasModelFromOtherDecision(
+                                        lineage, rollout.getModel().getDigest(), rollout.getId()))
                 : new BitSet();
-    }
-
-    /** Revokes the model of a rollout that a restore interrupted, as its rollback would have. */
-    static void rollBackInterrupted(Transaction transaction, RevertOrder order) {
-        ControllerState.Builder state = transaction.getState();
-        int index = Lists.findIndex(state.getRolloutsList(), rollout -> rollout.getId() == order.getRolloutId())
-                .orElseThrow();
-        BitSet cohortIds = Cohorts.toSet(findUnassignedCohorts(state, state.getRollouts(index)).stream()
-                .filter(cohortId -> RevertOrders.coversCohort(order, cohortId)));
-        OrderControl.revokeUnassignedModel(state, order.getDigest(), cohortIds::get);
-        if (!state.getLineages().equals(transaction.getPreviousState().getLineages())) {
-            transaction.saveDecision(
-                    index, state.getRollouts(index).toBuilder(), DecisionRecord.Kind.COHORT_ROLLBACK, cohortIds);
-        }
     }
 
     private static boolean isRecoverable(ControllerStateOrBuilder state, Stamp stamp) {

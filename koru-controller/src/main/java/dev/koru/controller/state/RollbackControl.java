@@ -24,12 +24,16 @@ final class RollbackControl {
         ControllerState.Builder state = transaction.getState();
         int index = Rollouts.getIndex(state, command.getRollout());
         RolloutRecord.Builder rollout = state.getRollouts(index).toBuilder();
+        boolean ended = rollout.getState() == RolloutRecord.State.ROLLED_BACK;
         BitSet received = findReceivingCohorts(state, rollout);
         BitSet requested = command.getCohortIdsCount() == 0
                 ? received
-                : selectCohorts(rollout, received, command.getCohortIdsList());
-        if (rollout.getState() == RolloutRecord.State.ROLLED_BACK
-                || (command.getCohortIdsCount() > 0 && requested.isEmpty())) {
+                : selectCohorts(transaction, rollout, received, command.getCohortIdsList());
+        if (ended) {
+            // Only a rollout that a restore has ended can still have such cohorts.
+            requested = Cohorts.intersect(requested, findUnleasedCohorts(state, rollout));
+        }
+        if (requested.isEmpty() && (ended || command.getCohortIdsCount() > 0)) {
             return;
         }
 
@@ -37,7 +41,9 @@ final class RollbackControl {
         if (!omitted.isEmpty() && omitted.equals(requested)) {
             throw ApiException.conflict(Fallbacks.describeDependentCohorts(state, rollout, omitted));
         }
-        if (omitted.isEmpty() && (command.getCohortIdsCount() == 0 || coversRollout(state, rollout, requested))) {
+        if (!ended
+                && omitted.isEmpty()
+                && (command.getCohortIdsCount() == 0 || coversRollout(state, rollout, requested))) {
             rollBackRollout(
                     transaction,
                     index,
@@ -65,22 +71,28 @@ final class RollbackControl {
         return Cohorts.unite(
                 Cohorts.subtract(
                         Rollouts.getExposedCohorts(rollout), Cohorts.toSet(rollout.getRolledBackCohortIdsList())),
-                Cohorts.unite(
-                        Lineages.findPromotedCohorts(state.getLineages(), rollout.getId()),
-                        RecoveryControl.findUnassignedCohorts(state, rollout)));
+                findUnleasedCohorts(state, rollout));
     }
 
-    /** Returns those of {@code cohortIds} that are not rolled back yet. */
-    private static BitSet selectCohorts(RolloutRecordOrBuilder rollout, BitSet received, List<Integer> cohortIds) {
+    /** Returns the cohorts that have the promotion of this rollout, or may have had it in a decision that a restore lost. */
+    private static BitSet findUnleasedCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
+        return Cohorts.unite(
+                Lineages.findPromotedCohorts(state.getLineages(), rollout.getId()),
+                RecoveryControl.findUnassignedCohorts(state, rollout));
+    }
+
+    /** Returns those of {@code cohortIds} that are not rolled back yet. An order can name cohorts that a restore has erased. */
+    private static BitSet selectCohorts(
+            Transaction transaction, RolloutRecordOrBuilder rollout, BitSet received, List<Integer> cohortIds) {
         BitSet rolledBack = Cohorts.subtract(Cohorts.toSet(rollout.getRolledBackCohortIdsList()), received);
         BitSet members = Cohorts.unite(Rollouts.getTargetCohorts(rollout), Cohorts.unite(received, rolledBack));
         for (int cohortId : cohortIds) {
-            if (cohortId < 0 || !members.get(cohortId)) {
+            if (cohortId < 0 || !(members.get(cohortId) || transaction.hasRevertOrder())) {
                 throw ApiException.invalid(
                         "cohort " + cohortId + " is not a target of rollout '" + rollout.getName() + "'");
             }
         }
-        return Cohorts.subtract(Cohorts.toSet(cohortIds), rolledBack);
+        return Cohorts.subtract(Cohorts.intersect(Cohorts.toSet(cohortIds), members), rolledBack);
     }
 
     /** Returns whether {@code cohortIds} include the last canary or, before the first draw, the last target. */

@@ -56,6 +56,11 @@ final class Transaction {
         return command.getFeatureLevel() == FeatureLevels.FIRST;
     }
 
+    /** Returns whether the command saves a revert order, which its issuer has validated. */
+    boolean hasRevertOrder() {
+        return command.hasRevertOrder();
+    }
+
     /** Throws {@link ApiException} if there are {@code consequences} and the operator has not confirmed the command. */
     void requireConfirmation(String operation, List<String> consequences) {
         if (!consequences.isEmpty() && !command.getConfirmed()) {

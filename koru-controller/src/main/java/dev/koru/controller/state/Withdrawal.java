@@ -32,10 +32,10 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
         for (DecisionRecord decision : decisions) {
             BitSet cohortIds = Cohorts.toSet(decision.getCohortIdsList());
             // A recovery may have lost a promotion.
-            leased &= decision.getStamp().getGeneration()
-                    == decisions.get(0).getStamp().getGeneration();
-            leased &= decision.getKind() != DecisionRecord.Kind.PROMOTE;
-            assignedCohorts.or(getAssignedCohorts(state, decision));
+            boolean recovered = decision.getStamp().getGeneration()
+                    != decisions.get(0).getStamp().getGeneration();
+            leased &= !recovered && decision.getKind() != DecisionRecord.Kind.PROMOTE;
+            assignedCohorts.or(recovered ? cohortIds : getAssignedCohorts(state, decision));
             if (KINDS.contains(decision.getKind())) {
                 withdrawals.add(
                         new Withdrawal(decision.getStamp(), Cohorts.intersect(cohortIds, assignedCohorts), leased));

@@ -42,6 +42,9 @@ final class ReferenceFleet {
         /** Newest first. */
         List<Entry> history = new ArrayList<>();
 
+        /** The history that a restore has cleared, until the next baseline. */
+        List<Entry> cleared = new ArrayList<>();
+
         Set<String> revoked = new HashSet<>();
 
         Group(int site, int task) {
@@ -51,6 +54,36 @@ final class ReferenceFleet {
 
         List<String> listModels() {
             return history.stream().map(Entry::model).distinct().toList();
+        }
+
+        List<Entry> listLastKnownEntries() {
+            return Stream.concat(history.stream(), cleared.stream().filter(entry -> !revoked.contains(entry.model)))
+                    .toList();
+        }
+
+        List<String> listLastKnownModels() {
+            return listLastKnownEntries().stream().map(Entry::model).distinct().toList();
+        }
+
+        boolean hasModelFromOtherDecision(Release release) {
+            return listLastKnownModels().indexOf(release.model) == 0
+                    && listLastKnownEntries().get(0).release != release;
+        }
+
+        void pushEntry(Entry entry) {
+            history.add(0, entry);
+            history = new ArrayList<>(history.stream().limit(8).toList());
+        }
+
+        void resumeHistory(String model, @Nullable Release interrupted) {
+            boolean known = listLastKnownModels().contains(model);
+            history = new ArrayList<>(listLastKnownEntries().stream()
+                    .dropWhile(entry -> known && !entry.model.equals(model))
+                    .toList());
+            cleared = new ArrayList<>();
+            if (!known) {
+                pushEntry(new Entry(model, history.isEmpty() ? null : interrupted));
+            }
         }
 
         String getKnownGood() {
@@ -185,10 +218,7 @@ final class ReferenceFleet {
         }
         release.state = RolloutState.PROMOTED;
         release.watched = true;
-        return changeCohorts(release.members, cohort -> {
-            cohort.history.add(0, new Entry(release.model, release));
-            cohort.history = new ArrayList<>(cohort.history.stream().limit(8).toList());
-        });
+        return changeCohorts(release.members, cohort -> cohort.pushEntry(new Entry(release.model, release)));
     }
 
     /** Clears the arms if {@code candidateArm} is null. */
@@ -213,11 +243,13 @@ final class ReferenceFleet {
     boolean rollBack(Release release, Set<Integer> cohortIds) {
         Set<Integer> promoted = selectCohorts(
                 cohortId -> cohorts.get(cohortId).history.stream().anyMatch(entry -> entry.release == release));
-        Set<Integer> received = selectCohorts(cohortId -> promoted.contains(cohortId)
-                || (release.exposed.contains(cohortId) && !release.rolledBack.contains(cohortId))
+        Set<Integer> unleased = selectCohorts(cohortId -> promoted.contains(cohortId)
                 || (release.interrupted
                         && cohorts.get(cohortId).history.isEmpty()
-                        && !cohorts.get(cohortId).revoked.contains(release.model)));
+                        && !cohorts.get(cohortId).revoked.contains(release.model)
+                        && !cohorts.get(cohortId).hasModelFromOtherDecision(release)));
+        Set<Integer> received = selectCohorts(cohortId -> unleased.contains(cohortId)
+                || (release.exposed.contains(cohortId) && !release.rolledBack.contains(cohortId)));
         if (!cohortIds.stream()
                 .allMatch(cohortId -> release.targets.contains(cohortId)
                         || received.contains(cohortId)
@@ -228,19 +260,23 @@ final class ReferenceFleet {
                 ? received
                 : selectCohorts(cohortId -> cohortIds.contains(cohortId)
                         && (received.contains(cohortId) || !release.rolledBack.contains(cohortId)));
-        if (release.state == RolloutState.ROLLED_BACK || (requested.isEmpty() && !cohortIds.isEmpty())) {
+        boolean ended = release.state == RolloutState.ROLLED_BACK;
+        if (ended) {
+            requested.retainAll(unleased);
+        }
+        if (requested.isEmpty() && (ended || !cohortIds.isEmpty())) {
             return true;
         }
         Set<Integer> reverted = selectCohorts(cohortId -> requested.contains(cohortId)
-                && !(promoted.contains(cohortId)
-                        && cohorts.get(cohortId).history.size() == 1
+                && !(cohorts.get(cohortId).listLastKnownEntries().equals(List.of(new Entry(release.model, release)))
                         && countRobots(cohortId) > 0));
         if (reverted.isEmpty() && !requested.isEmpty()) {
             return false;
         }
         Set<Integer> holders = selectCohorts(cohortId -> promoted.contains(cohortId)
                 || (release.reached.contains(cohortId) && release.members.contains(cohortId)));
-        boolean ends = reverted.equals(requested)
+        boolean ends = !ended
+                && reverted.equals(requested)
                 && (cohortIds.isEmpty() || reverted.containsAll(holders.isEmpty() ? release.members : holders));
         if (ends) {
             release.endWith(RolloutState.ROLLED_BACK);
@@ -249,6 +285,12 @@ final class ReferenceFleet {
             release.removeCohorts(reverted);
         }
         return changeCohorts(ends ? received : reverted, cohort -> {
+            if (cohort.history.isEmpty()
+                    && (cohort.hasModelFromOtherDecision(release)
+                            || cohort.listLastKnownModels().equals(List.of(release.model)))) {
+                cohort.cleared.removeIf(entry -> entry.release == release);
+                return;
+            }
             if (cohort.canRevert(release)) {
                 cohort.returnToFallback();
                 cohort.revoked.add(release.model);
@@ -269,15 +311,18 @@ final class ReferenceFleet {
     }
 
     boolean recallModel(String model, boolean confirmed) {
-        for (int cohortId : selectCohorts(
-                id -> countRobots(id) > 0 && cohorts.get(id).listModels().contains(model))) {
-            List<Entry> others = cohorts.get(cohortId).history.stream()
+        for (int cohortId : selectCohorts(id ->
+                countRobots(id) > 0 && cohorts.get(id).listLastKnownModels().contains(model))) {
+            List<Entry> others = cohorts.get(cohortId).listLastKnownEntries().stream()
                     .filter(entry -> !entry.model.equals(model))
                     .toList();
             if (!confirmed
                     && (others.isEmpty()
                             || (others.get(0).release != null
-                                    && cohorts.get(cohortId).listModels().size() == 2))) {
+                                    && cohorts.get(cohortId)
+                                                    .listLastKnownModels()
+                                                    .size()
+                                            == 2))) {
                 return false;
             }
         }
@@ -294,13 +339,16 @@ final class ReferenceFleet {
             release.interrupted |= release.state.isActive() || release.state == RolloutState.PROMOTED;
             release.endWith(release.state.isActive() ? RolloutState.ROLLED_BACK : release.state);
         }
-        cohorts.forEach(cohort -> cohort.history.clear());
+        for (Group cohort : cohorts) {
+            cohort.cleared = new ArrayList<>(cohort.listLastKnownEntries());
+            cohort.history.clear();
+        }
     }
 
     boolean deleteModel(String model) {
         if (listActive().stream().anyMatch(release -> release.model.equals(model))
                 || !selectCohorts(cohortId -> countRobots(cohortId) > 0
-                                && cohorts.get(cohortId).listModels().stream()
+                                && cohorts.get(cohortId).listLastKnownModels().stream()
                                         .limit(2)
                                         .anyMatch(model::equals))
                         .isEmpty()) {
@@ -319,7 +367,13 @@ final class ReferenceFleet {
                 && findLatest(model)
                         .filter(latest -> latest.state != RolloutState.PROMOTED && !latest.interrupted)
                         .isEmpty()
-                && changeCohorts(accepting, cohort -> cohort.history.add(new Entry(model, null)));
+                && changeCohorts(
+                        accepting,
+                        cohort -> cohort.resumeHistory(
+                                model,
+                                findLatest(model)
+                                        .filter(latest -> latest.state != RolloutState.PROMOTED)
+                                        .orElse(null)));
     }
 
     /** Adds a robot or moves it. {@code destination} can be a cohort that is not in {@link #cohorts} yet. */
@@ -380,6 +434,7 @@ final class ReferenceFleet {
                 .filter(entry -> !empty.revoked.contains(entry.model)
                         || empty.listModels().contains(entry.model))
                 .forEach(filled.history::add);
+        filled.cleared.addAll(template.cleared);
         Stream.of(template.revoked, empty.revoked, recalled).forEach(filled.revoked::addAll);
         return filled;
     }
@@ -401,6 +456,7 @@ final class ReferenceFleet {
     }
 
     private boolean forgetModel(String model) {
+        cohorts.forEach(cohort -> cohort.cleared.removeIf(entry -> entry.model.equals(model)));
         return changeCohorts(
                 selectCohorts(cohortId -> true), cohort -> cohort.history.removeIf(entry -> entry.model.equals(model)));
     }

@@ -13,6 +13,7 @@ import dev.koru.controller.proto.InventoryFragment;
 import dev.koru.controller.proto.RegisterModel;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.proto.SetBaseline;
 import dev.koru.controller.proto.StartRollout;
 import dev.koru.controller.proto.StepRollout;
 import dev.koru.protocol.wire.DesiredState;
@@ -171,6 +172,11 @@ final class StateFixture {
 
     void recallModel(String name) {
         applyCommand(command -> command.setRecallModel(name).setConfirmed(true));
+    }
+
+    void setBaseline(String model, Integer... cohortIds) {
+        applyCommand(command ->
+                command.setSetBaseline(SetBaseline.newBuilder().setDigest(model).addAllCohortIds(List.of(cohortIds))));
     }
 
     DesiredState getDesiredState(int cohortId) {

@@ -128,8 +128,12 @@ final class VirtualOperator {
     VirtualModel promoteModel() {
         findActiveRollout().ifPresent(this::rollBack);
         VirtualModel model = startRollout(false);
-        STAGES.forEach(stage -> findActiveRollout().ifPresent(this::advance));
+        promoteActiveRollout();
         return model;
+    }
+
+    void promoteActiveRollout() {
+        STAGES.forEach(stage -> findActiveRollout().ifPresent(this::advance));
     }
 
     Optional<RolloutStatus> findActiveRollout() {

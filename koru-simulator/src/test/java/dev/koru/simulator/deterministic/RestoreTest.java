@@ -113,6 +113,40 @@ class RestoreTest {
         assertThat(fleet.robots()).noneMatch(robot -> robot.isRunning(model.getDigest()));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void modelCanBeRolledBackAfterItsBaseline(boolean promotionLost) throws IOException {
+        VirtualModel model = operator.startRollout(false);
+        byte[] earlyBackup = createBackup();
+        operator.promoteActiveRollout();
+        runSeconds(20);
+        restoreBackup(promotionLost ? earlyBackup : createBackup(), true);
+        client.mutate((api, context) ->
+                api.models().setBaseline(context, model.getName(), BaselineRequest.of(Selector.ALL, false)));
+        runSeconds(15);
+        fleet.robots().get(0).getRobot().setLinkUp(false);
+
+        assertThat(rollBack(model).countPendingReverts()).isOne();
+
+        fleet.robots().get(0).getRobot().setLinkUp(true);
+        runSeconds(30);
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(VirtualModel.INSTALLED.getDigest()));
+        assertThat(readProgress(model).divergentRobots()).isEmpty();
+    }
+
+    @Test
+    void offlineRobotsAreAwaitedAfterTheRestoreHasLostTheirPromotion() throws IOException {
+        VirtualModel model = operator.startRollout(false);
+        byte[] backup = createBackup();
+        operator.promoteActiveRollout();
+        runSeconds(20);
+        fleet.robots().forEach(robot -> robot.getRobot().setLinkUp(false));
+        restoreBackup(backup, true);
+
+        assertThat(rollBack(model).countPendingReverts())
+                .isEqualTo(fleet.robots().size());
+    }
+
     @Test
     void backupFromBeforeASplitLosesNoReport() throws IOException {
         byte[] backup = createBackup();

@@ -1,0 +1,71 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.Lineage;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The history of a cohort between a restore and its next baseline. It assigns no model, because later decisions are lost.
+ * It still determines which models the robots depend on, and which fallbacks the baseline gets.
+ */
+final class ClearedHistories {
+    private ClearedHistories() {}
+
+    static Lineage clearHistory(Lineage lineage) {
+        return lineage.toBuilder()
+                .clearPromotions()
+                .clearClearedPromotions()
+                .addAllClearedPromotions(getLastKnownLineage(lineage).getPromotionsList())
+                .build();
+    }
+
+    /** Returns {@code lineage} with its cleared history, if it has one, less the revoked models. */
+    static Lineage getLastKnownLineage(Lineage lineage) {
+        return lineage.toBuilder()
+                .clearClearedPromotions()
+                .addAllPromotions(Lists.removeMatches(
+                        lineage.getClearedPromotionsList(),
+                        promotion -> lineage.getRevokedDigestsList().contains(promotion.getDigest())))
+                .build();
+    }
+
+    /** Returns whether {@code digest} is the last known-good model, and {@code rolloutId} did not promote it. */
+    static boolean hasModelFromOtherDecision(Lineage lineage, String digest, long rolloutId) {
+        Lineage lastKnown = getLastKnownLineage(lineage);
+        return Lineages.isKnownGood(lastKnown, digest) && Lineages.getPromotingRolloutId(lastKnown) != rolloutId;
+    }
+
+    /** Returns whether the cleared history ends with {@code digest}, and a rollback of {@code rolloutId} would leave it so. */
+    static boolean keepsModel(Lineage lineage, String digest, long rolloutId) {
+        Lineage lastKnown = getLastKnownLineage(lineage);
+        return lineage.getPromotionsCount() == 0
+                && Lineages.isKnownGood(lastKnown, digest)
+                && Lineages.getRevertibleRolloutId(lastKnown, digest) != rolloutId;
+    }
+
+    /**
+     * Makes {@code digest} the known-good model of a lineage that has none. A cleared history resumes at that model, or else
+     * gains it as the lost promotion of {@code interruptedRolloutId}, which can be 0.
+     */
+    static Lineage resumeHistory(Lineage lineage, String digest, long interruptedRolloutId) {
+        Lineage lastKnown = getLastKnownLineage(lineage);
+        List<Lineage.Promotion> promotions = lastKnown.getPromotionsList();
+        int index =
+                promotions.stream().map(Lineage.Promotion::getDigest).toList().lastIndexOf(digest);
+        if (index < 0) {
+            return Lineages.promoteModel(lastKnown, digest, promotions.isEmpty() ? 0 : interruptedRolloutId);
+        }
+        Lineage older = lastKnown.toBuilder()
+                .clearPromotions()
+                .addAllPromotions(promotions.subList(0, index))
+                .build();
+        return Lineages.promoteModel(older, digest, promotions.get(index).getRolloutId());
+    }
+
+    static Lineage removePromotions(Lineage lineage, Predicate<Lineage.Promotion> filter) {
+        return lineage.toBuilder()
+                .clearClearedPromotions()
+                .addAllClearedPromotions(Lists.removeMatches(lineage.getClearedPromotionsList(), filter))
+                .build();
+    }
+}

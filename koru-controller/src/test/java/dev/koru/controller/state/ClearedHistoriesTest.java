@@ -1,0 +1,110 @@
+package dev.koru.controller.state;
+
+import static dev.koru.controller.testing.ApiAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.api.ErrorCode;
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.RollBack;
+import dev.koru.protocol.wire.RevertOrder;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClearedHistoriesTest {
+    private final StateFixture fixture = new StateFixture();
+
+    @Test
+    void baselineResumesTheHistoryWithoutItsRevokedModels() {
+        fixture.promoteModel("second", "v2");
+        fixture.promoteModel("third", "v3");
+        restoreBackup(fixture.getState());
+        restoreBackup(fixture.getState());
+        fixture.rollBack("second", 1);
+
+        fixture.setBaseline("v3", 0, 1);
+        fixture.setBaseline("v2", 2);
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v2, v1]");
+        assertThat(fixture.formatSlots(1)).isEqualTo("- v3 [v1]");
+        assertThat(fixture.formatSlots(2)).isEqualTo("- v2 [v1]");
+        fixture.rollBack("third");
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v2 v1 v2 - - - - -");
+    }
+
+    @Test
+    void baselineOfALostReleaseHasFallbacks() {
+        restoreBackup(fixture.getState());
+        fixture.setBaseline("v2", 0);
+        fixture.applyCommand(command -> command.setRecallModel("v2"));
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v1 []");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnedOrderSparesCohortsThatHadTheModelBefore(boolean rolloutErased) {
+        fixture.promoteModel("second", "v2");
+        ControllerState earlierState = fixture.getState();
+        fixture.startRollout("downgrade", "v1", false);
+        RevertOrder order = createOrder("downgrade");
+        restoreBackup(rolloutErased ? earlierState : fixture.getState());
+
+        saveOrder(order);
+
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v1");
+        assertThat(fixture.getDesiredState(7).getRevokedDigestsList()).isEmpty();
+    }
+
+    @Test
+    void returnedOrderCanNameAnErasedCohort() {
+        fixture.promoteModel("second", "v2");
+        ControllerState backup = fixture.getState();
+        fixture.addSite("c", "pick");
+        RevertOrder order = createOrder("second", 0, 8);
+        restoreBackup(backup);
+
+        saveOrder(order);
+
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2");
+        assertThat(fixture.getDesiredState(1).getRevokedDigestsList()).isEmpty();
+    }
+
+    @Test
+    void onlyAConfirmedRecallStopsRobotsBeforeTheBaseline() {
+        fixture.promoteModel("second", "v2");
+        fixture.recallModel("v1");
+        restoreBackup(fixture.getState());
+
+        assertFails(ErrorCode.CONFLICT, "have no fallback", () -> fixture.rollBack("second", 0));
+        assertFails(
+                ErrorCode.CONFLICT,
+                "would stop 6 robots",
+                () -> fixture.applyCommand(command -> command.setRecallModel("v2")));
+        assertFails(
+                ErrorCode.CONFLICT,
+                "known-good model or fallback",
+                () -> fixture.applyCommand(command -> command.setDeleteModel("v2")));
+    }
+
+    private void restoreBackup(ControllerState backup) {
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+    }
+
+    /** Returns the order as a robot stores it. */
+    private RevertOrder createOrder(String rolloutName, Integer... cohortIds) {
+        Command command = Commands.createCommand("admin")
+                .setRollBack(RollBack.newBuilder().setRollout(rolloutName).addAllCohortIds(List.of(cohortIds)))
+                .build();
+        return OrderControl.createOrder(fixture.getState(), command)
+                .clearCommand()
+                .build();
+    }
+
+    private void saveOrder(RevertOrder order) {
+        fixture.setState(
+                Commands.applyCommand(fixture.getState(), OrderControl.createCommand(fixture.getState(), order)));
+    }
+}
