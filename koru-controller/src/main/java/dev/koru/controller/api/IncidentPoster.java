@@ -7,6 +7,7 @@ import dev.koru.api.report.Incident;
 import dev.koru.api.report.IncidentSummary;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Metrics;
@@ -48,6 +49,8 @@ record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant
                             .build();
                 })
                 .toList();
+        // Incidents can roll a model back.
+        Policies.checkScope(state, actor, Cohorts.toSet(List.copyOf(cohortIds.values())));
         return findKeysInOtherPartitions(converted).thenCompose(knownHashes -> {
             List<IncidentPosting.Incident> unknown = converted.stream()
                     .filter(incident -> !knownHashes.contains(incident.getKeyHash()))
