@@ -134,6 +134,17 @@ class ControllerTest {
                         api.models().setBaseline(context, "v2", BaselineRequest.of(Selector.ALL, false))));
     }
 
+    @Test
+    void rolloutDoesNotReuseTheIdOfOneThatARestoreHasErased() throws IOException {
+        byte[] backup = cluster.call(api -> api.cluster().createBackup());
+        String erasedId = cluster.startRelease().id();
+        restoreOnFirstNode(backup);
+        cluster.mutate(
+                (api, context) -> api.models().setBaseline(context, "v1", BaselineRequest.of(Selector.ALL, false)));
+
+        assertThat(cluster.startRelease().id()).isNotEqualTo(erasedId);
+    }
+
     private void restoreOnFirstNode(byte[] backup) throws IOException {
         ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
         Controller.restore(

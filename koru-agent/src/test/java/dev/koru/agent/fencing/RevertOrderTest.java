@@ -61,6 +61,39 @@ class RevertOrderTest extends SingleRobotFixture {
     }
 
     @Test
+    void heldOrderAppliesOnlyWhileItsRolloutIsTheLatestPromotionOfTheModel() {
+        activateCandidate();
+        cluster.publishState(PROMOTED);
+        cluster.runSeconds(2);
+        cluster.publishState(PROMOTED.toBuilder().setRolloutId(ROLLOUT_ID + 1).build());
+        cluster.runSeconds(2);
+
+        sendOrder(ORDER, cluster.directive);
+        sendOrder(
+                FakeCluster.signOrder(ORDER.toBuilder().setOrderId(2).setRolloutId(ROLLOUT_ID + 2)), cluster.directive);
+        robot.assertSwitches(MODEL_A, MODEL_B);
+
+        cluster.publishState(PROMOTED.toBuilder().setRolloutId(ROLLOUT_ID + 2).build());
+        cluster.runSeconds(2);
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+    }
+
+    @Test
+    void stopsInsteadOfEnteringAFallbackWithAnUnsavedRecall() {
+        activateCandidate();
+        cluster.publishState(PROMOTED.toBuilder().addFallbacks(MODEL_A).build());
+        cluster.runSeconds(5);
+
+        sendOrder(
+                FakeCluster.signOrder(
+                        ORDER.toBuilder().setOrderId(2).clearRolloutId().setDigest(MODEL_A.getDigest())),
+                cluster.directive);
+        sendOrder(ORDER, cluster.directive);
+
+        robot.assertCondition(RobotStatus.Condition.CONDITION_OUT_OF_SERVICE);
+    }
+
+    @Test
     void ignoresOrdersOfOtherRolloutsCohortsAndClusters() {
         activateCandidate();
         sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setRolloutId(ROLLOUT_ID - 1)), cluster.directive);

@@ -64,6 +64,20 @@ class RestoreTest {
     }
 
     @Test
+    void gatewaysReturnRevocationsThatNoRobotHas() throws IOException {
+        VirtualModel model = promoteModel();
+        byte[] backup = createBackup();
+        fleet.robots().forEach(robot -> robot.getRobot().setLinkUp(false));
+        rollBack(model);
+
+        restoreBackup(backup, false);
+        fleet.robots().forEach(robot -> robot.getRobot().setLinkUp(true));
+        runSeconds(60);
+
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(VirtualModel.INSTALLED.getDigest()));
+    }
+
+    @Test
     void robotsReturnTheRecallOfAModelThatTheBackupLacks() throws IOException {
         byte[] backup = createBackup();
         VirtualModel model = promoteModel();
