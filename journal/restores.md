@@ -46,7 +46,8 @@ A restore first deleted each cohort's history. An independent reading found four
 - A rollback revoked the model in every cohort without a baseline, including those that had run it before the rollout. Where it was
   their only model, robots stopped. A returned order caused that without any command.
 - A recall that stopped the fleet needed no confirmation, because the cohorts already had no model.
-- `--wait` ignored offline robots in cohorts that only a lost advance had reached.
+- `--wait` ignored offline robots in cohorts that only a lost advance had reached. After a rebuild it also waited for ever for robots
+  that had never connected, at sites that the rollout did not target.
 
 The history now stays in the state without assigning anything, and the baseline resumes it. A fallback from it can have been withdrawn by
 a lost decision that nobody returns. The alternative is to have no fallback at all.

@@ -88,15 +88,18 @@ public final class RecoveryControl {
 
     /** Returns the cohorts that have no known-good model since a restore, and may have got the model from {@code rollout}. */
     static BitSet findUnassignedCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
-        return state.getInterruptedRolloutIdsList().contains(rollout.getId())
-                ? Lineages.findCohorts(
-                        state.getLineages(),
-                        lineage -> lineage.getPromotionsCount() == 0
-                                && !lineage.getRevokedDigestsList()
-                                        .contains(rollout.getModel().getDigest())
-                                && !ClearedHistories.hasModelFromOtherDecision(
-                                        lineage, rollout.getModel().getDigest(), rollout.getId()))
-                : new BitSet();
+        if (!state.getInterruptedRolloutIdsList().contains(rollout.getId())) {
+            return new BitSet();
+        }
+        String digest = rollout.getModel().getDigest();
+        BitSet unassigned = Lineages.findCohorts(
+                state.getLineages(),
+                lineage -> lineage.getPromotionsCount() == 0
+                        && !lineage.getRevokedDigestsList().contains(digest)
+                        && !ClearedHistories.hasModelFromOtherDecision(lineage, digest, rollout.getId()));
+        BitSet copies = Lineages.findCohorts(
+                state.getLineages(), lineage -> ClearedHistories.mayHavePromotion(lineage, rollout.getId()));
+        return Cohorts.intersect(unassigned, Cohorts.unite(Rollouts.getTargetCohorts(rollout), copies));
     }
 
     private static boolean isRecoverable(ControllerStateOrBuilder state, Stamp stamp) {

@@ -59,6 +59,19 @@ class ClearedHistoriesTest {
     }
 
     @Test
+    void rollbackCoversOnlyTargetsAndCohortsThatMayHaveCopiedThePromotion() {
+        fixture.startRollout("second", "v2", false, List.of(List.of(0), List.of(1)));
+        restoreBackup(fixture.getState());
+        fixture.addSite("c", "pick");
+
+        fixture.rollBack("second");
+
+        assertThat(Withdrawal.listWithdrawals(fixture.getState(), fixture.getRollout("second")))
+                .extracting(withdrawal -> Cohorts.toList(withdrawal.cohortIds()))
+                .containsExactly(List.of(0), List.of(0, 1, 8));
+    }
+
+    @Test
     void returnedOrderCanNameAnErasedCohort() {
         fixture.promoteModel("second", "v2");
         ControllerState backup = fixture.getState();

@@ -70,6 +70,11 @@ final class ReferenceFleet {
                     && listLastKnownEntries().get(0).release != release;
         }
 
+        boolean mayHaveCopied(Release release) {
+            return listLastKnownEntries().isEmpty()
+                    || listLastKnownEntries().contains(new Entry(release.model, release));
+        }
+
         void pushEntry(Entry entry) {
             history.add(0, entry);
             history = new ArrayList<>(history.stream().limit(8).toList());
@@ -247,6 +252,8 @@ final class ReferenceFleet {
                 || (release.interrupted
                         && cohorts.get(cohortId).history.isEmpty()
                         && !cohorts.get(cohortId).revoked.contains(release.model)
+                        && (release.targets.contains(cohortId)
+                                || cohorts.get(cohortId).mayHaveCopied(release))
                         && !cohorts.get(cohortId).hasModelFromOtherDecision(release)));
         Set<Integer> received = selectCohorts(cohortId -> unleased.contains(cohortId)
                 || (release.exposed.contains(cohortId) && !release.rolledBack.contains(cohortId)));
