@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LauncherIT {
     @Test
@@ -16,6 +17,17 @@ class LauncherIT {
         assertThat(KoruLauncher.createProcess(List.of("--version")).start().getInputStream())
                 .asString(UTF_8)
                 .containsPattern("^koru \\d+\\.\\d+");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"C", "xx_XX.UTF-8"})
+    void preservesNonAsciiTextInALocaleWithoutUtf8(String locale) throws IOException {
+        ProcessBuilder builder = KoruLauncher.createProcess(List.of("fleet", "validate", "--json"));
+        // Bash creates the argument, because this process's own locale may not encode it.
+        builder.command().addAll(0, List.of("bash", "-c", "exec \"$@\" $'M\\303\\274nchen.csv'", "bash"));
+        builder.environment().put("LC_ALL", locale);
+
+        assertThat(builder.start().getInputStream()).asString(UTF_8).contains("München.csv: no such file");
     }
 
     @ParameterizedTest
