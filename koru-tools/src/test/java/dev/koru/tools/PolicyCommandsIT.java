@@ -125,6 +125,32 @@ class PolicyCommandsIT {
     }
 
     @Test
+    void planNamesTheRulesThatASpecificationViolates() throws IOException {
+        writeSpec("{name: skip, model: riga, selector: {sites: [rome]}, take_over: true, stages: [{percent: 100}]}");
+
+        assertThat(cluster.runCommand("rollout plan ./spec.yaml", 0).output())
+                .contains("stage 1 needs a percent of at most 50");
+    }
+
+    @Test
+    void baselineReplacesARecalledModelOnlyWithPermissionToOverride() throws IOException {
+        Files.writeString(
+                cluster.resolvePath("graz.csv"), "robot_id,site,hardware_revision,task\ngraz-1,graz,rev-z,weld\n");
+        Files.writeString(cluster.resolvePath("first.bin"), "first");
+        Files.writeString(cluster.resolvePath("ungated.bin"), "ungated");
+        runAs("author", "fleet import ./graz.csv");
+        runAs("author", "model register ./first.bin --name first --known-good");
+        runAs("author", "model recall first --confirm");
+
+        assertForbidden(
+                "author", "model register ./ungated.bin --name ungated --known-good --confirm", "override_tokens");
+        runAs("author", "model register ./ungated.bin --name ungated");
+        assertForbidden("author", "model baseline ungated --site graz --confirm", "override_tokens");
+        setPolicy("override_tokens: [author]");
+        runAs("author", "model baseline ungated --site graz --confirm");
+    }
+
+    @Test
     void refusesAPolicyWithAnUndefinedMetric() throws IOException {
         Files.writeString(cluster.resolvePath("policy.yaml"), "required_metrics: [takeovers]");
 

@@ -1,6 +1,7 @@
 package dev.koru.api.rollout;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,21 @@ public record RolloutPlan(
         List<PlannedTest> testsLeftToWatch,
         @Nullable Double estimatedFalseRollbackRate,
         List<String> notes) {
+    /** Returns this plan with {@code addedNotes} after its own. */
+    public RolloutPlan withNotes(List<String> addedNotes) {
+        return new RolloutPlan(
+                name,
+                modelDigest,
+                seed,
+                targetCohortCount,
+                targetRobotCount,
+                stages,
+                unwatchedCohorts,
+                testsLeftToWatch,
+                estimatedFalseRollbackRate,
+                Stream.concat(notes.stream(), addedNotes.stream()).toList());
+    }
+
     /**
      * One stage of a plan.
      *

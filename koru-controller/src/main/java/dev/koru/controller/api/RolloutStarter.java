@@ -12,6 +12,7 @@ import dev.koru.controller.gate.GatePlans;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PlanDescriber;
 import dev.koru.controller.peer.PartitionCaller;
+import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
@@ -46,8 +47,9 @@ final class RolloutStarter {
 
     CompletableFuture<RolloutPlan> planRollout(RolloutSpec spec) {
         return requests.readState()
-                .thenCompose(state -> createRollout(state, spec, false))
-                .thenApply(start -> StoredDocuments.readPlan(start.getRollout()));
+                .thenCompose(state -> createRollout(state, spec, false)
+                        .thenApply(start -> StoredDocuments.readPlan(start.getRollout())
+                                .withNotes(Policies.describeViolations(state, start.getRollout()))));
     }
 
     CompletableFuture<RolloutStatus> startRollout(MutationContext context, RolloutSpec spec) {

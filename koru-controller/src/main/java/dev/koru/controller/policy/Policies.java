@@ -5,6 +5,7 @@ import dev.koru.api.policy.Policy;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AccessControl;
 import dev.koru.controller.state.AuditLog;
@@ -14,10 +15,20 @@ import dev.koru.controller.state.SigningKeys;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The one check of actor, command and state. It is a pure function, and needs no leader. */
 public final class Policies {
+    private static final Set<Command.BodyCase> RESTRICTED_COMMANDS = EnumSet.of(
+            Command.BodyCase.START_ROLLOUT,
+            Command.BodyCase.CHANGE_ROLLOUT,
+            Command.BodyCase.STEP_ROLLOUT,
+            Command.BodyCase.REGISTER_MODEL,
+            Command.BodyCase.SET_BASELINE);
+
     private Policies() {}
 
     public static Policy getPolicy(ControllerState state) {
@@ -32,7 +43,7 @@ public final class Policies {
             AccessControl.findToken(state, command.getOrigin().getActor()).ifPresent(token -> {
                 TokenScope.checkCommand(state, token, command);
                 findIntroducedModel(state, command).ifPresent(model -> SigningKeys.checkSigner(state, model));
-                if (command.hasStartRollout() || command.hasChangeRollout() || command.hasStepRollout()) {
+                if (RESTRICTED_COMMANDS.contains(command.getBodyCase())) {
                     new RolloutRules(getPolicy(state), token).checkCommand(state, command);
                 }
             });
@@ -53,6 +64,14 @@ public final class Policies {
     public static void checkImport(ControllerState before, ControllerState after, String actor) {
         AccessControl.findToken(before, actor)
                 .ifPresent(token -> new RolloutRules(getPolicy(before), token).checkImport(before, after));
+    }
+
+    /** Returns a note for each rule that would keep an operator without special permissions from starting {@code rollout}. */
+    public static List<String> describeViolations(ControllerState state, RolloutRecord rollout) {
+        return new RolloutRules(getPolicy(state), TokenRecord.getDefaultInstance())
+                .listStartViolations(state, rollout).stream()
+                        .map(violation -> "For an operator's token, the policy requires a change: " + violation + ".")
+                        .toList();
     }
 
     static boolean hasStarted(ControllerState state, TokenRecord token, String rolloutNameOrId) {

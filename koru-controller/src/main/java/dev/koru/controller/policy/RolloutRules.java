@@ -13,10 +13,12 @@ import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AccessControl;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.ImportImpact;
+import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -41,6 +43,9 @@ final class RolloutRules {
             checkStart(
                     state.getInventory().getTable(), command.getStartRollout().getRollout());
         }
+        if (command.hasSetBaseline() || command.getRegisterModel().getBaseline()) {
+            checkBaseline(state, command);
+        }
         if (command.getOperation().getAction().equals("rollout.override")) {
             require(mayOverride(), "an override needs a token in override_tokens");
         }
@@ -54,6 +59,27 @@ final class RolloutRules {
                     "it started this rollout, so another token must approve");
         }
         throwViolations();
+    }
+
+    /** Returns the rules that the specification of {@code rollout} violates. */
+    List<String> listStartViolations(ControllerState state, RolloutRecord rollout) {
+        checkStart(state.getInventory().getTable(), rollout);
+        return violations;
+    }
+
+    /** A baseline is not gated, so a recall followed by a baseline would put any model on the fleet at once. */
+    private void checkBaseline(ControllerState state, Command command) {
+        BitSet recalledCohorts = Lineages.findCohorts(
+                state.getLineages(),
+                lineage -> lineage.getPromotionsCount() == 0 && lineage.getRevokedDigestsCount() > 0);
+        if (command.hasSetBaseline()) {
+            recalledCohorts.and(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
+        }
+        require(
+                mayOverride()
+                        || recalledCohorts.stream()
+                                .allMatch(cohortId -> state.getInventory().getCohortRobotCounts(cohortId) == 0),
+                "a baseline for cohorts whose last model was recalled needs a token in override_tokens");
     }
 
     /** An import that moves many robots into canary cohorts widens the stage as an override does. */
