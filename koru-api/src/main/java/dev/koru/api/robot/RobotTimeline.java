@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record RobotTimeline(@Nullable LiveRobot robot, List<ModelStart> changes) {
     /**
-     * The start of a model, with the latest decision for the robot's current cohort that explains it, if there is one.
+     * The start of a model, with the latest decision for the robot's cohort of that time that explains it, if there is one.
      *
      * @param time when the robot began to run the model
      * @param model name of the model
      * @param decision kind of the decision
      * @param actor who made the decision
-     * @param approvedBy who last approved a stage of that rollout before the decision
+     * @param approvedBy who last approved a stage of that rollout before the decision; absent for a revert
      */
     public record ModelStart(
             Instant time,

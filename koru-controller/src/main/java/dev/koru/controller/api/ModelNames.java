@@ -24,7 +24,7 @@ final class ModelNames {
         if (manifest != null) {
             return manifest.getName();
         }
-        return modelId == 0 ? "(unidentified)" : HexFormat.of().toHexDigits(modelId);
+        return modelId == 0 ? "(none or built-in)" : HexFormat.of().toHexDigits(modelId);
     }
 
     @Nullable

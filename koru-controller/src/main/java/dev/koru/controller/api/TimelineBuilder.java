@@ -12,7 +12,9 @@ import dev.koru.protocol.wire.RobotStatusPage;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -56,8 +58,7 @@ final class TimelineBuilder {
                 .flatMap(record -> record.getModelChangesList().stream())
                 .sorted(Comparator.comparingLong(RobotStatusPage.ModelChange::getEpochSeconds))
                 .toList();
-        List<DecisionRecord> decisions =
-                state.getDecisionsList().stream().filter(this::concernsCohort).toList();
+        Map<Integer, List<DecisionRecord>> decisionsByCohortId = new HashMap<>();
         return new RobotTimeline(
                 records.stream()
                         .filter(record -> cohortId != Cohorts.RETIRED && record.getCohortId() == cohortId)
@@ -68,24 +69,26 @@ final class TimelineBuilder {
                         .mapToObj(index -> describeChange(
                                 changes.get(index),
                                 index == 0 ? 0 : changes.get(index - 1).getModelId(),
-                                decisions))
+                                decisionsByCohortId.computeIfAbsent(
+                                        changes.get(index).getCohortId(), this::listDecisions)))
                         .toList());
     }
 
     private RobotTimeline.ModelStart describeChange(
             RobotStatusPage.ModelChange change, long previousModelId, List<DecisionRecord> decisions) {
         Instant time = Instant.ofEpochSecond(change.getEpochSeconds());
-        Optional<DecisionRecord> cause = findLast(decisions, time.toEpochMilli() + CLOCK_MARGIN_MILLIS, decision -> {
-            long candidateId =
-                    ModelDigests.toModelId(getRollout(decision).getModel().getDigest());
-            return (candidateId == change.getModelId() && TO_CANDIDATE.contains(decision.getKind()))
-                    || (candidateId == previousModelId && FROM_CANDIDATE.contains(decision.getKind()));
-        });
-        Optional<DecisionRecord> approval = cause.flatMap(found -> findLast(
+        Optional<DecisionRecord> cause = findLast(
                 decisions,
-                found.getOrigin().getEpochMillis(),
-                decision -> decision.getKind() == DecisionRecord.Kind.APPROVE
-                        && decision.getRolloutIndex() == found.getRolloutIndex()));
+                time.toEpochMilli() + CLOCK_MARGIN_MILLIS,
+                decision -> startsCandidate(decision, change.getModelId())
+                        || (getCandidateId(decision) == previousModelId
+                                && FROM_CANDIDATE.contains(decision.getKind())));
+        Optional<DecisionRecord> approval = cause.filter(found -> startsCandidate(found, change.getModelId()))
+                .flatMap(found -> findLast(
+                        decisions,
+                        found.getOrigin().getEpochMillis(),
+                        decision -> decision.getKind() == DecisionRecord.Kind.APPROVE
+                                && decision.getRolloutIndex() == found.getRolloutIndex()));
         return new RobotTimeline.ModelStart(
                 time,
                 models.getName(change.getModelId()),
@@ -96,11 +99,22 @@ final class TimelineBuilder {
                 approval.map(decision -> decision.getOrigin().getActor()).orElse(null));
     }
 
-    private boolean concernsCohort(DecisionRecord decision) {
-        return decision.getCohortIdsCount() == 0
-                ? cohortId != Cohorts.RETIRED
-                        && Rollouts.getTargetCohorts(getRollout(decision)).get(cohortId)
-                : decision.getCohortIdsList().contains(cohortId);
+    private boolean startsCandidate(DecisionRecord decision, long modelId) {
+        return getCandidateId(decision) == modelId && TO_CANDIDATE.contains(decision.getKind());
+    }
+
+    private long getCandidateId(DecisionRecord decision) {
+        return ModelDigests.toModelId(getRollout(decision).getModel().getDigest());
+    }
+
+    private List<DecisionRecord> listDecisions(int pastCohortId) {
+        return state.getDecisionsList().stream()
+                .filter(decision -> decision.getCohortIdsCount() == 0
+                        ? pastCohortId >= 0
+                                && Rollouts.getTargetCohorts(getRollout(decision))
+                                        .get(pastCohortId)
+                        : decision.getCohortIdsList().contains(pastCohortId))
+                .toList();
     }
 
     private RolloutRecord getRollout(DecisionRecord decision) {

@@ -29,7 +29,8 @@ record ModelTimeline(ByteString encoded) {
         long epochSeconds = 0;
         for (int index = 0; index < stored.getElapsedSecondsCount(); index++) {
             epochSeconds += stored.getElapsedSeconds(index);
-            changes.add(createChange(epochSeconds, stored.getModelIds(stored.getModelIndexes(index))));
+            changes.add(createChange(
+                    epochSeconds, stored.getModelIds(stored.getModelIndexes(index)), stored.getCohortIds(index)));
         }
         return changes;
     }
@@ -41,12 +42,12 @@ record ModelTimeline(ByteString encoded) {
                 .map(RobotStatusPage.ModelChange::getModelId);
     }
 
-    ModelTimeline withCurrentModel(long epochSeconds, long modelId) {
+    ModelTimeline withCurrentModel(long epochSeconds, long modelId, int cohortId) {
         List<RobotStatusPage.ModelChange> changes = listChanges();
         if (!changes.isEmpty() && changes.get(changes.size() - 1).getModelId() == modelId) {
             return this;
         }
-        changes.add(createChange(epochSeconds, modelId));
+        changes.add(createChange(epochSeconds, modelId, cohortId));
         return fromChanges(changes);
     }
 
@@ -60,10 +61,11 @@ record ModelTimeline(ByteString encoded) {
                 || (nextIndex > 0 && explainsReport(changes.get(nextIndex - 1), epochSeconds, modelId))) {
             return this;
         }
+        int cohortId = changes.get(Math.max(0, nextIndex - 1)).getCohortId();
         if (changes.get(nextIndex).getModelId() == modelId) {
             changes.remove(nextIndex);
         }
-        changes.add(nextIndex, createChange(epochSeconds, modelId));
+        changes.add(nextIndex, createChange(epochSeconds, modelId, cohortId));
         return fromChanges(changes);
     }
 
@@ -78,6 +80,7 @@ record ModelTimeline(ByteString encoded) {
         for (RobotStatusPage.ModelChange change :
                 changes.subList(Math.max(0, changes.size() - MAX_CHANGE_COUNT), changes.size())) {
             stored.addElapsedSeconds(change.getEpochSeconds() - previousSeconds)
+                    .addCohortIds(change.getCohortId())
                     .addModelIndexes(modelIndexes.computeIfAbsent(change.getModelId(), absent -> modelIndexes.size()));
             previousSeconds = change.getEpochSeconds();
         }
@@ -85,10 +88,11 @@ record ModelTimeline(ByteString encoded) {
                 stored.addAllModelIds(modelIndexes.keySet()).build().toByteString());
     }
 
-    private static RobotStatusPage.ModelChange createChange(long epochSeconds, long modelId) {
+    private static RobotStatusPage.ModelChange createChange(long epochSeconds, long modelId, int cohortId) {
         return RobotStatusPage.ModelChange.newBuilder()
                 .setEpochSeconds(epochSeconds)
                 .setModelId(modelId)
+                .setCohortId(cohortId)
                 .build();
     }
 }

@@ -151,7 +151,7 @@ final class SummaryApplier {
         }
         if (isLatestFrame && change.hasStatus() && boot.status != null) {
             robot.timeline = robot.timeline.withCurrentModel(
-                    state.toEpochSeconds(getArrivalMillis(row)), boot.status.getRunningModelId());
+                    state.toEpochSeconds(getArrivalMillis(row)), boot.status.getRunningModelId(), robot.cohortId);
         }
         return boot;
     }
