@@ -139,6 +139,11 @@ public final class Agent {
         return supervisor.getStatus();
     }
 
+    /** Returns the name of a model, if the cluster has named it since the agent's start and still does. */
+    public Optional<String> findModelName(long modelId) {
+        return supervisor.findModelName(modelId);
+    }
+
     /** Returns the connected gateway, once it has sent its directive. */
     public Optional<NodeAddress> findGateway() {
         return link.findGateway();

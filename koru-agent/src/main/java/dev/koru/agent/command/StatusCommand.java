@@ -5,8 +5,10 @@ import dev.koru.agent.local.ControlSocket;
 import dev.koru.api.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,10 +40,17 @@ final class StatusCommand implements Callable<Integer> {
             Objects.requireNonNullElse(status.cause(), "")
                     .lines()
                     .forEach(cause -> out.println("Cause:                  " + cause));
-            out.println("Running model:          " + status.runningModelId());
-            out.println("Known-good model:       " + status.knownGoodModelId());
+            out.println("Running model:          " + formatModel(status.runningModel(), status.runningModelId()));
+            out.println("Known-good model:       " + formatModel(status.knownGoodModel(), status.knownGoodModelId()));
             out.println("Unacknowledged reports: " + status.unacknowledgedReportCount());
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    private static String formatModel(@Nullable String name, String modelId) {
+        if (name != null) {
+            return name + " (" + modelId + ")";
+        }
+        return HexFormat.fromHexDigitsToLong(modelId) == 0 ? "none or built-in" : modelId;
     }
 }

@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The persistent fencing state. A change takes effect at once and becomes durable in the background.
  *
- * <p>The stamp is a fencing token, and the robot is the resource that rejects lower ones. See <a
- * href="https://systems.lepei.co/foundations/leases-fencing-tokens">leases and fencing tokens</a>.
+ * <p>The stamp is a fencing token, and the robot is the resource that rejects lower ones.
  */
 final class FencingState {
     private static final int MAX_FAILURES = 32;

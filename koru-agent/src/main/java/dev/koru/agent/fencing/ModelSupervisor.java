@@ -7,18 +7,23 @@ import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
 import dev.koru.agent.storage.Activation;
 import dev.koru.agent.storage.AgentState;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Grant;
 import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.GrantRequest;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +97,17 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     public AgentState getState() {
         return state.getState();
+    }
+
+    /** Returns the name of a model, if the latest directive has it. */
+    public Optional<String> findModelName(long modelId) {
+        DesiredState desired = planner.getDirective().getDesired();
+        return Stream.concat(
+                        Stream.of(desired.getKnownGood(), desired.getCandidate(), desired.getPrefetch()),
+                        desired.getFallbacksList().stream())
+                .filter(model -> !model.getDigest().isEmpty() && ModelDigests.toModelId(model.getDigest()) == modelId)
+                .map(ModelManifest::getName)
+                .findFirst();
     }
 
     public RobotStatus getStatus() {

@@ -34,13 +34,15 @@ public sealed interface ControlResponse {
     /** The first {@code reportCount} reports of this connection that requested a confirmation are fsynced. */
     record Saved(long reportCount) implements ControlResponse {}
 
-    /** The state of the agent. A model id is the first 16 digits of a digest. */
+    /** The state of the agent. A model id is the first 16 digits of a digest. A name is absent until the cluster sends it. */
     record Status(
             @Nullable String gateway,
             String condition,
             @Nullable String cause,
             String runningModelId,
+            @Nullable String runningModel,
             String knownGoodModelId,
+            @Nullable String knownGoodModel,
             long unacknowledgedReportCount)
             implements ControlResponse {}
 

@@ -98,7 +98,9 @@ public final class RequestDispatcher {
                         : Json.formatEnum(status.getCondition()).replace("condition_", ""),
                 cause.isEmpty() ? null : cause,
                 HexFormat.of().toHexDigits(status.getRunningModelId()),
+                agent.findModelName(status.getRunningModelId()).orElse(null),
                 HexFormat.of().toHexDigits(status.getKnownGoodModelId()),
+                agent.findModelName(status.getKnownGoodModelId()).orElse(null),
                 agent.getUnacknowledgedReportCount());
     }
 }

@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The models of a real robot, as files and release directories that its control process can read. */
 public final class ModelDirectory implements ModelSource {
+    private static final Logger LOG = LoggerFactory.getLogger(ModelDirectory.class);
     private static final Duration ASSEMBLY_RETRY_DELAY = Duration.ofSeconds(10);
 
     private final ModelDownloader.Context context;
@@ -34,6 +37,8 @@ public final class ModelDirectory implements ModelSource {
 
     @Override
     public Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener) {
+        // The other log lines have only digests.
+        LOG.info("Model {} has the digest {}", manifest.getName(), manifest.getDigest());
         if (manifest.getFilesCount() == 0) {
             return downloads.fetchModel(manifest, listener);
         }

@@ -94,6 +94,8 @@ class AgentIT {
         startRollout("switch", "new weights", "left, right");
         waitForText("left/active", "new weights");
         waitForText("right/active", "new weights");
+        assertThat(runKoru("agent status --directory left"))
+                .containsPattern("Known-good model: +\\w+ \\(\\p{XDigit}{16}\\)");
         runKoru("rollout rollback switch --wait");
         waitForText("left/active", GOOD_MODEL);
         waitForText("right/active", GOOD_MODEL);
