@@ -63,6 +63,7 @@ test("a rollout to 60,000 cohorts, through a follower", async (context) => {
         .reduce((sum, count) => sum + Number(count.replace(",", "")), 0);
     await page.locator("#map-legend").getByText(` ${rollout.canary_cohort_count} canary`).waitFor();
     assert.equal(await countDrawnCohorts(), COHORT_COUNT);
+    await page.locator("#model-labels").getByText(`ticket=${MARKUP_TEXT}`).waitFor();
     await page.locator("#map").click({ position: { x: 1, y: 1 } });
     await page.locator("#map-detail").getByText(MARKUP_TEXT).waitFor();
     assert.equal(await countDrawnCohorts(), 150);

@@ -76,7 +76,15 @@ export class LocalCluster {
   /** Registers the known-good model "v1" and the candidate "v2". */
   async registerModels() {
     await this.runCommand("model", "register", await this.createFile("v1.bin", "old"), "--name", "v1", "--known-good");
-    await this.runCommand("model", "register", await this.createFile("v2.bin", "new"), "--name", "v2");
+    await this.runCommand(
+      "model",
+      "register",
+      await this.createFile("v2.bin", "new"),
+      "--name",
+      "v2",
+      "--label",
+      `ticket=${MARKUP_TEXT}`,
+    );
   }
 
   /** Starts the rollout "picker" on one-robot cohorts, 150 to a site. No agent is connected. */

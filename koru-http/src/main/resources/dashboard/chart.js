@@ -2,8 +2,8 @@
 import { formatConstant, formatTime, formatTimeOfDay } from "./format.js";
 import { COLOR_CLASSES } from "./rollout-view.js";
 
-const HEIGHT = 190;
-const [LEFT, TOP, BOTTOM] = [56, 34, HEIGHT - 20];
+const HEIGHT = 206;
+const [LEFT, TOP, BOTTOM] = [56, 34, HEIGHT - 36];
 const LABEL_WIDTH = 100;
 
 /** @typedef {{time: number, label: string, className: string}} Marker */
@@ -20,7 +20,7 @@ export function createChart(test, decisions, width) {
   // The margin shows a decision that directly follows the last interval.
   const end = start + 1.05 * Math.max(1000, Date.parse(series[series.length - 1].end_at) - start);
   const ratios = series.flatMap((point) => [point.canary_ratio ?? 0, point.control_ratio ?? 0]);
-  const maxRatio = 2 * Math.ceil(Math.max(2, ...ratios) / 2);
+  const maxRatio = roundUpAxisLimit(Math.max(2, ...ratios));
   /** @param {number} time */
   const toX = (time) => LEFT + ((width - LEFT - 1) * (time - start)) / (end - start);
   /** @param {number} ratio */
@@ -45,14 +45,23 @@ export function createChart(test, decisions, width) {
       createShape("path", { class: "grid", d: `M${LEFT},${toY(ratio)}H${width}` }),
       createLabel(`×${ratio}`, LEFT - 6, toY(ratio) + 4, "end", "muted"),
     ]),
-    createLabel(formatAxisTime(start), LEFT, HEIGHT - 4, "start", "muted"),
-    createLabel(formatAxisTime(end), width, HEIGHT - 4, "end", "muted"),
-    createLabel("━ canaries", width / 2 - 6, HEIGHT - 4, "end", "active"),
-    createLabel("━ controls", width / 2 + 6, HEIGHT - 4, "start", "muted"),
+    createLabel(formatAxisTime(start), LEFT, BOTTOM + 16, "start", "muted"),
+    createLabel(formatAxisTime(end), width, BOTTOM + 16, "end", "muted"),
+    createLabel("━ canaries", LEFT - 10, HEIGHT - 4, "start", "active"),
+    createLabel("━ controls, each against its baseline", LEFT + 76, HEIGHT - 4, "start", "muted"),
     ...createMarkers(markers, toX),
     createLine("control_ratio", "muted"),
     createLine("canary_ratio", "active"),
   );
+}
+
+/**
+ * Returns a limit of at least `ratio` whose half is a round number.
+ * @param {number} ratio at least 2
+ */
+function roundUpAxisLimit(ratio) {
+  const step = 2 * 10 ** Math.floor(Math.log10(ratio / 2));
+  return step * Math.ceil(ratio / step);
 }
 
 /**

@@ -1,6 +1,6 @@
 /** @import {Cohort, Decision, ModelInfo} from "api-types" */
 import { createElement, createTable, getElement, getInput, setContent } from "./dom.js";
-import { formatCohort, formatCount, formatModel } from "./format.js";
+import { formatCohort, formatCount, formatModel, formatQuantity } from "./format.js";
 import { computeLayout } from "./map-layout.js";
 import { createLink } from "./routes.js";
 
@@ -154,7 +154,7 @@ export class CohortMap {
     setContent(
       "map-detail",
       cohort
-        ? `${formatCohort(cohort)}: ${cohort.robot_count} robots, ${this.#getState(cohort)}; assigned ${formatModel(this.#models, cohort.desired_model)}`
+        ? `${formatCohort(cohort)}: ${formatQuantity(cohort.robot_count, "robot")}, ${this.#getState(cohort)}; assigned ${formatModel(this.#models, cohort.desired_model)}`
         : "Each block is a site. Select one, or type a filter, to list its cohorts.",
     );
   }

@@ -1,7 +1,7 @@
 /** @import {LiveRobotPage, RobotCounts} from "api-types" */
 import { fetchForView } from "./api.js";
 import { createElement, createTable, getElement, getInput, setContent } from "./dom.js";
-import { formatCohort, formatCount } from "./format.js";
+import { formatCohort, formatCount, formatQuantity } from "./format.js";
 import { pollNamedSubject } from "./poller.js";
 import { createRobotTable } from "./robot-page.js";
 import { createLink, formatRoute } from "./routes.js";
@@ -78,7 +78,7 @@ function pollRobots(parameters, viewSignal) {
     });
     setContent(
       "robots-title",
-      `${formatCount(page.match_count)} robots${parameters.cohort_id && page.robots.length > 0 ? ` of ${formatCohort(page.robots[0])}` : ""}`,
+      `${formatQuantity(page.match_count, "robot")}${parameters.cohort_id && page.robots.length > 0 ? ` of ${formatCohort(page.robots[0])}` : ""}`,
     );
     setContent("robots", createRobotTable(page.robots));
     getElement("next-robots").hidden = page.next_cursor === null;

@@ -5,6 +5,14 @@ export function formatCount(count) {
   return COUNT_FORMAT.format(count);
 }
 
+/**
+ * @param {number} count
+ * @param {string} noun a singular that forms its plural with an s
+ */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 /** @param {number} value a count or a measured value */
 export function formatValue(value) {
   return Math.abs(value) < 100 ? String(Number(value.toPrecision(3))) : formatCount(Math.round(value));

@@ -8,7 +8,7 @@ import { openFleetPage } from "./fleet-page.js";
 import { pollOnChange, renderSession } from "./poller.js";
 import { openRobotPage } from "./robot-page.js";
 import { pollRollouts } from "./rollout-page.js";
-import { parseRoute } from "./routes.js";
+import { formatRoute, parseRoute } from "./routes.js";
 
 /** @type {Map<string, (signal: AbortSignal, ...parameters: string[]) => void>} */
 const PAGES = new Map([
@@ -45,6 +45,9 @@ function openView() {
 /** @param {AbortSignal} signal */
 function openRoute(signal) {
   const [page, ...parameters] = parseRoute();
+  document
+    .querySelectorAll("#pages a")
+    .forEach((link) => link.setAttribute("aria-current", String(link.getAttribute("href") === formatRoute(page))));
   if (page === "rollout" || PAGES.has(page)) {
     showPage(page === "rollout" ? null : page);
   } else {

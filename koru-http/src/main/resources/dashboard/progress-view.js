@@ -1,6 +1,6 @@
 /** @import {ModelInfo, RolloutProgress, RolloutStatus} from "api-types" */
 import { createElement, createMeter, createTable, setContent } from "./dom.js";
-import { formatAge, formatConstant, formatCount, formatModel } from "./format.js";
+import { formatAge, formatConstant, formatCount, formatModel, formatQuantity } from "./format.js";
 import { createLink } from "./routes.js";
 
 /**
@@ -11,10 +11,10 @@ import { createLink } from "./routes.js";
 export function renderProgress(progress, rollout, models) {
   /** @type {[number, string, string][]} */
   const problems = [
-    [progress.unreverted_count, "bad", "have not confirmed the rollback"],
-    [progress.out_of_service_count, "bad", "have no model to run"],
-    [progress.remaining_count, "bad", "keep the model despite the rollback"],
-    [progress.missing_candidate_count, "warning", "should run the model now, and have not reported it"],
+    [progress.unreverted_count, "bad", "without a confirmed rollback"],
+    [progress.out_of_service_count, "bad", "without a model to run"],
+    [progress.remaining_count, "bad", "still on the model despite the rollback"],
+    [progress.missing_candidate_count, "warning", "assigned the model, but not yet on it"],
   ];
   const unlistedCount = problems.reduce((sum, [count]) => sum + count, 0) - progress.divergent_robots.length;
   const rows = progress.divergent_robots.map((robot) => [
@@ -30,7 +30,7 @@ export function renderProgress(progress, rollout, models) {
     createSummary(progress, rollout),
     ...problems
       .filter(([count]) => count > 0)
-      .map(([count, colorClass, text]) => createElement("p", colorClass, `${formatCount(count)} robots ${text}.`)),
+      .map(([count, colorClass, text]) => createElement("p", colorClass, `${formatQuantity(count, "robot")} ${text}.`)),
     rows.length > 0 ? createTable(["Robot", "Site", "Condition", "Desired", "Observed", "Report age"], rows) : "",
     unlistedCount > 0
       ? createElement(
@@ -54,7 +54,7 @@ function createSummary(progress, rollout) {
   const runningCount = desiredCount - progress.missing_candidate_count;
   switch (rollout.state) {
     case "promoted":
-      return `Promoted on ${formatCount(rollout.canary_robot_count)} robots.`;
+      return `Promoted on ${formatQuantity(rollout.canary_robot_count, "robot")}.`;
     case "rolled_back":
       return progress.unreverted_count + progress.remaining_count === 0
         ? createElement("span", "good", "Every robot has confirmed the rollback.")

@@ -7,7 +7,7 @@ import { renderExplanation } from "./evidence-view.js";
 import { FindingView } from "./finding-view.js";
 import { pollOnChange, startPolling } from "./poller.js";
 import { renderProgress } from "./progress-view.js";
-import { renderRolloutList, renderStatus, renderTimeline } from "./rollout-view.js";
+import { renderLabels, renderRolloutList, renderStatus, renderTimeline } from "./rollout-view.js";
 
 const cohortMap = new CohortMap();
 
@@ -63,7 +63,9 @@ function pollDetails(getStatus, getFleetVersion, signal) {
   let models = [];
   /** @type {Decision[]} */
   const decisions = [];
-  ["action-outcome", "reasons", "evidence", "timeline", "progress"].forEach((elementId) => setContent(elementId));
+  ["action-outcome", "model-labels", "reasons", "evidence", "timeline", "progress"].forEach((elementId) =>
+    setContent(elementId),
+  );
   cohortMap.setDecisions([]);
 
   const refreshEvidence = async () => {
@@ -90,6 +92,7 @@ function pollDetails(getStatus, getFleetVersion, signal) {
       fetchForView("cohorts", signal),
     ]);
     models = modelList.items;
+    renderLabels(models.find(({ digest }) => digest === getStatus().model_digest)?.labels ?? []);
     cohortMap.setCohorts(cohorts, models);
     setSiteNames([...new Set(cohorts.map(({ site }) => site))].sort());
   };

@@ -1,6 +1,6 @@
 /** @import {Decision, RolloutStatus} from "api-types" */
 import { createElement, createFigure, setContent } from "./dom.js";
-import { formatAge, formatConstant, formatCount, formatTime } from "./format.js";
+import { formatAge, formatConstant, formatCount, formatQuantity, formatTime } from "./format.js";
 import { createLink } from "./routes.js";
 
 /** The gate does not advance on older data. */
@@ -105,6 +105,11 @@ export function renderStatus(rollout) {
   setContent("figures", ...figures);
 }
 
+/** @param {string[]} labels of the rollout's model, such as its commit */
+export function renderLabels(labels) {
+  setContent("model-labels", ...labels.map((label) => createElement("span", "badge muted", label)));
+}
+
 /** @param {RolloutStatus} rollout */
 function renderStages(rollout) {
   const items = rollout.stages.map((stage, index) => {
@@ -125,7 +130,7 @@ function renderStages(rollout) {
 function formatCohorts({ cohorts, cohort_ids }) {
   const names = cohorts.slice(0, MAX_NAMED_COHORT_COUNT);
   const unnamedCount = cohort_ids.length - names.length;
-  return names.join(", ") + (unnamedCount > 0 ? ` and ${formatCount(unnamedCount)} more cohorts` : "");
+  return names.join(", ") + (unnamedCount > 0 ? ` and ${formatQuantity(unnamedCount, "more cohort")}` : "");
 }
 
 /** @param {Decision[]} decisions */
