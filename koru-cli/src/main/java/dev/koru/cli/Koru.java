@@ -1,6 +1,7 @@
 package dev.koru.cli;
 
 import dev.koru.agent.command.AgentCommand;
+import dev.koru.api.Times;
 import dev.koru.cli.access.AuditCommand;
 import dev.koru.cli.access.EnrollmentCommand;
 import dev.koru.cli.access.PolicyCommand;
@@ -16,6 +17,7 @@ import dev.koru.cli.robot.RobotCommand;
 import dev.koru.cli.rollout.RolloutCommand;
 import dev.koru.cli.server.ServerCommand;
 import dev.koru.cli.webhook.WebhookCommand;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -85,6 +87,7 @@ public final class Koru {
         ErrorHandler errorHandler = new ErrorHandler();
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Instant.class, text -> Times.parseTime(text).orElseThrow())
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler(errorHandler)
                 .setParameterExceptionHandler(errorHandler);

@@ -41,7 +41,7 @@ class ApiServerTest {
             GET  | /v1/rollouts/a%20b         | ''                                         | name must be
             GET  | /v1/decisions?limit=x      | ''                                         | limit: expected an integer
             GET  | /v1/decisions?limti=1      | ''                                         | limti: unknown field
-            GET  | /v1/reports?from=yesterday | ''                                         | from: expected a time
+            GET  | /v1/reports?from=yesterday | ''                                         | from: expected an ISO 8601 time
             """)
     void namesTheCauseOfAnInvalidRequest(String method, String target, String body, String expectedMessage)
             throws Exception {

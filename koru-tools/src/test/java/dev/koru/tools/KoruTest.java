@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class KoruTest {
@@ -30,6 +31,21 @@ class KoruTest {
                         .expectExitCode(0)
                         .output())
                 .startsWith("Usage: koru " + command);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            audit --from 2027-01-31              | --from: expected an ISO 8601 time with an offset
+            report query --limit many            | --limit: expected an integer, but found 'many'
+            metric define a --kind value         | --kind: expected one of incidents, failures, completions, values
+            metric define a --kind values --limit 1,5 | --limit: expected a number, but found '1,5'
+            webhook create a --url http://[      | --url: expected a URL
+            """)
+    void namesTheExpectedValuesOfAnOption(String command, String expectedMessage) {
+        assertThat(CommandResult.run(command.split(" "))
+                        .expectExitCode(ExitCodes.INVALID_INPUT)
+                        .errors())
+                .contains(expectedMessage);
     }
 
     @Test

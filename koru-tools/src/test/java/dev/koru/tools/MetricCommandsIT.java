@@ -133,6 +133,9 @@ class MetricCommandsIT {
                 found -> found.at("/robot/model").asText().equals("base"));
         assertThat(timeline.get("changes").findValuesAsText("model")).endsWith("clumsy", "base");
         assertThat(timeline.findValuesAsText("decision")).endsWith("start", "rollback");
+        cluster.runCommand("fleet retire " + robotId, 0);
+        assertThat(queryJson("robot timeline " + robotId).get("changes")).isEqualTo(timeline.get("changes"));
+        cluster.runCommand("fleet import ./sorters.csv", 0);
     }
 
     @Test
@@ -169,6 +172,7 @@ class MetricCommandsIT {
         assertThat(reports)
                 .filteredOn(report -> !report.posted())
                 .isNotEmpty()
+                .anyMatch(report -> "base".equals(report.model()))
                 .allSatisfy(report -> assertThat(report.values()).containsEntry("grip_force", List.of(35.5)));
         List<String> sums = Files.readAllLines(cluster.resolvePath("hourly.csv"));
         assertThat(sums.get(0)).contains(",model_id,model,").endsWith("grip_force.count,grip_force.mean");

@@ -25,7 +25,11 @@ class RolloutCommandsIT {
         assertThat(cluster.runCommand("rollout pause bonn", 0).output()).contains("paused");
         cluster.runCommand("rollout resume bonn", 0);
         assertThat(cluster.runCommand("rollout explain bonn", 0).output()).contains("Verdict: hold");
+        cluster.runCommand("rollout rollback bonn --cohort ,", ExitCodes.INVALID_INPUT);
         cluster.runCommand("rollout rollback bonn --reason collision --wait --timeout-seconds 60", 0);
+        assertThat(cluster.runCommand("rollout watch bonn", ExitCodes.ROLLED_BACK)
+                        .output())
+                .contains("by admin. collision");
         assertThat(cluster.runCommand("rollout watch bonn --json", ExitCodes.ROLLED_BACK)
                         .parseJson()
                         .get("state")

@@ -1,15 +1,11 @@
 package dev.koru.api.csv;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.Times;
 import dev.koru.api.Validation;
 import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeParseException;
-import java.time.format.ResolverStyle;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -21,20 +17,15 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
     /** Data frames write 8 as "8.0", and 100000 as "1e+05". "8.000" could mean 8,000. */
     private static final Pattern COUNT = Pattern.compile("[0-9]+(\\.00?)?|[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]{1,2}");
 
-    private static final Pattern DECIMAL = Pattern.compile("(?![1-9][0-9]{0,2}[.,][0-9]{3}$)[0-9]{1,12}[.,][0-9]+");
+    private static final Pattern DECIMAL =
+            Pattern.compile("(?![1-9][0-9]{0,2}[.,][0-9]{3}$)[0-9]{1,12}[.,][0-9]+([eE][+-]?0?[0-9])?");
 
     private static final int MAX_COUNT_DIGITS = 12;
 
-    private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-            .appendPattern("[XXX][X]")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
-
+    /** Returns the empty string if the file or the row lacks the column. */
     String getText(String column) {
         int index = columns.indexOf(column);
-        return index < cells.size() ? cells.get(index) : "";
+        return index >= 0 && index < cells.size() ? cells.get(index) : "";
     }
 
     /** Returns a nonempty single-line value of bounded length. */
@@ -68,9 +59,8 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
     /** Like {@link #getCount}, but rounds a decimal fraction. "3.600" is refused, because it could mean 3,600. */
     long getRoundedCount(String column) {
         String value = getLabel(column);
-        return DECIMAL.matcher(value).matches()
-                ? Math.round(Double.parseDouble(value.replace(',', '.')))
-                : getCount(column);
+        double number = DECIMAL.matcher(value).matches() ? Double.parseDouble(value.replace(',', '.')) : Double.NaN;
+        return number < Math.pow(10, MAX_COUNT_DIGITS) ? Math.round(number) : getCount(column);
     }
 
     String getHexId(String column) {
@@ -92,11 +82,7 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
 
     Instant getTime(String column) {
         String value = getLabel(column);
-        try {
-            return OffsetDateTime.parse(value.replace(' ', 'T'), TIME).toInstant();
-        } catch (DateTimeParseException e) {
-            throw createError(column, value, "must be an ISO 8601 time with an offset, such as 2027-01-31T08:00:00Z");
-        }
+        return Times.parseTime(value).orElseThrow(() -> createError(column, value, "must be " + Times.DESCRIPTION));
     }
 
     ApiException createError(String column, String value, String problem) {

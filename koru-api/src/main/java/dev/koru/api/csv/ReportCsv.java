@@ -30,7 +30,7 @@ public final class ReportCsv {
             "working",
             "late");
     /** Exports of the first release lack these columns. A cell of the first two is a JSON object, or empty. */
-    private static final List<String> METRIC_COLUMNS = List.of("counters", "values", "posted");
+    private static final List<String> OPTIONAL_COLUMNS = List.of("counters", "values", "posted", "model");
 
     private static final TypeReference<Map<String, Long>> COUNTERS_TYPE = new TypeReference<>() {};
     private static final TypeReference<Map<String, List<Double>>> VALUES_TYPE = new TypeReference<>() {};
@@ -40,7 +40,7 @@ public final class ReportCsv {
 
     public static String formatHeader() {
         return CsvTable.formatRows(Stream.of(
-                Stream.concat(COLUMNS.stream(), METRIC_COLUMNS.stream()).toList()));
+                Stream.concat(COLUMNS.stream(), OPTIONAL_COLUMNS.stream()).toList()));
     }
 
     public static String formatRows(List<StoredReport> reports) {
@@ -74,11 +74,12 @@ public final class ReportCsv {
                 EventColumns.readCounts(row),
                 parseObject(row, "counters", COUNTERS_TYPE),
                 parseObject(row, "values", VALUES_TYPE),
-                row.columns().contains("posted") && row.getFlag("posted"));
+                row.columns().contains("posted") && row.getFlag("posted"),
+                row.getText("model").isEmpty() ? null : row.getText("model"));
     }
 
     private static <V> Map<String, V> parseObject(CsvRow row, String column, TypeReference<Map<String, V>> type) {
-        String text = row.columns().contains(column) ? row.getText(column) : "";
+        String text = row.getText(column);
         try {
             return text.isEmpty() ? Map.of() : Objects.requireNonNullElse(Json.MAPPER.readValue(text, type), Map.of());
         } catch (JsonProcessingException e) {
@@ -111,6 +112,7 @@ public final class ReportCsv {
         cells.add(formatObject(report.counters()));
         cells.add(formatObject(report.values()));
         cells.add(report.posted());
+        cells.add(Objects.requireNonNullElse(report.model(), ""));
         return cells;
     }
 

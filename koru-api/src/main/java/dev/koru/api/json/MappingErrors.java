@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import dev.koru.api.Times;
 import dev.koru.api.Validation;
 import java.util.Arrays;
 import java.util.Collection;
@@ -53,7 +54,8 @@ public final class MappingErrors {
                 : "near line " + location.getLineNr() + ": " + message;
     }
 
-    private static String describeType(Class<?> type) {
+    /** Names the values of {@code type} in the words of a user. */
+    public static String describeType(Class<?> type) {
         if (type.isEnum()) {
             return "one of "
                     + Arrays.stream(type.getEnumConstants())
@@ -69,7 +71,7 @@ public final class MappingErrors {
             case "boolean", "Boolean" -> "true or false";
             case "String" -> "a string";
             case "URI" -> "a URL";
-            case "Instant" -> "a time such as 2027-01-31T08:00:00Z";
+            case "Instant" -> Times.DESCRIPTION;
             case "LocalTime" -> "a time of day such as 08:00";
             case "ZoneId" -> "a time zone such as Europe/Berlin";
             default -> "exactly one mapping of field names to values";

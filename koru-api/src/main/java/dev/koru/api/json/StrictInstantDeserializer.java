@@ -2,9 +2,8 @@ package dev.koru.api.json;
 
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
+import dev.koru.api.Times;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 
 /** Reads ISO 8601 times only. Jackson's own deserializer reads {@code 20270131} as seconds since 1970. */
 final class StrictInstantDeserializer extends FromStringDeserializer<Instant> {
@@ -16,10 +15,6 @@ final class StrictInstantDeserializer extends FromStringDeserializer<Instant> {
 
     @Override
     protected Instant _deserialize(String text, DeserializationContext context) {
-        try {
-            return OffsetDateTime.parse(text).toInstant();
-        } catch (DateTimeParseException e) {
-            throw new IllegalArgumentException(e.getMessage(), e);
-        }
+        return Times.parseTime(text).orElseThrow(() -> new IllegalArgumentException("expected " + Times.DESCRIPTION));
     }
 }

@@ -39,15 +39,19 @@ public final class Yaml {
             if (value == null) {
                 throw ApiException.invalid(file + ": the document is empty");
             }
-            checkSelector(file, MAPPER.readTree(document).path("selector"));
+            checkEmptyValues(file, MAPPER.readTree(document));
             return value;
         } catch (JsonProcessingException e) {
             throw ApiException.invalid(file + ": " + MappingErrors.describe(e));
         }
     }
 
-    /** A key without a value, as an unset template variable leaves it, would widen the selector to the whole fleet. */
-    private static void checkSelector(Path file, JsonNode selector) {
+    /** A key without a value, as an unset template variable leaves it, would widen a selector or drop an approval. */
+    private static void checkEmptyValues(Path file, JsonNode document) {
+        Validation.require(
+                document.findValues("require_approval").stream().noneMatch(JsonNode::isNull),
+                file + ": require_approval has no value; expected true or false");
+        JsonNode selector = document.path("selector");
         Validation.require(
                 !selector.isNull() && selector.valueStream().noneMatch(JsonNode::isNull),
                 file + ": selector or one of its keys has no value; remove the key to select every cohort");

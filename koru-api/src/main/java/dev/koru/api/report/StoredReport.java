@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param values the named measured values, to three significant digits
  * @param posted the row is no report, but an incident that a server posted. It has one counter, the sequence number 0 and
  *     a hash of its idempotency key as the session id
+ * @param model name of the model; absent in an export of an archive
  */
 public record StoredReport(
         String robotId,
@@ -39,7 +40,8 @@ public record StoredReport(
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> counters,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<Double>> values,
-        boolean posted) {
+        boolean posted,
+        @Nullable String model) {
     /** Creates a report without named metrics. */
     public StoredReport(
             String robotId,
@@ -67,6 +69,7 @@ public record StoredReport(
                 events,
                 Map.of(),
                 Map.of(),
-                false);
+                false,
+                null);
     }
 }

@@ -15,6 +15,12 @@ class CsvRowTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"35000", "35000.4", "34999,5", "3.50004E+04", "3,5e4"})
+    void roundsAFractionalCount(String value) {
+        assertThat(createRow(value).getRoundedCount("column")).isEqualTo(35_000);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"8.000", "8,000", "8.5", "8.55E+01", "1e12", "-8"})
     void refusesAnAmbiguousOrInvalidCount(String value) {
         assertThatThrownBy(() -> createRow(value).getCount("column")).hasMessageContainingAll("line 2", value);

@@ -30,7 +30,8 @@ class ReportCsvTest {
             new EventCounts(1, 2, 3, 4, 5),
             Map.of("bumps", 2L),
             Map.of("cycle", List.of(4.2, 5.0)),
-            true);
+            true,
+            "picker-1");
     private static final byte[] EXPORT =
             (ReportCsv.formatHeader() + ReportCsv.formatRows(List.of(REPORT))).getBytes(UTF_8);
 
@@ -38,7 +39,7 @@ class ReportCsvTest {
     void escapesFormulas() {
         assertThat(ReportCsv.formatRows(List.of(REPORT)))
                 .startsWith("'=1+1,")
-                .endsWith(",true,true,1,2,3,4,5,\"{\"\"bumps\"\":2}\",\"{\"\"cycle\"\":[4.2,5.0]}\",true\n");
+                .endsWith(",true,true,1,2,3,4,5,\"{\"\"bumps\"\":2}\",\"{\"\"cycle\"\":[4.2,5.0]}\",true,picker-1\n");
     }
 
     @Test

@@ -55,7 +55,7 @@ class YamlTest {
             - command: [*ctl]                          | undefined alias ctl
             - command: &loop [*loop]                   | the aliases are recursive
             - {timeout_seconds: 01, timeout_seconds: 2} | Duplicate field
-            - expires_at: 20270131                     | expires_at: expected a time
+            - expires_at: 20270131                     | expires_at: expected an ISO 8601 time
             """)
     void namesTheCauseOfAnError(String items, String expectedMessage) {
         assertThatThrownBy(() -> readHooks(items))

@@ -31,8 +31,8 @@ class RolloutSpecTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"selector:", "selector: {sites: }"})
-    void refusesASelectorWithoutAValue(String line) {
+    @CsvSource({"selector:", "selector: {sites: }", "'stages: [{percent: 100, require_approval: }]'"})
+    void refusesASelectorOrApprovalWithoutAValue(String line) {
         assertThatThrownBy(() -> readSpec(MINIMAL + line)).hasMessageContaining("has no value");
     }
 

@@ -36,6 +36,11 @@ public final class TextFormats {
                 : CONTROL_CHARACTER.matcher(value.toString()).replaceAll(" ");
     }
 
+    /** {@code noun} is a singular that forms its plural with an s. */
+    public static String formatCount(long count, String noun) {
+        return count + " " + noun + (count == 1 ? "" : "s");
+    }
+
     public static String formatDigest(@Nullable String digest) {
         return digest == null ? ABSENT : digest.substring(0, Math.min(digest.length(), SHORT_DIGEST_LENGTH));
     }

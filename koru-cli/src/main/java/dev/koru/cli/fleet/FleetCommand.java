@@ -23,6 +23,7 @@ import dev.koru.cli.common.OutputOptions;
 import dev.koru.cli.common.PreviewOptions;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.ReasonOption;
+import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,7 +55,9 @@ public final class FleetCommand {
             "CSV file with the columns robot_id, site, hardware_revision, task.";
 
     private static String formatSummary(FleetSummary fleet) {
-        return fleet.robotCount() + " robots, " + fleet.siteCount() + " sites, " + fleet.cohortCount() + " cohorts";
+        return TextFormats.formatCount(fleet.robotCount(), "robot") + ", "
+                + TextFormats.formatCount(fleet.siteCount(), "site") + ", "
+                + TextFormats.formatCount(fleet.cohortCount(), "cohort");
     }
 
     @Command(name = "validate", description = "Check an inventory file without contacting a cluster.")

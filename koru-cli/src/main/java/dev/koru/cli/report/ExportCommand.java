@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPOutputStream;
@@ -119,7 +120,7 @@ final class ExportCommand implements Callable<Integer> {
             ArchiveReader.readReports(
                     LocalDisk.open(archiveDirectory),
                     ReportPager.convertQuery(filter.createQuery(PAGE_SIZE)).build(),
-                    rows -> writePage(ReportPager.convertReports(rows), stream));
+                    rows -> writePage(ReportPager.convertReports(rows, modelId -> Optional.empty()), stream));
             return;
         }
         for (Iterator<List<StoredReport>> pages =

@@ -9,7 +9,6 @@ import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.StoredReport;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.cli.common.ApiCommand;
-import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
 import java.util.ArrayList;
@@ -116,12 +115,11 @@ public final class ReportCommand {
                     .flatMap(List::stream)
                     .limit(limit)
                     .toList();
-            FleetNames names = new FleetNames(client);
             TextTable<StoredReport> table = new TextTable<StoredReport>()
                     .addColumn("RECEIVED", StoredReport::receivedAt)
                     .addColumn("ROBOT", StoredReport::robotId)
                     .addColumn("SEQUENCE", StoredReport::sequence)
-                    .addColumn("MODEL", report -> names.formatModel(report.modelId()))
+                    .addColumn("MODEL", StoredReport::model)
                     .addColumn("WORKING", StoredReport::working)
                     .addColumn("LATE", StoredReport::late);
             addEventColumns(table, StoredReport::events).addColumn("METRICS", Query::formatReadings);

@@ -48,7 +48,7 @@ final class HistoryCommand extends ApiCommand {
                 .addColumn(
                         "COHORTS",
                         decision -> decision.cohortIds().size() > MAX_NAMED_COHORT_COUNT
-                                ? decision.cohortIds().size()
+                                ? decision.cohortIds().size() + " cohorts"
                                 : decision.cohorts())
                 .addColumn("ACTOR", Decision::actor)
                 .addColumn("REASON", Decision::reason);

@@ -21,7 +21,9 @@ final class RollbackCommand extends DecisionCommand {
     @Option(
             names = "--cohort",
             paramLabel = "COHORT",
-            split = ",",
+            // An empty element is kept and refused. An empty list would mean the whole rollout.
+            split = ",(?=[^,])",
+            splitSynopsisLabel = ",",
             description = "Roll back only these cohorts: SITE/HARDWARE/TASK or ids.")
     List<String> cohorts = new ArrayList<>();
 

@@ -1,5 +1,7 @@
 package dev.koru.cli.rollout;
 
+import dev.koru.api.ApiException;
+import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
@@ -7,6 +9,7 @@ import dev.koru.api.rollout.StageSpec;
 import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.TextFormats;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,10 +30,12 @@ final class RolloutText {
         appendField(
                 text,
                 "Desired",
-                status.canaryRobotCount() + " robots in " + status.canaryCohortCount() + " of "
-                        + status.targetCohortCount() + " cohorts on the model; " + status.rolledBackCohortCount()
-                        + " cohorts rolled back" + formatCount(status.excludedCohortCount(), "excluded")
-                        + formatCount(status.oldArmCohortCount(), "on the old model for a probe or swap"));
+                TextFormats.formatCount(status.canaryRobotCount(), "robot") + " in " + status.canaryCohortCount()
+                        + " of "
+                        + TextFormats.formatCount(status.targetCohortCount(), "cohort") + " on the model; "
+                        + TextFormats.formatCount(status.rolledBackCohortCount(), "cohort")
+                        + " rolled back" + formatOptionalCount(status.excludedCohortCount(), "excluded")
+                        + formatOptionalCount(status.oldArmCohortCount(), "on the old model for a probe or swap"));
         if (status.watchedUntil() != null) {
             appendField(text, "Watched", "until " + TextFormats.formatValue(status.watchedUntil()));
         }
@@ -40,7 +45,8 @@ final class RolloutText {
         return text + TextFormats.formatSection("The next advance waits for", truncateList(status.holdReasons()));
     }
 
-    static String formatReport(RolloutReport report, FleetNames names) {
+    static String formatReport(RolloutReport report, KoruClient client) {
+        FleetNames names = new FleetNames(client);
         StringBuilder text = new StringBuilder(formatStatus(report.status())).append('\n');
         RolloutProgress progress = report.progress();
         appendField(text, "Observed", formatObserved(progress));
@@ -51,7 +57,22 @@ final class RolloutText {
                             .map(robot -> formatRobot(robot, names))
                             .toList())));
         }
+        if (report.status().state() == RolloutState.ROLLED_BACK) {
+            text.append(TextFormats.formatSection("Reason", listReasons(client, report.status())));
+        }
         return text.toString();
+    }
+
+    /** An outage after the rollback must not change the outcome of the command. */
+    private static List<String> listReasons(KoruClient client, RolloutStatus status) {
+        try {
+            return client.withRetryTimeout(Duration.ZERO)
+                    .rollouts()
+                    .explainRollout(status.id())
+                    .reasons();
+        } catch (ApiException e) {
+            return List.of("unavailable: " + e.getMessage());
+        }
     }
 
     /** Lists the robots for which the outcome of an awaited rollout does not hold. */
@@ -65,16 +86,13 @@ final class RolloutText {
         return Stream.of(
                         Map.entry(
                                 progress.remainingCount(),
-                                "keep " + model + ". If another decision assigns it, run 'koru model recall " + model
-                                        + "'. Import retired robots again, or revoke them"),
-                        Map.entry(
-                                progress.outOfServiceCount(), "are out of service, because they have no model to run"),
-                        Map.entry(progress.revokedCount(), "were revoked before they confirmed the rollback"),
-                        Map.entry(
-                                promoted ? progress.missingCandidateCount() : 0,
-                                "have not switched to " + model + " yet"))
+                                "still on " + model + ". If another decision assigns it, run 'koru model recall "
+                                        + model + "'. Import retired robots again, or revoke them"),
+                        Map.entry(progress.outOfServiceCount(), "out of service, with no model to run"),
+                        Map.entry(progress.revokedCount(), "revoked before confirming the rollback"),
+                        Map.entry(promoted ? progress.missingCandidateCount() : 0, "not switched to " + model + " yet"))
                 .filter(warning -> warning.getKey() > 0)
-                .map(warning -> warning.getKey() + " robots " + warning.getValue())
+                .map(warning -> TextFormats.formatCount(warning.getKey(), "robot") + " " + warning.getValue())
                 .toList();
     }
 
@@ -113,14 +131,15 @@ final class RolloutText {
     private static String formatObserved(@Nullable RolloutProgress progress) {
         return progress == null
                 ? "robot reports are unavailable"
-                : progress.observedCandidateCount() + " robots on the model, " + progress.unrevertedCount()
+                : TextFormats.formatCount(progress.observedCandidateCount(), "robot") + " on the model, "
+                        + progress.unrevertedCount()
                         + " not reverted"
                         + (progress.expiredLeaseCount() == 0
                                 ? ""
                                 : " (" + progress.expiredLeaseCount() + " offline without a lease)")
-                        + formatCount(progress.missingCandidateCount(), "without it yet")
-                        + formatCount(progress.remainingCount(), "keeping it")
-                        + formatCount(progress.outOfServiceCount(), "out of service") + ", "
+                        + formatOptionalCount(progress.missingCandidateCount(), "without it yet")
+                        + formatOptionalCount(progress.remainingCount(), "keeping it")
+                        + formatOptionalCount(progress.outOfServiceCount(), "out of service") + ", "
                         + progress.unreachableCount() + " unreachable";
     }
 
@@ -133,7 +152,7 @@ final class RolloutText {
                 + names.formatModel(robot.desiredModel()) + ", " + observed;
     }
 
-    private static String formatCount(int count, String description) {
+    private static String formatOptionalCount(int count, String description) {
         return count == 0 ? "" : ", " + count + " " + description;
     }
 

@@ -5,7 +5,6 @@ import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.cli.common.ExitCodes;
-import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.cli.common.TextFormats;
 import java.time.Duration;
@@ -60,7 +59,7 @@ final class RolloutWatcher {
             fetched.ifPresent(current -> printIfChanged(RolloutText.formatProgressLine(current), output));
             report = fetched.orElse(report);
         }
-        output.printResult(report, result -> RolloutText.formatReport(result, new FleetNames(client)));
+        output.printResult(report, result -> RolloutText.formatReport(result, client));
         if (!goal.isReached(report)) {
             printTimeout(output);
             return ExitCodes.WAIT_TIMEOUT;

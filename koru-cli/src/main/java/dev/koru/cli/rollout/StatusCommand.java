@@ -1,15 +1,12 @@
 package dev.koru.cli.rollout;
 
 import dev.koru.api.client.KoruClient;
-import dev.koru.cli.common.FleetNames;
 import picocli.CommandLine.Command;
 
 @Command(name = "status", description = "Show a rollout's stage, and its desired and observed models.")
 final class StatusCommand extends RolloutTargetCommand {
     @Override
     protected void execute(KoruClient client) {
-        output.printResult(
-                RolloutReport.fetch(client, rollout),
-                report -> RolloutText.formatReport(report, new FleetNames(client)));
+        output.printResult(RolloutReport.fetch(client, rollout), report -> RolloutText.formatReport(report, client));
     }
 }

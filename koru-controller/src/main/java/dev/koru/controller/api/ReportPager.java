@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,12 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
     private record Page(StoredReportPage content, @Nullable String nextCursor) {}
 
     CompletableFuture<ReportPage> readPage(ControllerState state, ReportQuery query) {
+        ModelNames models = new ModelNames(state);
         return fetchPage(state, query, false)
-                .thenApply(page -> new ReportPage(convertReports(page.content().getReportsList()), page.nextCursor()));
+                .thenApply(page -> new ReportPage(
+                        convertReports(
+                                page.content().getReportsList(), modelId -> Optional.of(models.getName(modelId))),
+                        page.nextCursor()));
     }
 
     CompletableFuture<HourlySumPage> readSums(ControllerState state, ReportQuery query) {
@@ -138,14 +143,16 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
     }
 
     /** Omits the gaps. */
-    public static List<StoredReport> convertReports(List<dev.koru.protocol.wire.StoredReport> rows) {
+    public static List<StoredReport> convertReports(
+            List<dev.koru.protocol.wire.StoredReport> rows, LongFunction<Optional<String>> modelNames) {
         return rows.stream()
                 .filter(row -> row.getGapReportCount() == 0)
-                .map(ReportPager::convertReport)
+                .map(row ->
+                        convertReport(row, modelNames.apply(row.getModelId()).orElse(null)))
                 .toList();
     }
 
-    private static StoredReport convertReport(dev.koru.protocol.wire.StoredReport report) {
+    private static StoredReport convertReport(dev.koru.protocol.wire.StoredReport report, @Nullable String modelName) {
         Map<String, Long> counters = new TreeMap<>();
         Map<String, List<Double>> values = new TreeMap<>();
         for (var reading : report.getReadingsList()) {
@@ -175,6 +182,7 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
                         report.getPickAttemptCount()),
                 counters,
                 values,
-                report.getPosted());
+                report.getPosted(),
+                modelName);
     }
 }

@@ -209,7 +209,8 @@ class GateReplayTest {
                 new EventCounts(0, 0, 0, 0, 0),
                 Map.of("collision", 1L),
                 Map.of(),
-                true));
+                true,
+                null));
 
         ReplayResult result = replayFile("reports.csv.gz", ReportCsv.formatHeader() + ReportCsv.formatRows(reports));
 
