@@ -79,11 +79,6 @@ public final class GateTrial {
         return startTrial(setup).finishTrial();
     }
 
-    /** Returns the layout indexes of the canaries of the stages so far. */
-    public BitSet getCanaryCohorts() {
-        return (BitSet) canaryCohorts.clone();
-    }
-
     /** Returns one line per effect and decision so far, each with the seconds since the start of the rollout. */
     public String getDecisionLog() {
         return decisionLog.toString();

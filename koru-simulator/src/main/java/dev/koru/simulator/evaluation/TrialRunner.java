@@ -34,12 +34,21 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
         return new TrialRunner(Sampling.deriveSeed(seed, streamName, 0), trialCount, trialsPerFleet, progress);
     }
 
-    /**
-     * Returns the results of each scenario. Scenarios that differ only in the rollout share their histories, and
-     * {@code trialFactory} is called once per history.
-     */
-    public <T> List<List<T>> runTrials(
-            List<Scenario> scenarios, Function<FleetModel, Function<TrialSetup, T>> trialFactory) {
+    /** Returns the results of each scenario. Scenarios that differ only in the rollout share their histories. */
+    public <T> List<List<T>> runTrials(List<Scenario> scenarios, Function<TrialSetup, T> trial) {
+        return runFleets(scenarios, fleet -> {
+            FleetHistory history = Histories.createHistory(fleet);
+            return run -> trial.apply(new TrialSetup(run, history));
+        });
+    }
+
+    /** Runs the fleets and runs of {@link #runTrials} without simulating their histories. */
+    public <T> List<List<T>> runWithoutHistory(List<Scenario> scenarios, Function<FleetModel, T> trial) {
+        return runFleets(scenarios, fleet -> trial);
+    }
+
+    private <T> List<List<T>> runFleets(
+            List<Scenario> scenarios, Function<FleetModel, Function<FleetModel, T>> trialFactory) {
         int fleetCount = (trialCount + trialsPerFleet - 1) / trialsPerFleet;
         List<List<List<T>>> resultsByFleet = IntStream.range(0, fleetCount)
                 .parallel()
@@ -52,14 +61,8 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
                 .toList();
     }
 
-    private static <T> Function<FleetModel, T> prepareFleet(
-            FleetModel fleet, Function<FleetModel, Function<TrialSetup, T>> trialFactory) {
-        FleetHistory history = Histories.createHistory(fleet);
-        return trialFactory.apply(fleet).compose(run -> new TrialSetup(run, history));
-    }
-
     private <T> List<List<T>> runFleet(
-            int fleetIndex, List<Scenario> scenarios, Function<FleetModel, Function<TrialSetup, T>> trialFactory) {
+            int fleetIndex, List<Scenario> scenarios, Function<FleetModel, Function<FleetModel, T>> trialFactory) {
         Map<List<Object>, Function<FleetModel, T>> trials = new HashMap<>();
         List<List<T>> results = new ArrayList<>();
         for (Scenario scenario : scenarios) {
@@ -73,8 +76,7 @@ public record TrialRunner(long seed, int trialCount, int trialsPerFleet, Runnabl
                     scenario.nuisance(),
                     scenario.history(),
                     scenario.evaluation().historySource());
-            Function<FleetModel, T> trial =
-                    trials.computeIfAbsent(historyKey, key -> prepareFleet(fleet, trialFactory));
+            Function<FleetModel, T> trial = trials.computeIfAbsent(historyKey, key -> trialFactory.apply(fleet));
             results.add(IntStream.range(
                             fleetIndex * trialsPerFleet, Math.min(trialCount, (fleetIndex + 1) * trialsPerFleet))
                     .parallel()

@@ -2,6 +2,7 @@ package dev.koru.simulator.fleet;
 
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
 import dev.koru.simulator.fleet.FleetLayout.Site;
+import dev.koru.simulator.scenario.Disturbance;
 import dev.koru.simulator.scenario.MetricTable;
 import dev.koru.simulator.scenario.Nuisance;
 import dev.koru.simulator.scenario.Scenario;
@@ -110,6 +111,11 @@ public final class FleetModel {
                 this, stageNumber, canaryCohorts, Sampling.createRandom(runSeed, "stage", stageNumber));
     }
 
+    /** Returns the effect that {@code evaluation.drawn_harm} gives this run. */
+    public Optional<Disturbance> drawHarm() {
+        return DrawnEffect.drawEffect(this).map(DrawnEffect::disturbance);
+    }
+
     long getFleetSeed() {
         return fleet.seed();
     }
@@ -137,7 +143,7 @@ public final class FleetModel {
     }
 
     /** Returns a cohort's long-run events per working robot-second. */
-    double computeMeanRate(Cohort cohort, int metric) {
+    public double computeMeanRate(Cohort cohort, int metric) {
         FleetTrace trace = fleet.trace();
         return trace != null
                 ? trace.computeMeanRate(cohort, metric)

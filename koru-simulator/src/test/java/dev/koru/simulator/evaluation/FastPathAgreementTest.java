@@ -65,8 +65,7 @@ class FastPathAgreementTest {
         List<TrialResult> results = new TrialRunner(1, 9, 3, () -> {})
                 .runTrials(
                         List.of(ScenarioLoader.parse(FLEET + "effects: [{" + effect + "}]")),
-                        fleet -> setup ->
-                                new GateTrial(setup, gate -> entry.createSink(setup.model(), gate)).finishTrial())
+                        setup -> new GateTrial(setup, gate -> entry.createSink(setup.model(), gate)).finishTrial())
                 .get(0);
         return EvaluationSummary.summarizeTrials(effect, results);
     }

@@ -22,7 +22,7 @@ class GateTrialTest {
 
     private static EvaluationSummary evaluateScenario(String yaml, long seed) {
         List<TrialResult> results = new TrialRunner(seed, 6, 6, () -> {})
-                .runTrials(List.of(ScenarioLoader.parse(SMALL_FLEET + yaml)), fleet -> GateTrial::runTrial)
+                .runTrials(List.of(ScenarioLoader.parse(SMALL_FLEET + yaml)), GateTrial::runTrial)
                 .get(0);
         return EvaluationSummary.summarizeTrials("test", results);
     }
@@ -71,7 +71,7 @@ class GateTrialTest {
                 """);
 
         List<TrialResult> results = new TrialRunner(1, 4, 4, () -> {})
-                .runTrials(List.of(scenario), fleet -> GateTrial::runTrial)
+                .runTrials(List.of(scenario), GateTrial::runTrial)
                 .get(0);
 
         assertThat(results)
@@ -114,7 +114,7 @@ class GateTrialTest {
                 """);
 
         assertThat(new TrialRunner(1, 4, 4, () -> {})
-                        .runTrials(List.of(scenario), fleet -> GateTrial::runTrial)
+                        .runTrials(List.of(scenario), GateTrial::runTrial)
                         .get(0))
                 .noneMatch(TrialResult::hasFalseRollback);
     }

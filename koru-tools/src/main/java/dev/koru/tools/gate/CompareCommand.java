@@ -3,7 +3,6 @@ package dev.koru.tools.gate;
 import dev.koru.benchmark.peers.ComparisonReport;
 import dev.koru.benchmark.peers.PeerComparison;
 import dev.koru.cli.common.OutputOptions;
-import dev.koru.simulator.evaluation.TrialRunner;
 import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.scenario.ScenarioLoader;
 import java.nio.file.Path;
@@ -12,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,39 +20,47 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "compare",
-        description =
-                "Tune three published decision rules to 1%% false rollbacks and compare their delays with the gate's.")
+        description = "Tune four published decision rules to 1%% false rollbacks and compare them with the gate.")
 final class CompareCommand implements Runnable {
-    @Parameters(index = "0", paramLabel = "GOOD_FILE", description = "Scenario without effects that holds stage 1.")
+    @Parameters(
+            index = "0",
+            paramLabel = "GOOD_FILE",
+            description = "Scenario without effects, on which the rules are tuned.")
     Path goodFile;
 
     @Parameters(
             index = "1..*",
             arity = "1..*",
             paramLabel = "HARMFUL_FILE",
-            description = "The same scenario with an effect.")
+            description = "The same scenario with an effect or drawn harm.")
     List<Path> harmfulFiles;
 
     @Option(
             names = "--good-trials",
             paramLabel = "N",
             description =
-                    "Trials of the good scenario, for tuning and again for measuring (default: ${DEFAULT-VALUE}).")
+                    "The rules' trials of the good scenario, for tuning and again for measuring (default: ${DEFAULT-VALUE}).")
     int goodTrialCount = 2_000;
 
     @Option(
             names = "--onset",
             paramLabel = "DURATION",
             split = ",",
-            defaultValue = "0s",
-            description = "Onsets of each harmful scenario's first effect, as in 0s,1h (default: ${DEFAULT-VALUE}).")
-    List<String> onsets;
+            description = "Run each harmful scenario with these onsets of its first effect, as in 0s,1h.")
+    List<String> onsets = new ArrayList<>();
+
+    @Option(
+            names = "--peer-stages",
+            paramLabel = "DURATIONS",
+            description =
+                    "The rules' schedule, as in 10m,10m,30m,30m (default: evaluation.stage_holds of the good scenario).")
+    @Nullable
+    String peerStages;
 
     @Option(
             names = "--other-good",
             paramLabel = "FILE",
-            description =
-                    "Scenario without effects on which to count the tuned rules' false rollbacks in stage 1. Repeatable.")
+            description = "Scenario without effects on which to count the tuned rules' false rollbacks. Repeatable.")
     List<Path> otherGoodFiles = new ArrayList<>();
 
     @Mixin
@@ -62,63 +71,64 @@ final class CompareCommand implements Runnable {
 
     @Override
     public void run() {
-        Map<String, Map<String, Scenario>> harmfulScenarios = new LinkedHashMap<>();
-        onsets.forEach(onset -> harmfulScenarios.put(onset, loadScenarios(harmfulFiles, "effects.0.onset=" + onset)));
-        TrialRunner runner = trials.createRunner(
-                2 * goodTrialCount
-                        + trials.trialCount * (2 * onsets.size() * harmfulFiles.size() + otherGoodFiles.size()),
-                output);
-        TrialRunner goodRunner =
-                new TrialRunner(runner.seed(), goodTrialCount, runner.trialsPerFleet(), runner.progress());
+        Map<String, Scenario> goodScenarios = new LinkedHashMap<>();
+        Stream.concat(Stream.of(goodFile), otherGoodFiles.stream())
+                .forEach(file -> goodScenarios.put(file.toString(), loadScenario(file)));
+        Map<String, Scenario> harmfulScenarios = new LinkedHashMap<>();
+        for (Path file : harmfulFiles) {
+            if (onsets.isEmpty()) {
+                harmfulScenarios.put(file.toString(), loadScenario(file));
+            }
+            onsets.forEach(onset ->
+                    harmfulScenarios.put(file + " after " + onset, loadScenario(file, "effects.0.onset=" + onset)));
+        }
+        Scenario schedule = peerStages == null
+                ? loadScenario(goodFile)
+                : loadScenario(goodFile, "evaluation.stage_holds=[" + peerStages + "]");
+        int totalCount = PeerComparison.countTrials(
+                goodScenarios.size(), harmfulScenarios.size(), goodTrialCount, trials.trialCount);
         PeerComparison comparison = new PeerComparison(
-                ScenarioLoader.load(goodFile, trials.overrides),
-                loadScenarios(otherGoodFiles, "evaluation.last_stage=1"),
+                goodScenarios,
                 harmfulScenarios,
-                goodRunner,
-                runner);
+                schedule.evaluation().stageHolds(),
+                goodTrialCount,
+                trials.createRunner(totalCount, output));
         output.printResult(trials.runInPool(comparison::runComparison), CompareCommand::formatReport);
     }
 
-    private Map<String, Scenario> loadScenarios(List<Path> files, String override) {
-        List<String> overrides = new ArrayList<>(trials.overrides);
-        overrides.add(override);
-        Map<String, Scenario> scenarios = new LinkedHashMap<>();
-        files.forEach(file -> scenarios.put(file.toString(), ScenarioLoader.load(file, overrides)));
-        return scenarios;
+    private Scenario loadScenario(Path file, String... overrides) {
+        return ScenarioLoader.load(
+                file,
+                Stream.concat(trials.overrides.stream(), Stream.of(overrides)).toList());
     }
 
     private static String formatReport(ComparisonReport report) {
         StringBuilder text = new StringBuilder();
-        for (ComparisonReport.Entry entry : report.results()) {
-            text.append(String.format(
-                    Locale.ROOT,
-                    "%s: %d false rollbacks in %d trials%n",
-                    entry.name(),
-                    entry.falseRollbackCount(),
-                    report.goodTrialCount()));
-            entry.otherFalseRollbackCounts()
-                    .forEach((name, count) -> text.append(String.format(
+        for (ComparisonReport.Entry entry : report.listBestEntries()) {
+            text.append(entry.name());
+            if (entry.tuningRate() != null) {
+                text.append(EvaluateCommand.formatNumber(", tuned to %.2f%%", entry.tuningRate(), 100));
+            }
+            text.append('\n');
+            entry.falseRollbacks()
+                    .forEach((name, counts) -> text.append(String.format(
                             Locale.ROOT,
-                            "  %s: %d false rollbacks in %d trials%n",
-                            name,
-                            count,
-                            report.harmfulTrialCount())));
-            entry.delaysByOnset().forEach((onset, delays) -> {
-                text.append(String.format(
-                        Locale.ROOT,
-                        "  onset %s: geometric mean of median delays %s (x%s)%n",
-                        onset,
-                        EvaluateCommand.formatSeconds(delays.geometricMeanSeconds()),
-                        EvaluateCommand.formatNumber("%.2f", delays.delayRatio(), 1)));
-                delays.detectionP50Seconds()
-                        .forEach((name, seconds) -> text.append(String.format(
-                                "  %11s  %6s excess incidents  %4d misses  %s%n",
-                                EvaluateCommand.formatSeconds(seconds),
-                                EvaluateCommand.formatNumber(
-                                        "%.0f", delays.excessIncidentsP50().get(name), 1),
-                                delays.missCounts().get(name),
-                                name)));
-            });
+                            "  %d false rollbacks in %d trials of %s%n",
+                            counts.rollbackCount(),
+                            counts.trialCount(),
+                            name)));
+            text.append("       misses      delay  excess  gate/this  (pairs)\n");
+            entry.harms()
+                    .forEach((name, harms) -> text.append(String.format(
+                            Locale.ROOT,
+                            "  %4d of %3d %10s %7s %10s %8s  %s%n",
+                            harms.missCount(),
+                            harms.trialCount(),
+                            EvaluateCommand.formatSeconds(harms.detectionP50Seconds()),
+                            EvaluateCommand.formatNumber("%.0f", harms.excessIncidentsP50(), 1),
+                            EvaluateCommand.formatNumber("%.2f", harms.gateExcessRatioP50(), 1),
+                            "(" + harms.pairedCount() + ")",
+                            name)));
             entry.tunedRules()
                     .forEach(rule -> text.append("  rule: ").append(rule).append('\n'));
         }

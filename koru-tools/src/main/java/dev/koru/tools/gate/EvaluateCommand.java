@@ -56,7 +56,7 @@ final class EvaluateCommand implements Callable<Integer> {
         List<List<TrialResult>> results;
         try (PrintWriter log = new PrintWriter(
                 decisionLogFile == null ? Writer.nullWriter() : Files.newBufferedWriter(decisionLogFile))) {
-            results = trials.runInPool(() -> runner.runTrials(scenarios, fleet -> setup -> runTrial(setup, log)));
+            results = trials.runInPool(() -> runner.runTrials(scenarios, setup -> runTrial(setup, log)));
             if (log.checkError()) {
                 throw new IOException("cannot write --decision-log " + decisionLogFile);
             }

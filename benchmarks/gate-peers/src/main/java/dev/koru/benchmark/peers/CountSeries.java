@@ -1,7 +1,7 @@
 package dev.koru.benchmark.peers;
 
 /**
- * Cumulative takeovers of one group of canaries and of the controls at its sites, with the counts that history predicts
+ * Cumulative incidents of one metric for one group of canaries and of the controls at its sites, with the counts that history predicts
  * from their working time. Element {@code i} covers the first {@code i * resolutionSeconds} seconds of the stage.
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -14,6 +14,10 @@ record CountSeries(
 
     int getLength() {
         return canaryCounts.length;
+    }
+
+    boolean hasControls() {
+        return controlExpected[getLength() - 1] > 0;
     }
 
     /** Returns the controls' observed over expected count between two elements, smoothed by one event. */

@@ -14,6 +14,11 @@ record MannWhitneyJudge(int stepSeconds, int sampleCount) implements Detector {
     private static final double TOLERANCE = 0.25;
 
     @Override
+    public Reference reference() {
+        return Reference.CONTROLS;
+    }
+
+    @Override
     public RunningMaximum computeStatistic(CountSeries series) {
         int step = stepSeconds / series.resolutionSeconds();
         double[] canary = new double[series.getLength() / step];

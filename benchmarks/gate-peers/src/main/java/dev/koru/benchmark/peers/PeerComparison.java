@@ -1,157 +1,168 @@
 package dev.koru.benchmark.peers;
 
-import dev.koru.benchmark.peers.TrialOutcomes.Outcome;
+import dev.koru.benchmark.peers.ComparisonReport.FalseRollbacks;
+import dev.koru.simulator.evaluation.GateTrial;
 import dev.koru.simulator.evaluation.TrialRunner;
 import dev.koru.simulator.scenario.Checks;
 import dev.koru.simulator.scenario.Scenario;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tunes the peers on a good scenario, then runs them and the gate on the same new trials. Peers spend their whole error
- * rate on takeovers in stage 1; the gate runs unchanged.
+ * Tunes the peers, then runs them and the gate on the same new fleets and harms. Peers spend their whole error rate on
+ * their stages and on the metrics that the harmful scenarios can change. The gate runs each scenario as written.
  *
- * @param otherGoodScenarios by name; they only measure false rollbacks, with the trial count of {@code harmfulRunner}
- * @param harmfulScenarios by onset and name; peers are tuned for each onset, and for all together
+ * @param goodScenarios by name; the peers are tuned on the first
+ * @param stageDurations the peers' schedule
+ * @param goodTrialCount the peers' trials of the first good scenario, for tuning and again for measuring; each has its own fleet
+ * @param runner runs all other trials that are measured
  */
 public record PeerComparison(
-        Scenario goodScenario,
-        Map<String, Scenario> otherGoodScenarios,
-        Map<String, Map<String, Scenario>> harmfulScenarios,
-        TrialRunner goodRunner,
-        TrialRunner harmfulRunner) {
+        Map<String, Scenario> goodScenarios,
+        Map<String, Scenario> harmfulScenarios,
+        List<Duration> stageDurations,
+        int goodTrialCount,
+        TrialRunner runner) {
     private static final int MIN_GOOD_TRIAL_COUNT = 200;
-    private static final int MAX_HORIZON_SECONDS = 7 * 86_400;
-    private static final int GATE_INDEX = 0;
+    /** The number of good tuning trials for each harmful one. */
+    private static final int GOOD_TRIALS_PER_HARM = 4;
 
     public PeerComparison {
-        checkScenario("the good scenario", goodScenario, false);
-        otherGoodScenarios.forEach((name, scenario) -> checkScenario(name, scenario, false));
         Checks.require(
-                goodRunner.trialCount() >= MIN_GOOD_TRIAL_COUNT,
+                goodTrialCount >= MIN_GOOD_TRIAL_COUNT,
                 "tuning to 1% needs at least " + MIN_GOOD_TRIAL_COUNT + " good trials");
-        for (Map<String, Scenario> scenarios : harmfulScenarios.values()) {
-            scenarios.forEach((name, scenario) -> {
-                checkScenario(name, scenario, true);
-                Checks.require(
-                        PeerTrial.getHorizonSeconds(scenario) == PeerTrial.getHorizonSeconds(goodScenario),
-                        name + " must have the evaluation.stage_holds of the good scenario");
-            });
-        }
+        Checks.require(
+                !stageDurations.isEmpty()
+                        && stageDurations.stream().allMatch(stage -> stage.toMinutes() >= 1 && stage.toDays() < 7),
+                "the peers' stages, or evaluation.stage_holds of the good scenario, must be durations from 1m to below 7d");
+        goodScenarios.forEach((name, scenario) -> checkScenario(name, scenario, stageDurations.size(), false));
+        harmfulScenarios.forEach((name, scenario) -> checkScenario(name, scenario, stageDurations.size(), true));
+    }
+
+    /** One run of a scenario, with the outcome of each tuned peer. */
+    private record PeerRun(List<String> drawnGroups, List<Outcome> outcomes) {}
+
+    /** Returns the number of calls of the runner's {@code progress}. */
+    public static int countTrials(int goodScenarioCount, int harmfulScenarioCount, int goodTrialCount, int trialCount) {
+        return 2 * goodTrialCount
+                + countHarmfulTuningTrials(goodTrialCount, harmfulScenarioCount) * harmfulScenarioCount
+                + trialCount * (2 * (goodScenarioCount + harmfulScenarioCount) - 1);
     }
 
     public ComparisonReport runComparison() {
-        List<TunedPeer> peers = tunePeers();
-        List<Scenario> scenarios = Stream.concat(Stream.of(otherGoodScenarios), harmfulScenarios.values().stream())
-                .flatMap(group -> group.values().stream())
-                .toList();
-        TrialOutcomes goodTrials =
-                runTrials(goodRunner, List.of(goodScenario), peers).get(0);
-        List<TrialOutcomes> trials = runTrials(harmfulRunner, scenarios, peers);
-        Function<Scenario, TrialOutcomes> trialsByScenario = scenario -> trials.get(scenarios.indexOf(scenario));
+        PeerRollout rollout = new PeerRollout(stageDurations, listHarmedMetrics());
+        Map<String, Scenario> scenarios = new LinkedHashMap<>(goodScenarios);
+        scenarios.putAll(harmfulScenarios);
+        List<String> names = List.copyOf(scenarios.keySet());
+        List<Scenario> all = List.copyOf(scenarios.values());
+        List<TunedPeer> peers = new PeerTuner(rollout, all.get(0), createRunner("good tuning", goodTrialCount))
+                .tunePeers(
+                        List.copyOf(harmfulScenarios.values()),
+                        createRunner(
+                                "harmful tuning", countHarmfulTuningTrials(goodTrialCount, harmfulScenarios.size())));
+        List<List<PeerRun>> peerRuns = new ArrayList<>();
+        peerRuns.addAll(runPeers(createRunner("good", goodTrialCount), all.subList(0, 1), rollout, peers));
+        peerRuns.addAll(runPeers(runner, all.subList(1, all.size()), rollout, peers));
+        List<List<Outcome>> gateRuns =
+                runner.runTrials(all, setup -> Outcome.fromGateResult(GateTrial.runTrial(setup)));
+
         List<ComparisonReport.Entry> entries = new ArrayList<>();
-        while (entries.size() <= peers.size()) {
-            int index = entries.size();
-            entries.add(new ComparisonReport.Entry(
-                    index == GATE_INDEX ? "koru" : peers.get(index - 1).name(),
-                    goodTrials.countTrials(index, Outcome::rolledBack),
-                    mapValues(
-                            otherGoodScenarios,
-                            trialsByScenario.andThen(other -> other.countTrials(index, Outcome::rolledBack))),
-                    mapValues(harmfulScenarios, group -> summarizeDelays(mapValues(group, trialsByScenario), index)),
-                    index == GATE_INDEX ? List.of() : peers.get(index - 1).describeRules()));
+        entries.add(createEntry(null, names, gateRuns, gateRuns, peerRuns));
+        for (TunedPeer peer : peers) {
+            Function<PeerRun, Outcome> getOutcome = run -> run.outcomes().get(peers.indexOf(peer));
+            List<List<Outcome>> outcomes = peerRuns.stream()
+                    .map(runs -> runs.stream().map(getOutcome).toList())
+                    .toList();
+            entries.add(createEntry(peer, names, outcomes, gateRuns, peerRuns));
         }
-        return new ComparisonReport(
-                goodRunner.trialCount(),
-                harmfulRunner.trialCount(),
-                PeerTrial.getHorizonSeconds(goodScenario),
-                entries);
+        return new ComparisonReport(entries);
     }
 
-    private List<TunedPeer> tunePeers() {
-        PeerTuner tuner = new PeerTuner(goodScenario, goodRunner.deriveRunner("tuning"));
-        List<TunedPeer> peers = new ArrayList<>();
-        List<double[][]> allLogDelays = new ArrayList<>();
-        harmfulScenarios.forEach((onset, scenarios) -> {
-            List<double[][]> logDelays =
-                    tuner.measureLogDelays(scenarios.values(), harmfulRunner.deriveRunner("tuning"));
-            peers.addAll(tuner.tunePeers(onset, logDelays));
-            allLogDelays.addAll(logDelays);
-        });
-        if (harmfulScenarios.size() > 1) {
-            peers.addAll(tuner.tunePeers(String.join(" and ", harmfulScenarios.keySet()), allLogDelays));
-        }
-        return peers;
-    }
-
-    private static List<TrialOutcomes> runTrials(TrialRunner runner, List<Scenario> scenarios, List<TunedPeer> peers) {
-        return PeerTrial.runTrials(runner, scenarios, trial -> listOutcomes(trial, peers)).stream()
-                .map(TrialOutcomes::new)
-                .toList();
-    }
-
-    private static List<Outcome> listOutcomes(PeerTrial trial, List<TunedPeer> peers) {
-        return Stream.concat(
-                        Stream.of(Outcome.fromGateResult(trial.gateTrial().finishTrial())),
-                        peers.stream().map(peer -> trial.createOutcome(peer.computeDelay(trial))))
-                .toList();
-    }
-
-    private static ComparisonReport.Delays summarizeDelays(Map<String, TrialOutcomes> trialsByName, int index) {
-        Double mean = computeGeometricMean(trialsByName, index);
-        Double gateMean = computeGeometricMean(trialsByName, GATE_INDEX);
-        return new ComparisonReport.Delays(
-                computeMedians(trialsByName, index, Outcome::delaySeconds),
-                computeMedians(trialsByName, index, Outcome::excessIncidents),
-                mapValues(trialsByName, trials -> trials.countTrials(index, Outcome::isMiss)),
-                TrialOutcomes.poolScenarios(trialsByName.values()).computeMedian(index, Outcome::excessIncidents),
-                mean,
-                mean == null || gateMean == null ? null : mean / gateMean);
-    }
-
-    private static Map<String, @Nullable Double> computeMedians(
-            Map<String, TrialOutcomes> trialsByName, int index, ToDoubleFunction<Outcome> measure) {
-        Map<String, @Nullable Double> medians = new LinkedHashMap<>();
-        trialsByName.forEach((name, trials) -> medians.put(name, trials.computeMedian(index, measure)));
-        return medians;
-    }
-
-    private static @Nullable Double computeGeometricMean(Map<String, TrialOutcomes> trialsByName, int index) {
-        double logSum = 0;
-        for (TrialOutcomes trials : trialsByName.values()) {
-            Double median = trials.computeMedian(index, Outcome::delaySeconds);
-            if (median == null) {
-                return null;
+    /** All lists are by scenario and trial. {@code peer} is null for the gate. */
+    private ComparisonReport.Entry createEntry(
+            @Nullable TunedPeer peer,
+            List<String> names,
+            List<List<Outcome>> outcomes,
+            List<List<Outcome>> gateOutcomes,
+            List<List<PeerRun>> peerRuns) {
+        Map<String, FalseRollbacks> falseRollbacks = new LinkedHashMap<>();
+        Map<String, List<HarmfulTrial>> trialsByGroup = new TreeMap<>();
+        for (int scenario = 0; scenario < names.size(); scenario++) {
+            String name = names.get(scenario);
+            List<Outcome> trials = outcomes.get(scenario);
+            if (goodScenarios.containsKey(name)) {
+                falseRollbacks.put(name, new FalseRollbacks(trials.size(), (int)
+                        trials.stream().filter(Outcome::rolledBack).count()));
+                continue;
             }
-            logSum += Math.log(median);
+            for (int index = 0; index < trials.size(); index++) {
+                HarmfulTrial trial = new HarmfulTrial(gateOutcomes.get(scenario).get(index), trials.get(index));
+                Stream.concat(
+                                Stream.of(ComparisonReport.ALL_HARMS, name).limit(harmfulScenarios.size()),
+                                peerRuns.get(scenario).get(index).drawnGroups().stream())
+                        .forEach(group -> trialsByGroup
+                                .computeIfAbsent(group, key -> new ArrayList<>())
+                                .add(trial));
+            }
         }
-        return Math.exp(logSum / trialsByName.size());
+        Map<String, ComparisonReport.Harms> harms = new LinkedHashMap<>();
+        trialsByGroup.forEach((group, trials) -> harms.put(group, HarmfulTrial.summarizeTrials(trials)));
+        return peer == null
+                ? new ComparisonReport.Entry("koru", null, falseRollbacks, harms, List.of())
+                : new ComparisonReport.Entry(
+                        peer.name(), peer.tuningRate(), falseRollbacks, harms, peer.describeRules());
     }
 
-    private static <T, R> Map<String, R> mapValues(Map<String, T> map, Function<T, R> function) {
-        Map<String, R> result = new LinkedHashMap<>();
-        map.forEach((key, value) -> result.put(key, function.apply(value)));
-        return result;
+    private static List<List<PeerRun>> runPeers(
+            TrialRunner runner, List<Scenario> scenarios, PeerRollout rollout, List<TunedPeer> peers) {
+        Collection<Peer.Rule> rules = peers.stream()
+                .flatMap(peer -> peer.choices().stream())
+                .map(RuleSelector.Choice::rule)
+                .distinct()
+                .toList();
+        return runner.runWithoutHistory(scenarios, model -> {
+            PeerTrial trial = PeerTrial.runTrial(model, rollout, rules);
+            return new PeerRun(
+                    HarmfulTrial.listDrawnGroups(model),
+                    peers.stream().map(peer -> peer.judgeTrial(trial)).toList());
+        });
     }
 
-    private static void checkScenario(String name, Scenario scenario, boolean harmful) {
-        long horizonSeconds = scenario.evaluation().stageHolds().isEmpty()
-                ? 0
-                : scenario.evaluation().stageHolds().get(0).toSeconds();
+    private static int countHarmfulTuningTrials(int goodTrialCount, int scenarioCount) {
+        return Math.max(1, goodTrialCount / GOOD_TRIALS_PER_HARM / scenarioCount);
+    }
+
+    private TrialRunner createRunner(String streamName, int trialCount) {
+        return new TrialRunner(runner.deriveRunner(streamName).seed(), trialCount, 1, runner.progress());
+    }
+
+    private List<Integer> listHarmedMetrics() {
+        long mask = 0;
+        for (Scenario scenario : harmfulScenarios.values()) {
+            var metrics = scenario.createMetricTable();
+            List<String> names = scenario.effects().stream()
+                    .flatMap(effect -> effect.metrics().stream())
+                    .toList();
+            mask |= metrics.getEventMask() & (scenario.evaluation().drawnHarm() == null ? metrics.toMask(names) : -1);
+        }
+        Checks.require(mask != 0, "the harmful scenarios must change an incident metric");
+        return BitSet.valueOf(new long[] {mask}).stream().boxed().toList();
+    }
+
+    private static void checkScenario(String name, Scenario scenario, int stageCount, boolean harmful) {
         Checks.require(
-                horizonSeconds >= 60
-                        && horizonSeconds <= MAX_HORIZON_SECONDS
-                        && Objects.equals(scenario.evaluation().lastStage(), 1),
-                name
-                        + " must set evaluation.last_stage to 1 and evaluation.stage_holds to a duration between 1m and 7d");
-        Checks.require(
-                scenario.effects().isEmpty() != harmful, name + " must have " + (harmful ? "an" : "no") + " effect");
+                scenario.countEvaluatedStages() >= stageCount,
+                "%s has fewer stages than the peers' %d".formatted(name, stageCount));
+        boolean hasHarm = !scenario.effects().isEmpty() || scenario.evaluation().drawnHarm() != null;
+        Checks.require(hasHarm == harmful, name + " must have " + (harmful ? "an" : "no") + " effect");
     }
 }

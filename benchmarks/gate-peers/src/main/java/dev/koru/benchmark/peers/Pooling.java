@@ -1,11 +1,15 @@
 package dev.koru.benchmark.peers;
 
-/** How a peer rule groups the canary cohorts. The rule is applied to each group, and any group can alarm. */
+import dev.koru.simulator.scenario.Disturbance.Scope;
+import java.util.List;
+
+/** How a peer rule groups the canary cohorts. The rule is applied to each group and metric, and any can alarm. */
 enum Pooling {
     FLEET(1),
     /** Each hardware revision and each task. */
     CLASS(5),
-    COHORT(30);
+    SITE(30),
+    COHORT(60);
 
     private final int resolutionSeconds;
 
@@ -15,5 +19,9 @@ enum Pooling {
 
     int getResolutionSeconds() {
         return resolutionSeconds;
+    }
+
+    List<Scope> listScopes() {
+        return this == CLASS ? List.of(Scope.HARDWARE_REVISION, Scope.TASK) : List.of(Scope.valueOf(name()));
     }
 }

@@ -9,21 +9,21 @@ import java.util.Optional;
 import java.util.stream.DoubleStream;
 
 /**
- * Selects the rules and thresholds that minimize a peer's mean log delay within a budget of false alarms.
+ * Selects the rules and thresholds that minimize a peer's mean loss within a budget of false alarms.
  *
  * <p>A threshold set at a sample's k-th largest value is exceeded by k - 1 of its trials, but by k of as many new trials
  * on average. So a selection costs the good trials on which it alarms, plus one for each rule.
  */
 final class RuleSelector {
-    private static final int MAX_RULE_COUNT = 6;
-    private static final int PASS_COUNT = 4;
+    private static final int MAX_RULE_COUNT = 8;
+    private static final int PASS_COUNT = 2;
 
     private final List<Choice> choices;
     private final int alarmBudget;
 
-    /** A rule at one threshold, with its false alarms by good trial and its censored log delay by harmful trial. */
+    /** A rule at one threshold, with its false alarms by good trial and its loss by harmful trial. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Choice(Peer.Rule rule, double threshold, BitSet falseAlarms, double[] logDelays) {}
+    record Choice(Peer.Rule rule, double threshold, BitSet falseAlarms, double[] losses) {}
 
     RuleSelector(List<Choice> choices, int alarmBudget) {
         this.choices = choices;
@@ -32,13 +32,13 @@ final class RuleSelector {
 
     /** Runs coordinate descent with a range of penalties per false alarm, then spends what is left of the budget. */
     List<Choice> selectChoices() {
-        return DoubleStream.iterate(0.0005, penalty -> penalty < 0.5, penalty -> penalty * 1.5)
+        return DoubleStream.iterate(0.0005, penalty -> penalty < 0.5, penalty -> penalty * 2.5)
                 .boxed()
                 .toList()
                 .parallelStream()
                 .map(penalty -> improveSelection(improveSelection(List.of(), penalty), 0))
                 .min(Comparator.comparingDouble(
-                        selection -> Arrays.stream(combineDelays(selection)).sum()))
+                        selection -> Arrays.stream(combineLosses(selection)).sum()))
                 .orElseThrow();
     }
 
@@ -57,17 +57,17 @@ final class RuleSelector {
     }
 
     private Optional<Choice> findBestAddition(List<Choice> selection, double penalty) {
-        double[] delays = combineDelays(selection);
+        double[] losses = combineLosses(selection);
         BitSet alarms = new BitSet();
         selection.forEach(choice -> alarms.or(choice.falseAlarms()));
         Choice best = null;
-        double bestObjective = computeMeanMinimum(delays, delays) + penalty * (alarms.cardinality() + selection.size());
+        double bestObjective = computeMeanMinimum(losses, losses) + penalty * (alarms.cardinality() + selection.size());
         for (Choice choice : choices) {
             BitSet union = (BitSet) alarms.clone();
             union.or(choice.falseAlarms());
             int cost = union.cardinality() + selection.size() + 1;
             if (cost <= alarmBudget) {
-                double objective = computeMeanMinimum(delays, choice.logDelays()) + penalty * cost;
+                double objective = computeMeanMinimum(losses, choice.losses()) + penalty * cost;
                 if (objective < bestObjective) {
                     bestObjective = objective;
                     best = choice;
@@ -77,11 +77,11 @@ final class RuleSelector {
         return Optional.ofNullable(best);
     }
 
-    private double[] combineDelays(List<Choice> selection) {
-        double[] delays = new double[choices.get(0).logDelays().length];
-        Arrays.fill(delays, Double.POSITIVE_INFINITY);
-        selection.forEach(choice -> Arrays.setAll(delays, index -> Math.min(delays[index], choice.logDelays()[index])));
-        return delays;
+    private double[] combineLosses(List<Choice> selection) {
+        double[] losses = new double[choices.get(0).losses().length];
+        Arrays.fill(losses, Double.POSITIVE_INFINITY);
+        selection.forEach(choice -> Arrays.setAll(losses, index -> Math.min(losses[index], choice.losses()[index])));
+        return losses;
     }
 
     private static double computeMeanMinimum(double[] first, double[] second) {

@@ -20,6 +20,26 @@ final class RunningMaximum {
         }
     }
 
+    /** Makes this the maximum of itself and {@code other}, whose times count from {@code offsetSeconds}. */
+    void addAll(RunningMaximum other, int offsetSeconds) {
+        if (other.size == 0
+                || findCrossingSeconds(Math.nextDown((float) other.getMaximum())) <= offsetSeconds + other.seconds[0]) {
+            return;
+        }
+        RunningMaximum merged = new RunningMaximum();
+        for (int index = 0, otherIndex = 0; index < size || otherIndex < other.size; ) {
+            if (otherIndex == other.size
+                    || (index < size && seconds[index] <= offsetSeconds + other.seconds[otherIndex])) {
+                merged.addValue(seconds[index], values[index++]);
+            } else {
+                merged.addValue(offsetSeconds + other.seconds[otherIndex], other.values[otherIndex++]);
+            }
+        }
+        seconds = merged.seconds;
+        values = merged.values;
+        size = merged.size;
+    }
+
     double getMaximum() {
         return size == 0 ? 0 : values[size - 1];
     }

@@ -1,120 +1,137 @@
 package dev.koru.benchmark.peers;
 
 import dev.koru.gate.count.PartitionCounter;
-import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.FleetLayout.Cohort;
+import dev.koru.simulator.fleet.FleetModel;
 import dev.koru.simulator.fleet.HealthSink;
-import dev.koru.simulator.scenario.MetricTable;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.IntConsumer;
 
-/** Records the takeovers and working time of a stage that starts at time 0, as the {@link CountSeries} that peer rules read. */
+/** Records each cohort's incidents and working robots, and sums them into the series that peer rules read. */
 final class SeriesRecorder implements HealthSink {
-    static final List<Integer> DEBOUNCE_SECONDS = List.of(0, 120, 900);
+    /** Raw counts are not among the choices, because tuning never selected them (journal/gate-peers.md). */
+    static final List<Integer> DEBOUNCE_SECONDS = List.of(60, 900);
     /** Rates are summed as integers, so that a group with no working robot expects exactly zero. */
-    private static final double RATE_SCALE = 1e12;
+    private static final double RATE_SCALE = 1e10;
 
-    /** Debouncing starts this long before the stage, so that repeats of an earlier incident do not count. */
-    private static final int REPEAT_SECONDS = 10;
-
-    private final FleetLayout layout;
+    private final FleetModel model;
+    private final int metricCount;
     private final long[] scaledRates;
-    private final int durationSeconds;
-    private final Map<String, Group> groups = new LinkedHashMap<>();
-    private final Map<Integer, List<Arm>> armsByCohort = new HashMap<>();
-    private final Map<Peer.Rule, List<RunningMaximum>> statisticsByRule = new HashMap<>();
+    /** The times at which a robot started and stopped working, by cohort. */
+    private final TimeLists workStarts;
+
+    private final TimeLists workEnds;
+    /** By cohort, then metric, then debounce. */
+    private final TimeLists incidents;
+
     private final BitSet working = new BitSet();
-    private final int[][] nextCountableSeconds;
+    private final int[] nextCountableSeconds;
     private int nowSeconds;
 
-    private record Group(Pooling pooling, Arm canaries, Arm controls) {}
+    /** Lists of seconds in ascending order. Primitive arrays halve the cost of a trial. */
+    private static final class TimeLists {
+        final int[][] seconds;
+        final int[] sizes;
 
-    private static final class Arm {
-        final double[][] counts;
-        final double[] expected;
-        final int resolutionSeconds;
-        long scaledRate;
-        int currentIndex;
-        int remainingSeconds;
-
-        Arm(Pooling pooling, int durationSeconds) {
-            resolutionSeconds = pooling.getResolutionSeconds();
-            int length = (durationSeconds - 1) / resolutionSeconds + 2;
-            counts = new double[DEBOUNCE_SECONDS.size()][length];
-            expected = new double[length];
+        TimeLists(int listCount) {
+            seconds = new int[listCount][8];
+            sizes = new int[listCount];
         }
 
-        void startSecond() {
-            if (remainingSeconds == 0) {
-                remainingSeconds = resolutionSeconds;
-                currentIndex++;
-                expected[currentIndex] = expected[currentIndex - 1];
-                for (double[] series : counts) {
-                    series[currentIndex] = series[currentIndex - 1];
-                }
+        void addTime(int list, int second) {
+            if (sizes[list] == seconds[list].length) {
+                seconds[list] = Arrays.copyOf(seconds[list], 2 * sizes[list]);
             }
-            remainingSeconds--;
-            expected[currentIndex] += scaledRate / RATE_SCALE;
+            seconds[list][sizes[list]++] = second;
+        }
+
+        /** Calls {@code action} for each time of a list up to the end of {@code grid}. */
+        void visitTimes(int list, Grid grid, IntConsumer action) {
+            int endSeconds = grid.startSeconds() + grid.stepCount() * grid.resolutionSeconds();
+            for (int index = 0; index < sizes[list] && seconds[list][index] <= endSeconds; index++) {
+                action.accept(seconds[list][index]);
+            }
         }
     }
 
-    /** {@code baselineRates} holds each cohort's takeovers per working robot-second. */
-    SeriesRecorder(FleetLayout layout, BitSet canaryCohorts, double[] baselineRates, int durationSeconds) {
-        this.layout = layout;
-        this.scaledRates = Arrays.stream(baselineRates)
-                .mapToLong(rate -> Math.round(rate * RATE_SCALE))
-                .toArray();
-        this.durationSeconds = durationSeconds;
-        nextCountableSeconds = new int[DEBOUNCE_SECONDS.size()][layout.getRobotCount()];
-        canaryCohorts.stream().mapToObj(layout.getCohorts()::get).forEach(canary -> {
-            addCanary("fleet", Pooling.FLEET, canary, canaryCohorts);
-            addCanary("hardware " + canary.hardwareRevision(), Pooling.CLASS, canary, canaryCohorts);
-            addCanary("task " + canary.task(), Pooling.CLASS, canary, canaryCohorts);
-            addCanary("cohort " + canary.index(), Pooling.COHORT, canary, canaryCohorts);
-        });
+    /** The period from {@code startSeconds}, exclusive, in steps of {@code resolutionSeconds}. */
+    record Grid(int startSeconds, int resolutionSeconds, int stepCount) {
+        /** Returns the first element of a series that covers {@code second}. */
+        int computeIndex(int second) {
+            return second <= startSeconds ? 0 : (second - startSeconds - 1) / resolutionSeconds + 1;
+        }
     }
 
-    /** Returns the statistic of {@code rule} for each group of its pooling. The recording must have ended. */
-    List<RunningMaximum> applyRule(Peer.Rule rule) {
-        return statisticsByRule.computeIfAbsent(rule, this::computeStatistics);
+    SeriesRecorder(FleetModel model) {
+        this.model = model;
+        metricCount = model.getMetrics().getEventMetricCount();
+        List<Cohort> cohorts = model.getLayout().getCohorts();
+        scaledRates = new long[cohorts.size() * metricCount];
+        Arrays.setAll(
+                scaledRates,
+                index -> Math.round(
+                        RATE_SCALE * model.computeMeanRate(cohorts.get(index / metricCount), index % metricCount)));
+        workStarts = new TimeLists(cohorts.size());
+        workEnds = new TimeLists(cohorts.size());
+        incidents = new TimeLists(scaledRates.length * DEBOUNCE_SECONDS.size());
+        nextCountableSeconds = new int[model.getLayout().getRobotCount() * metricCount * DEBOUNCE_SECONDS.size()];
+        Arrays.fill(nextCountableSeconds, Integer.MIN_VALUE);
     }
 
-    private List<RunningMaximum> computeStatistics(Peer.Rule rule) {
-        int debounceIndex = DEBOUNCE_SECONDS.indexOf(rule.debounceSeconds());
-        return groups.values().stream()
-                .filter(group -> group.pooling() == rule.pooling())
-                .map(group -> new CountSeries(
-                        group.pooling().getResolutionSeconds(),
-                        group.canaries().counts[debounceIndex],
-                        group.canaries().expected,
-                        group.controls().counts[debounceIndex],
-                        group.controls().expected))
-                .map(rule.detector()::computeStatistic)
-                .toList();
+    /** Returns the cumulative debounced incidents of {@code cohorts}. */
+    double[] sumCounts(List<Cohort> cohorts, int metric, int debounceSeconds, Grid grid) {
+        double[] counts = new double[grid.stepCount() + 1];
+        int debounceIndex = DEBOUNCE_SECONDS.indexOf(debounceSeconds);
+        for (Cohort cohort : cohorts) {
+            incidents.visitTimes(
+                    computeOffset(cohort.index(), metric) + debounceIndex,
+                    grid,
+                    second -> counts[grid.computeIndex(second)]++);
+        }
+        counts[0] = 0;
+        for (int index = 1; index < counts.length; index++) {
+            counts[index] += counts[index - 1];
+        }
+        return counts;
+    }
+
+    /** Returns the cumulative incidents that the true long-run rates of {@code cohorts} predict from their working time. */
+    double[] sumExpected(List<Cohort> cohorts, int metric, Grid grid) {
+        long[] rateChanges = new long[grid.stepCount() + 1];
+        long[] timeWeightedChanges = new long[rateChanges.length];
+        for (Cohort cohort : cohorts) {
+            long rate = scaledRates[cohort.index() * metricCount + metric];
+            for (TimeLists changes : List.of(workStarts, workEnds)) {
+                long change = changes == workStarts ? rate : -rate;
+                changes.visitTimes(cohort.index(), grid, second -> {
+                    int index = grid.computeIndex(second);
+                    rateChanges[index] += change;
+                    timeWeightedChanges[index] += change * Math.max(0, second - grid.startSeconds());
+                });
+            }
+        }
+        double[] expected = new double[rateChanges.length];
+        for (int index = 1; index < expected.length; index++) {
+            rateChanges[index] += rateChanges[index - 1];
+            timeWeightedChanges[index] += timeWeightedChanges[index - 1];
+            expected[index] =
+                    (rateChanges[index] * index * grid.resolutionSeconds() - timeWeightedChanges[index]) / RATE_SCALE;
+        }
+        return expected;
     }
 
     @Override
     public void advanceTime(long timeMillis) {
         nowSeconds = (int) (timeMillis / 1_000);
-        if (nowSeconds > 0) {
-            for (Group group : groups.values()) {
-                group.canaries().startSecond();
-                group.controls().startSecond();
-            }
-        }
     }
 
     @Override
     public void setRobotState(int robotIndex, boolean isWorking, boolean onCandidate) {
         if (working.get(robotIndex) != isWorking) {
             working.set(robotIndex, isWorking);
-            long scaledRate = scaledRates[layout.getCohortOfRobot(robotIndex).index()];
-            getArms(robotIndex).forEach(arm -> arm.scaledRate += isWorking ? scaledRate : -scaledRate);
+            (isWorking ? workStarts : workEnds).addTime(model.getLayout().getCohortIndex(robotIndex), nowSeconds);
         }
     }
 
@@ -126,36 +143,21 @@ final class SeriesRecorder implements HealthSink {
     @Override
     public void addIncident(int robotIndex, int metric, boolean onCandidate, int ageSeconds) {
         // A silent robot has no working time in the series, so its incidents would bias them.
-        if (metric != MetricTable.TAKEOVER
-                || nowSeconds < -REPEAT_SECONDS
-                || ageSeconds * 1_000L >= PartitionCounter.SILENCE_TIMEOUT_MILLIS) {
+        if (ageSeconds * 1_000L >= PartitionCounter.SILENCE_TIMEOUT_MILLIS) {
             return;
         }
-        for (int debounceIndex = 0; debounceIndex < nextCountableSeconds.length; debounceIndex++) {
-            if (nowSeconds >= nextCountableSeconds[debounceIndex][robotIndex]) {
-                nextCountableSeconds[debounceIndex][robotIndex] = nowSeconds + DEBOUNCE_SECONDS.get(debounceIndex);
-                for (Arm arm : getArms(robotIndex)) {
-                    arm.counts[debounceIndex][arm.currentIndex] += nowSeconds > 0 ? 1 : 0;
-                }
+        int robotOffset = computeOffset(robotIndex, metric);
+        int cohortOffset = computeOffset(model.getLayout().getCohortIndex(robotIndex), metric);
+        for (int index = 0; index < DEBOUNCE_SECONDS.size(); index++) {
+            if (nowSeconds >= nextCountableSeconds[robotOffset + index]) {
+                nextCountableSeconds[robotOffset + index] = nowSeconds + DEBOUNCE_SECONDS.get(index);
+                incidents.addTime(cohortOffset + index, nowSeconds);
             }
         }
     }
 
-    private List<Arm> getArms(int robotIndex) {
-        return armsByCohort.getOrDefault(layout.getCohortOfRobot(robotIndex).index(), List.of());
-    }
-
-    private void addCanary(String groupName, Pooling pooling, Cohort canary, BitSet canaryCohorts) {
-        Group group = groups.computeIfAbsent(
-                groupName,
-                name -> new Group(pooling, new Arm(pooling, durationSeconds), new Arm(pooling, durationSeconds)));
-        for (Cohort cohort : layout.getSites().get(canary.siteIndex()).cohorts()) {
-            List<Arm> arms = armsByCohort.computeIfAbsent(cohort.index(), index -> new ArrayList<>());
-            if (cohort.equals(canary)) {
-                arms.add(group.canaries());
-            } else if (!canaryCohorts.get(cohort.index()) && !arms.contains(group.controls())) {
-                arms.add(group.controls());
-            }
-        }
+    /** Returns the first of the elements, one per debounce, that belong to a metric of a robot or cohort. */
+    private int computeOffset(int ownerIndex, int metric) {
+        return (ownerIndex * metricCount + metric) * DEBOUNCE_SECONDS.size();
     }
 }

@@ -5,21 +5,21 @@ import java.util.List;
 import java.util.Locale;
 
 /** A set of rules with their thresholds, any of which can alarm. */
-record TunedPeer(String name, List<Choice> choices) {
-    /** See {@link PeerTrial#computeDelays}. */
-    double computeDelay(PeerTrial trial) {
-        return choices.stream()
-                .mapToDouble(choice -> trial.computeDelays(choice.rule(), choice.threshold())[0])
+record TunedPeer(String name, double tuningRate, List<Choice> choices) {
+    Outcome judgeTrial(PeerTrial trial) {
+        return trial.createOutcome(choices.stream()
+                .mapToDouble(choice -> trial.getStatistic(choice.rule()).findCrossingSeconds(choice.threshold()))
                 .min()
-                .orElse(Double.POSITIVE_INFINITY);
+                .orElse(Double.POSITIVE_INFINITY));
     }
 
     List<String> describeRules() {
         return choices.stream()
                 .map(choice -> String.format(
                         Locale.ROOT,
-                        "%s, debounce %d s: %s > %.2f",
+                        "%s, %s, debounce %d s: %s > %.2f",
                         choice.rule().pooling(),
+                        choice.rule().firstStageOnly() ? "stage 1" : "all stages",
                         choice.rule().debounceSeconds(),
                         choice.rule().detector(),
                         choice.threshold()))

@@ -1,5 +1,5 @@
 /**
- * Benchmark baselines for the gate: independent implementations of three published decision rules, and their tuning.
+ * Benchmark baselines for the gate: independent implementations of four published decision rules, and their tuning.
  * No server uses this package.
  */
 package dev.koru.benchmark.peers;

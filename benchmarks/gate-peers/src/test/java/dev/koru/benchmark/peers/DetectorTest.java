@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.koru.benchmark.peers.Detector.Reference;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,33 @@ class DetectorTest {
                         .computeStatistic(series)
                         .getMaximum())
                 .isCloseTo(binomialLogRatio - Math.log(6), within(1e-3));
+    }
+
+    @Test
+    void cusumAddsTheLogLikelihoodRatioOfEachSecond() {
+        assertThat(new PageCusum(Reference.HISTORY, 1, Math.E)
+                        .computeStatistic(createSeries(2, 1))
+                        .getMaximum())
+                .isCloseTo(100 * (3 - Math.E), within(1e-3));
+        assertThat(new PageCusum(Reference.CONTROLS, 1, Math.E)
+                        .computeStatistic(createSeries(2, 2))
+                        .getMaximum())
+                .isZero();
+    }
+
+    @Test
+    void mergedMaximumCrossesEachThresholdWithItsEarlierPart() {
+        RunningMaximum first = new RunningMaximum();
+        first.addValue(10, 2);
+        first.addValue(50, 5);
+        RunningMaximum second = new RunningMaximum();
+        second.addValue(5, 1);
+        second.addValue(10, 3);
+
+        first.addAll(second, 20);
+
+        assertThat(DoubleStream.of(0.5, 2.5, 4, 5).map(first::findCrossingSeconds))
+                .containsExactly(10.0, 30.0, 50.0, Double.POSITIVE_INFINITY);
     }
 
     /** Complete separation has the two-sided p-value 2/70 with 4 samples each, and 2/252 with 5. */

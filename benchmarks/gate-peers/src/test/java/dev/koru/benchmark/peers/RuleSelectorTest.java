@@ -8,9 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RuleSelectorTest {
-    private static Choice createChoice(long falseAlarmBits, double... logDelays) {
+    private static Choice createChoice(long falseAlarmBits, double... losses) {
         return new Choice(
-                Peer.MIXTURE_SPRT.listRules().get(0), 1, BitSet.valueOf(new long[] {falseAlarmBits}), logDelays);
+                Peer.MIXTURE_SPRT.listRules(1).get(0), 1, BitSet.valueOf(new long[] {falseAlarmBits}), losses);
     }
 
     @Test
