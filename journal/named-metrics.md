@@ -46,6 +46,27 @@ repair and archive, and `gate replay` a second input. Idempotency keys stay in t
 that was repeated after its robot had moved counted twice. Moving the keys would need a handoff for every import. Instead
 the controller asks the other partitions first.
 
+An incident that was posted after its robot had moved did not reach the gate: the new partition had no timeline for its time.
+Within one partition it counted for the wrong cohort, a retired robot made the whole posting fail, and the former partition
+ignored the events in a moved robot's spool.
+
+| Option | Verdict |
+|---|---|
+| The controllers date their list of departures | Covers postings, but a partition cannot attribute a spooled report |
+| Hand a robot's state to its new partition | A handoff for every import, and the exposure would stay in the old cohort |
+| **Each partition keeps a robot's last 16 departures** | Chosen. The query for keys also returns the departure and the model, so it costs no further round trip |
+
+A departed robot has no debounce state in its former cohort, so releasing its first incident removes the next 30 s of them from the
+queue. Its spooled events count as critical events only. The two partitions cannot tell which of them has the summaries of the
+last 15 s before a reconnection, so those events can count twice. We preferred that to missing a collision.
+
+## What a walk through the commands found
+
+- A rollout with `metrics: [collision_count]` took its stage lengths and its one required limit from `silence`, which has the
+  lower id. `rollout plan` called that column the takeover rate. The first reported incident metric now comes first.
+- `rollout explain` showed 6.5 against 4.5 beside a ratio that followed from neither. It now shows each arm's baseline.
+- With 32 metrics, 22 lines said that a test needs more data. They are one line.
+
 ## CPU in a storm
 
 With 12 metrics a storm used 3.99 cores, against a target of 3.5. The study had assumed eight measured values. In the

@@ -1,6 +1,6 @@
 /** @import {Evidence, Explanation} from "api-types" */
 import { createElement, createMeter, createSegment, createTable, getElement, setContent } from "./dom.js";
-import { formatConstant, formatRatio, formatSeconds, formatTime, formatValue } from "./format.js";
+import { formatBaseline, formatConstant, formatRatio, formatSeconds, formatTime, formatValue } from "./format.js";
 
 /** The interval plot has a logarithmic axis from the inverse of this rate ratio to this rate ratio. */
 const MAX_PLOTTED_RATIO = 20;
@@ -68,17 +68,18 @@ function createCells(test) {
   return [
     button,
     test.scope_name || test.scope,
-    formatArm(test.canary_value, test.canary_event_count, test.canary_exposure_seconds),
-    formatArm(test.control_value, test.control_event_count, test.control_exposure_seconds),
+    formatArm(test.canary_value, test.canary_event_count, test.canary_exposure_seconds, test.canary_baseline),
+    formatArm(test.control_value, test.control_event_count, test.control_exposure_seconds, test.control_baseline),
     createIntervalPlot(test),
     createMeter("bad", test.rollback_evidence),
     test.advance_evidence === null ? "" : createMeter("good", test.advance_evidence),
   ];
 }
 
-/** @type {(value: number | null, eventCount: number, exposureSeconds: number) => string} */
-function formatArm(value, eventCount, exposureSeconds) {
-  return value === null ? `${formatValue(eventCount)} in ${formatSeconds(exposureSeconds)}` : formatValue(value);
+/** @type {(value: number | null, eventCount: number, exposureSeconds: number, baseline: number | null) => string} */
+function formatArm(value, eventCount, exposureSeconds, baseline) {
+  const level = value === null ? `${formatValue(eventCount)} in ${formatSeconds(exposureSeconds)}` : formatValue(value);
+  return level + formatBaseline(baseline);
 }
 
 /** @param {Evidence} test */

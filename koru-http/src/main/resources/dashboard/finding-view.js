@@ -3,7 +3,15 @@ import { fetchForView, isUnknownName } from "./api.js";
 import { createChart } from "./chart.js";
 import { createElement, createFigure, createTable, getElement, setContent } from "./dom.js";
 import { getTestKey, rankTests } from "./evidence-view.js";
-import { formatCohort, formatConstant, formatCount, formatRatio, formatTimeOfDay, formatValue } from "./format.js";
+import {
+  formatBaseline,
+  formatCohort,
+  formatConstant,
+  formatCount,
+  formatRatio,
+  formatTimeOfDay,
+  formatValue,
+} from "./format.js";
 import { pollOnChange } from "./poller.js";
 import { createLink } from "./routes.js";
 
@@ -105,11 +113,14 @@ export class FindingView {
 
 /** @param {Evidence} test */
 function createFigures(test) {
-  /** @type {(arm: string, value: number | null, rawCount: number | null, count: number) => HTMLElement} */
-  const createArmFigure = (arm, value, rawCount, count) =>
+  /** @type {(arm: string, value: number | null, rawCount: number | null, count: number, baseline: number | null) => HTMLElement} */
+  const createArmFigure = (arm, value, rawCount, count, baseline) =>
     value !== null
-      ? createFigure(`${arm} value`, formatValue(value))
-      : createFigure(`${arm} events, ${formatCount(count)} counted`, `${formatCount(rawCount ?? count)} reported`);
+      ? createFigure(`${arm} value${formatBaseline(baseline)}`, formatValue(value))
+      : createFigure(
+          `${arm} events, ${formatCount(count)} counted${formatBaseline(baseline)}`,
+          `${formatCount(rawCount ?? count)} reported`,
+        );
   const ratio = test.rate_ratio_since_onset ?? test.rate_ratio;
   return [
     test.onset_at
@@ -125,8 +136,20 @@ function createFigures(test) {
           formatRatio(ratio),
           test.rule ? "bad" : "",
         ),
-    createArmFigure("Canary", test.canary_value, test.canary_raw_event_count, test.canary_event_count),
-    createArmFigure("Control", test.control_value, test.control_raw_event_count, test.control_event_count),
+    createArmFigure(
+      "Canary",
+      test.canary_value,
+      test.canary_raw_event_count,
+      test.canary_event_count,
+      test.canary_baseline,
+    ),
+    createArmFigure(
+      "Control",
+      test.control_value,
+      test.control_raw_event_count,
+      test.control_event_count,
+      test.control_baseline,
+    ),
   ];
 }
 

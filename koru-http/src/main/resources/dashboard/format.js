@@ -18,6 +18,11 @@ export function formatValue(value) {
   return Math.abs(value) < 100 ? String(Number(value.toPrecision(3))) : formatCount(Math.round(value));
 }
 
+/** @param {number | null} baseline what an arm's own past predicts; ratios are relative to it */
+export function formatBaseline(baseline) {
+  return baseline === null ? "" : `, baseline ${formatValue(baseline)}`;
+}
+
 /** @param {string} constant such as `rolled_back` */
 export function formatConstant(constant) {
   return constant.replaceAll("_", " ");

@@ -1,11 +1,16 @@
 package dev.koru.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.koru.api.csv.HistoryCsv;
 import dev.koru.api.csv.InventoryCsv;
 import dev.koru.api.csv.ReportCsv;
 import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.json.Json;
+import dev.koru.api.report.EventCounts;
+import dev.koru.api.report.HistoryRow;
 import dev.koru.api.report.StoredReport;
 import dev.koru.cli.common.ExitCodes;
 import java.io.IOException;
@@ -15,7 +20,9 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -38,6 +45,12 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @Timeout(600)
 class MetricCommandsIT {
     private static final int ROBOT_COUNT = 40;
+
+    /** With the two that the tests change, the fleet has 32 metrics of its own. */
+    private static final int STEADY_METRIC_COUNT = 30;
+
+    private static final int POSTED_SEQUENCE = 0;
+    private static final List<String> KINDS = List.of("values", "incidents", "completions");
     private static final List<ReportingRobot> ROBOTS = new CopyOnWriteArrayList<>();
     private static final ScheduledExecutorService REPORTER = Executors.newSingleThreadScheduledExecutor();
 
@@ -54,6 +67,10 @@ class MetricCommandsIT {
         cluster.runCommand("model baseline base", 0);
         cluster.runCommand("metric define cycle_time --kind values --unit seconds", 0);
         cluster.runCommand("metric define collision_count --kind incidents", 0);
+        for (int index = 0; index < STEADY_METRIC_COUNT; index++) {
+            cluster.runCommand(
+                    "metric define steady_%d --kind %s".formatted(index, KINDS.get(index % KINDS.size())), 0);
+        }
         SplittableRandom random = new SplittableRandom(1);
         REPORTER.scheduleAtFixedRate(() -> ROBOTS.forEach(robot -> sendReport(robot, random)), 0, 1, TimeUnit.SECONDS);
         for (InventoryRow row : rows) {
@@ -81,21 +98,67 @@ class MetricCommandsIT {
                 status -> status.findValuesAsText("state").contains("rolled_back"));
 
         assertThat(cluster.runCommand("rollout history slow", 0).output()).contains("cycle_time");
+        JsonNode evidence = queryJson("rollout explain slow").at("/evidence/0");
+        assertThat(evidence.get("metric").asText()).isEqualTo("cycle_time");
+        assertThat(evidence.get("rate_ratio").asDouble()).isGreaterThan(1.2);
+        assertThat(evidence.get("rate_ratio").asDouble())
+                .isCloseTo(computeChange(evidence, "canary") / computeChange(evidence, "control"), within(1e-6));
+    }
+
+    @Test
+    void metricThatStopsArrivingHoldsTheStage() throws Exception {
+        startRollout("mute", "");
+
+        waitUntil(
+                "rollout explain mute",
+                explanation -> explanation
+                        .get("reasons")
+                        .toString()
+                        .contains("The canaries have stopped reporting cycle_time"));
+
+        assertThat(queryJson("rollout explain mute").get("stage").asInt()).isEqualTo(1);
+        cluster.runCommand("rollout rollback mute --reason done", 0);
+    }
+
+    @Test
+    void planUsesTheImportedHistoryOfANamedMetric() throws IOException {
+        writeSpec(
+                "planned",
+                "metrics: [collision_count, cycle_time]\ncritical_events: [{metric: collision_count, count: 3}]");
+        List<Double> delaysSeconds = new ArrayList<>();
+        for (long collisionCount : new long[] {20, 200}) {
+            List<HistoryRow> rows = IntStream.range(0, 3 * ROBOT_COUNT)
+                    .mapToObj(index -> new HistoryRow(
+                            "hub-" + index % 4,
+                            "rev-" + index % ROBOT_COUNT / 4,
+                            "sort",
+                            Instant.now().minus(Duration.ofDays(1 + index / ROBOT_COUNT)),
+                            86_400,
+                            86_400,
+                            new EventCounts(0, 0, 0, 0, 0),
+                            Map.of("collision_count", collisionCount)))
+                    .toList();
+            Files.write(cluster.resolvePath("history.csv"), HistoryCsv.format(rows));
+            cluster.runCommand("fleet import-history ./history.csv", 0);
+            delaysSeconds.add(queryJson("rollout plan ./rollout.yaml")
+                    .at("/stages/0/detections/0/expected_delay_seconds")
+                    .asDouble());
+        }
+
+        assertThat(delaysSeconds.get(0) / delaysSeconds.get(1)).isBetween(8.0, 12.0);
+        assertThat(cluster.runCommand("rollout plan ./rollout.yaml", 0).output())
+                .contains(
+                        "detect a rise of collision_count",
+                        "cycle_time, fleet: x",
+                        "stops once the candidate has 3 of collision_count")
+                .doesNotContainIgnoringCase("takeover");
     }
 
     @Test
     void postedCollisionRollsBackAndNamesItsRobot() throws Exception {
         startRollout("clumsy", "metrics: [takeover]\ncritical_events: [{metric: collision_count, count: 1}]");
-        String robotId = findRobotOnModel(
-                        waitUntil(
-                                "robot list --task sort",
-                                list -> findRobotOnModel(list, "clumsy").isPresent()),
-                        "clumsy")
-                .orElseThrow();
-        Files.writeString(
-                cluster.resolvePath("incidents.csv"),
-                "robot_id,metric,time,idempotency_key\n%s,collision_count,%s,ticket-7\n"
-                        .formatted(robotId, Instant.now()));
+        String robotId = waitForCanary("clumsy");
+        writeIncident(robotId, "collision_count", "ticket-7");
 
         assertThat(queryJson("report post-incidents ./incidents.csv")
                         .get("counted_count")
@@ -114,11 +177,12 @@ class MetricCommandsIT {
         assertThat(queryJson("report totals --per-robot")
                         .get("robots")
                         .valueStream()
-                        .filter(robot -> robot.get("robot_id").asText().startsWith("sorter")
-                                && robot.at("/metrics/0/sum").asInt() > 0)
-                        .map(robot -> robot.get("robot_id").asText() + " "
-                                + robot.at("/metrics/0/name").asText()))
-                .containsExactly(robotId + " collision_count");
+                        .filter(robot -> robot.get("metrics")
+                                .valueStream()
+                                .anyMatch(total -> total.get("name").asText().equals("collision_count")
+                                        && total.get("sum").asInt() > 0))
+                        .map(robot -> robot.get("robot_id").asText()))
+                .containsExactly(robotId);
         assertThat(queryJson("report export ./posted.jsonl --robot " + robotId)
                         .get("posted_incident_count")
                         .asInt())
@@ -175,10 +239,10 @@ class MetricCommandsIT {
                 .anyMatch(report -> "base".equals(report.model()))
                 .allSatisfy(report -> assertThat(report.values()).containsEntry("grip_force", List.of(35.5)));
         List<String> sums = Files.readAllLines(cluster.resolvePath("hourly.csv"));
-        assertThat(sums.get(0)).contains(",model_id,model,").endsWith("grip_force.count,grip_force.mean");
+        assertThat(sums.get(0)).contains(",model_id,model,").contains(",grip_force.count,grip_force.mean,");
         assertThat(sums.subList(1, sums.size()))
                 .hasSizeGreaterThanOrEqualTo(10)
-                .allMatch(line -> line.contains(",hub-1,rev-") && line.endsWith(",35.5"));
+                .allMatch(line -> line.contains(",hub-1,rev-") && line.contains(",35.5,"));
     }
 
     @Test
@@ -192,7 +256,10 @@ class MetricCommandsIT {
     }
 
     @Test
-    void splitLosesAndRepeatsNoReportOfASite() throws Exception {
+    void splitAndMoveLoseNoReportAndNoEarlierIncident() throws Exception {
+        startRollout("reckless", "metrics: [takeover]\ncritical_events: [{metric: safety_stop, count: 1}]");
+        String robotId = waitForCanary("reckless");
+        writeIncident(robotId, "safety_stop", "ticket-8");
         cluster.runCommand("cluster split --partitions 5", ExitCodes.INVALID_INPUT);
         cluster.runCommand("cluster split --partitions 6", 0);
         Instant splitTime = Instant.now();
@@ -205,12 +272,25 @@ class MetricCommandsIT {
                     reports -> !reports.get("items").isEmpty());
             List<Integer> sequences = queryJson(query).findValues("sequence").stream()
                     .map(JsonNode::asInt)
+                    .filter(sequence -> sequence != POSTED_SEQUENCE)
                     .sorted()
                     .toList();
             assertThat(sequences)
                     .isEqualTo(
                             IntStream.rangeClosed(1, sequences.size()).boxed().toList());
         }
+
+        Files.write(
+                cluster.resolvePath("mover.csv"),
+                InventoryCsv.format(List.of(new InventoryRow(robotId, "workshop", "rev-a", "repair"))));
+        cluster.runCommand("fleet import ./mover.csv --confirm", 0);
+        cluster.runCommand("report post-incidents ./incidents.csv", 0);
+        cluster.runCommand("fleet import ./sorters.csv --confirm", 0);
+
+        waitUntil(
+                "rollout status reckless",
+                status -> status.findValuesAsText("state").contains("rolled_back"));
+        assertThat(cluster.runCommand("rollout history reckless", 0).output()).contains("safety_stop");
     }
 
     @Test
@@ -228,15 +308,52 @@ class MetricCommandsIT {
 
     private static void sendReport(ReportingRobot robot, SplittableRandom random) {
         try {
-            double cycleSeconds = (robot.readActiveModel().equals("slow") ? 6 : 4) + random.nextDouble();
-            robot.sendReport(
-                    "\"collision_count\":0,\"values\":{\"grip_force\":35.5,\"cycle_time\":" + cycleSeconds + "}");
+            String model = robot.readActiveModel();
+            Map<String, Number> counters = new HashMap<>(Map.of("collision_count", 0));
+            Map<String, Number> values = new HashMap<>(Map.of("grip_force", 35.5));
+            if (!model.equals("mute")) {
+                values.put("cycle_time", (model.equals("slow") ? 6 : 4) + random.nextDouble());
+            }
+            for (int index = 0; index < STEADY_METRIC_COUNT; index++) {
+                switch (KINDS.get(index % KINDS.size())) {
+                    case "values" -> values.put("steady_" + index, 10 + random.nextDouble());
+                    case "incidents" -> counters.put("steady_" + index, 0);
+                    default -> counters.put("steady_" + index, random.nextInt(5));
+                }
+            }
+            robot.sendReport("\"counters\":%s,\"values\":%s"
+                    .formatted(Json.MAPPER.writeValueAsString(counters), Json.MAPPER.writeValueAsString(values)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
+    private static double computeChange(JsonNode evidence, String arm) {
+        return evidence.get(arm + "_value").asDouble()
+                / evidence.get(arm + "_baseline").asDouble();
+    }
+
+    private static void writeIncident(String robotId, String metric, String key) throws IOException {
+        Files.writeString(
+                cluster.resolvePath("incidents.csv"),
+                "robot_id,metric,time,idempotency_key\n%s,%s,%s,%s\n".formatted(robotId, metric, Instant.now(), key));
+    }
+
+    private static String waitForCanary(String model) throws Exception {
+        return findRobotOnModel(
+                        waitUntil(
+                                "robot list --task sort",
+                                list -> findRobotOnModel(list, model).isPresent()),
+                        model)
+                .orElseThrow();
+    }
+
     private static void startRollout(String name, String extraFields) throws IOException {
+        writeSpec(name, extraFields);
+        cluster.runCommand("rollout start ./rollout.yaml", 0);
+    }
+
+    private static void writeSpec(String name, String extraFields) throws IOException {
         Files.writeString(cluster.resolvePath("model.bin"), name);
         cluster.runCommand("model register ./model.bin --name " + name, 0);
         Files.writeString(cluster.resolvePath("rollout.yaml"), """
@@ -246,7 +363,6 @@ class MetricCommandsIT {
                 stages: [{percent: 50}, {percent: 100}]
                 %2$s
                 """.formatted(name, extraFields));
-        cluster.runCommand("rollout start ./rollout.yaml", 0);
     }
 
     private static Optional<String> findRobotOnModel(JsonNode list, String model) {

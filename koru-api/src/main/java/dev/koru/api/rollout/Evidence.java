@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param canaryRawEventCount events as the robots reported them
  * @param canaryExposureSeconds working time, summed over the canaries
  * @param canaryValue completions per working hour, the mean value, or the share beyond the limit; absent for incidents
+ * @param canaryBaseline what the canaries' own past predicts for their value, or for their counted events if there is no value
  * @param controlEventCount as for the canaries
  * @param controlRawEventCount as for the canaries
  * @param controlExposureSeconds as for the canaries
  * @param controlValue as for the canaries
+ * @param controlBaseline as for the canaries
  * @param rateRatio canary over control, each relative to its baseline; without controls, canary over baseline
  * @param rateRatioLower lower end of a descriptive 99% interval, which no decision uses
  * @param rateRatioUpper upper end of that interval; absent while unbounded
@@ -43,10 +45,12 @@ public record Evidence(
         @Nullable Long canaryRawEventCount,
         double canaryExposureSeconds,
         @Nullable Double canaryValue,
+        @Nullable Double canaryBaseline,
         long controlEventCount,
         @Nullable Long controlRawEventCount,
         double controlExposureSeconds,
         @Nullable Double controlValue,
+        @Nullable Double controlBaseline,
         @Nullable Double rateRatio,
         @Nullable Double rateRatioLower,
         @Nullable Double rateRatioUpper,

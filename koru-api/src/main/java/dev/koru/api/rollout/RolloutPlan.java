@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param name name of the rollout
  * @param seed reproduces the first stage's draw
  * @param targetRobotCount robots of the target cohorts
+ * @param metrics the metrics that the gate tests. Detection times refer to the first
  * @param stages the stages, in order
  * @param unwatchedCohorts cohorts that a plan of feature level 1 left out; otherwise empty
  * @param testsLeftToWatch tests that have too few events for any stage to certify
@@ -22,6 +23,7 @@ public record RolloutPlan(
         long seed,
         int targetCohortCount,
         int targetRobotCount,
+        List<String> metrics,
         List<PlannedStage> stages,
         List<UnwatchedCohort> unwatchedCohorts,
         List<PlannedTest> testsLeftToWatch,
@@ -49,7 +51,7 @@ public record RolloutPlan(
      * @param addedCohortIds cohorts that receive the candidate when the stage begins; empty if they are drawn only then
      * @param cohortCount canary cohorts, including those of earlier stages
      * @param expectedDurationSeconds for a good model
-     * @param detectableRateRatio smallest fleet-wide takeover rate ratio that the stage is expected to detect
+     * @param detectableRateRatio smallest fleet-wide rate ratio of the first metric that the stage is expected to detect
      * @param detections expected delays for typical harms
      * @param limits the tests that must pass before the rollout leaves the stage
      */
@@ -76,9 +78,9 @@ public record RolloutPlan(
             @Nullable Double rateRatioLimit) {}
 
     /**
-     * The expected time to detect a takeover rate multiplied by {@code rateRatio} in a typical scope of one kind.
+     * The expected time to detect the first metric's rate multiplied by {@code rateRatio} in a typical scope of one kind.
      *
-     * @param rateRatio the factor on the takeover rate
+     * @param rateRatio the factor on the rate
      * @param expectedDelaySeconds absent if the effect cannot be distinguished from drift
      */
     public record Detection(

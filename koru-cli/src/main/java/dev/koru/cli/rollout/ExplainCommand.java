@@ -30,9 +30,11 @@ final class ExplainCommand extends RolloutTargetCommand {
 
     private static final String LEGEND = """
 
-            CANARY and CONTROL are counted (and reported) events in working robot-time, or the metric's value. RATE RATIO
-            is canary over control, each relative to its baseline, with a descriptive 99% INTERVAL. The gate rolls back when
-            HARM reaches 100%. A stage with limits passes only when every NO HARM has reached 100%.
+            CANARY and CONTROL are counted (and reported) events in working robot-time, or else completions per working hour, the
+            mean value, or the share beyond the limit. The arms have different cohorts, so each has a BASELINE: what its own past
+            predicts. RATIO is (CANARY / BASELINE) over (CONTROL / BASELINE), with a descriptive 99% INTERVAL. If the controls'
+            baseline is under 3 events, as after a promotion, it is CANARY / BASELINE alone.
+            The gate rolls back when HARM reaches 100%. A stage with limits passes only when every NO HARM has reached 100%.
             """;
 
     @Option(names = "--all", description = "Also show the class and cohort tests that have little evidence of harm.")
@@ -84,6 +86,7 @@ final class ExplainCommand extends RolloutTargetCommand {
                                 test.canaryEventCount(),
                                 test.canaryRawEventCount(),
                                 test.canaryExposureSeconds()))
+                .addColumn("BASELINE", test -> formatBaseline(test.canaryBaseline()))
                 .addColumn(
                         "CONTROL",
                         test -> formatArm(
@@ -91,7 +94,8 @@ final class ExplainCommand extends RolloutTargetCommand {
                                 test.controlEventCount(),
                                 test.controlRawEventCount(),
                                 test.controlExposureSeconds()))
-                .addColumn("RATE RATIO", test -> TextFormats.formatNumber("x%.2f", test.rateRatio()))
+                .addColumn("BASELINE", test -> formatBaseline(test.controlBaseline()))
+                .addColumn("RATIO", test -> TextFormats.formatNumber("x%.2f", test.rateRatio()))
                 .addColumn("INTERVAL", ExplainCommand::formatInterval)
                 .addColumn("HARM", test -> formatThresholdShare(test.rollbackEvidence()))
                 .addColumn("NO HARM", test -> formatThresholdShare(test.advanceEvidence()))
@@ -110,6 +114,10 @@ final class ExplainCommand extends RolloutTargetCommand {
                         + TextFormats.formatSeconds(exposureSeconds);
     }
 
+    private static @Nullable String formatBaseline(@Nullable Double baseline) {
+        return baseline == null ? null : Evidence.formatValue(baseline);
+    }
+
     private static String formatProbe(Explanation.Probe probe) {
         return probe.evidence().metric() + " in " + formatScope(probe.evidence()) + ", since "
                 + TextFormats.formatValue(probe.startedAt()) + ": " + probe.oldModelCohortCount() + " of "
@@ -118,8 +126,8 @@ final class ExplainCommand extends RolloutTargetCommand {
 
     private String formatAlarm(Evidence test, KoruClient client) {
         String subject = " for " + test.metric() + " in " + TextFormats.formatValue(formatScope(test));
-        return TextFormats.formatSection("Worst sites" + subject, formatContributions(test.worstSites()))
-                + TextFormats.formatSection("Worst cohorts" + subject, formatContributions(test.worstCohorts()))
+        return TextFormats.formatSection("Worst sites" + subject, formatContributions(test, test.worstSites()))
+                + TextFormats.formatSection("Worst cohorts" + subject, formatContributions(test, test.worstCohorts()))
                 + TextFormats.formatSection("Worst robots" + subject, listWorstRobots(test, client));
     }
 
@@ -141,10 +149,13 @@ final class ExplainCommand extends RolloutTargetCommand {
         }
     }
 
-    private static List<String> formatContributions(List<Evidence.Contribution> contributions) {
+    private static List<String> formatContributions(Evidence test, List<Evidence.Contribution> contributions) {
         return contributions.stream()
-                .map(item -> item.name() + ": " + item.eventCount() + " events, "
-                        + TextFormats.formatNumber("%.2f expected", item.expectedCount()))
+                .map(item -> item.name() + ": "
+                        + (test.canaryValue() != null
+                                ? TextFormats.formatNumber("x%.2f of its baseline", item.rateRatio())
+                                : item.eventCount() + " events, "
+                                        + TextFormats.formatNumber("%.2f expected", item.expectedCount())))
                 .toList();
     }
 

@@ -34,7 +34,7 @@ final class PlanCommand extends ApiCommand {
     private static String formatDetections(RolloutPlan plan) {
         Map<String, Map<Integer, String>> delaysByEffect = new LinkedHashMap<>();
         TextTable<Map.Entry<String, Map<Integer, String>>> table = new TextTable<>();
-        table.addColumn("TAKEOVER RATE", Map.Entry::getKey);
+        table.addColumn("RATE", Map.Entry::getKey);
         for (RolloutPlan.PlannedStage stage : plan.stages()) {
             table.addColumn("STAGE " + stage.stage(), row -> row.getValue().get(stage.stage()));
             for (RolloutPlan.Detection detection : stage.detections()) {
@@ -53,7 +53,8 @@ final class PlanCommand extends ApiCommand {
         }
         return delaysByEffect.isEmpty()
                 ? ""
-                : "\nExpected time to detect a regression:\n" + table.format(List.copyOf(delaysByEffect.entrySet()));
+                : "\nExpected time to detect a rise of " + plan.metrics().get(0) + ":\n"
+                        + table.format(List.copyOf(delaysByEffect.entrySet()));
     }
 
     private static String formatLimits(RolloutPlan plan) {
@@ -78,14 +79,12 @@ final class PlanCommand extends ApiCommand {
                 .addColumn("ROBOTS", RolloutPlan.PlannedStage::robotCount)
                 .addColumn("SITES", RolloutPlan.PlannedStage::siteCount)
                 .addColumn("EXPECTED DURATION", stage -> TextFormats.formatSeconds(stage.expectedDurationSeconds()))
-                .addColumn(
-                        "DETECTABLE TAKEOVER RATIO",
-                        stage -> TextFormats.formatNumber("x%.2f", stage.detectableRateRatio()))
+                .addColumn("DETECTABLE RATIO", stage -> TextFormats.formatNumber("x%.2f", stage.detectableRateRatio()))
                 .format(plan.stages());
         Double budget = plan.estimatedFalseRollbackRate();
         return "Rollout " + plan.name() + ": model " + names.formatModel(plan.modelDigest()) + " to "
                 + plan.targetRobotCount() + " robots in " + plan.targetCohortCount() + " cohorts (seed " + plan.seed()
-                + ")\n\n"
+                + ")\nMetrics: " + String.join(", ", plan.metrics()) + "\n\n"
                 + stages + formatDetections(plan) + formatLimits(plan) + "\nFalse rollback budget: "
                 + TextFormats.formatNumber("%.2f%%", budget == null ? null : 100 * budget) + "\n"
                 + TextFormats.formatSection(

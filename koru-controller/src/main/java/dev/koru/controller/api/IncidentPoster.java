@@ -11,101 +11,125 @@ import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Metrics;
+import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentKeyQuery;
 import dev.koru.protocol.wire.IncidentPosting;
-import dev.koru.protocol.wire.IncidentReceipt;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Validates posted incidents, and sends each to the partition of its robot. */
+/** Validates posted incidents, and sends each to the partition of the cohort that its robot was in at the time. */
 record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant now) {
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
     private static final Duration MAX_AGE = Duration.ofDays(30);
 
-    CompletableFuture<IncidentSummary> postIncidents(String actor, List<Incident> incidents) {
-        FleetTable table = state.getInventory().getTable();
-        Map<String, Integer> cohortIds =
-                findCohortIds(table, incidents.stream().map(Incident::robotId).collect(Collectors.toSet()));
-        List<IncidentPosting.Incident> converted = incidents.stream()
-                .map(incident -> {
-                    int cohortId = cohortIds.getOrDefault(incident.robotId(), Cohorts.RETIRED);
-                    Validation.require(
-                            cohortId != Cohorts.RETIRED,
-                            "robot " + Validation.quote(incident.robotId()) + " is not in the inventory");
-                    return convertIncident(incident)
-                            .setSiteId(table.getCohorts(cohortId).getSiteId())
-                            .build();
-                })
-                .toList();
-        // Incidents can roll a model back.
-        Policies.checkScope(state, actor, Cohorts.toSet(List.copyOf(cohortIds.values())));
-        return findKeysInOtherPartitions(converted).thenCompose(knownHashes -> {
-            List<IncidentPosting.Incident> unknown = converted.stream()
-                    .filter(incident -> !knownHashes.contains(incident.getKeyHash()))
-                    .toList();
-            return sendIncidents(
-                            unknown,
-                            true,
-                            own -> IngestRequest.newBuilder()
-                                    .setIncidentPosting(
-                                            IncidentPosting.newBuilder().addAllIncidents(own)))
-                    .thenApply(receipts -> receipts.map(receipt ->
-                                    new IncidentSummary(receipt.getCountedCount(), receipt.getDuplicateCount()))
-                            .reduce(
-                                    new IncidentSummary(0, converted.size() - unknown.size()),
-                                    IncidentSummary::addSummary));
-        });
-    }
-
     /**
-     * A robot that has moved left its keys behind. Its former partition answers after it has applied the move, and from then
-     * on refuses the robot's incidents.
+     * A robot that has moved left its keys and its timeline behind, so all partitions are asked first. A former one answers
+     * after it has applied the move, and from then on accepts only incidents that name a former cohort.
      */
-    private CompletableFuture<Set<Long>> findKeysInOtherPartitions(List<IncidentPosting.Incident> incidents) {
-        return sendIncidents(
-                        incidents,
-                        false,
-                        others -> IngestRequest.newBuilder()
+    CompletableFuture<IncidentSummary> postIncidents(String actor, List<Incident> incidents) {
+        Map<String, Integer> cohortIds = findCohortIds(
+                state.getInventory().getTable(),
+                incidents.stream().map(Incident::robotId).collect(Collectors.toSet()));
+        List<IncidentPosting.Incident> converted = incidents.stream()
+                .map(incident -> convertIncident(incident).build())
+                .toList();
+        return partitions
+                .sendToAll(
+                        state,
+                        IngestRequest.newBuilder()
                                 .setIncidentKeyQuery(
-                                        IncidentKeyQuery.newBuilder().addAllIncidents(others)))
-                .thenApply(receipts -> receipts.flatMap(receipt -> receipt.getKnownKeyHashesList().stream())
-                        .collect(Collectors.toSet()));
+                                        IncidentKeyQuery.newBuilder().addAllIncidents(converted)))
+                .thenCompose(responses -> {
+                    List<IncidentPosting.Incident> uncounted = new ArrayList<>();
+                    BitSet affectedCohortIds = new BitSet();
+                    for (int index = 0; index < converted.size(); index++) {
+                        List<IncidentContext> contexts = listContexts(responses, index);
+                        IncidentPosting.Incident.Builder incident = addContext(converted.get(index), contexts);
+                        int cohortId = getCohortId(incident, cohortIds);
+                        affectedCohortIds.set(cohortId);
+                        if (contexts.stream().noneMatch(IncidentContext::getCounted)) {
+                            uncounted.add(incident.setSiteId(state.getInventory()
+                                            .getTable()
+                                            .getCohorts(cohortId)
+                                            .getSiteId())
+                                    .build());
+                        }
+                    }
+                    // Incidents can roll a model back.
+                    Policies.checkScope(state, actor, affectedCohortIds);
+                    return sendIncidents(uncounted)
+                            .thenApply(summaries -> summaries.stream()
+                                    .reduce(
+                                            new IncidentSummary(0, converted.size() - uncounted.size()),
+                                            IncidentSummary::addSummary));
+                });
     }
 
-    /** Sends each incident to the partition of its site if {@code toOwner}, and otherwise to all others. */
-    private CompletableFuture<Stream<IncidentReceipt>> sendIncidents(
-            List<IncidentPosting.Incident> incidents,
-            boolean toOwner,
-            Function<List<IncidentPosting.Incident>, IngestRequest.Builder> requestFactory) {
+    private static List<IncidentContext> listContexts(List<IngestResponse> responses, int index) {
+        return responses.stream()
+                .map(response -> response.getIncidentReceipt().getContexts(index))
+                .toList();
+    }
+
+    /** Adds the cohort and the model that the robot had at the incident's time. */
+    private static IncidentPosting.Incident.Builder addContext(
+            IncidentPosting.Incident incident, List<IncidentContext> contexts) {
+        IncidentPosting.Incident.Builder attributed = incident.toBuilder();
+        contexts.stream()
+                .filter(IncidentContext::hasDeparture)
+                .map(IncidentContext::getDeparture)
+                .min(Comparator.comparingLong(CohortDeparture::getEpochMillis))
+                .ifPresent(departure -> attributed.setFormerCohortId(departure.getCohortId()));
+        contexts.stream()
+                .filter(IncidentContext::hasModelId)
+                .max(Comparator.comparingLong(IncidentContext::getModelEpochSeconds))
+                .ifPresent(context -> attributed.setFallbackModelId(context.getModelId()));
+        return attributed;
+    }
+
+    private static int getCohortId(IncidentPosting.IncidentOrBuilder incident, Map<String, Integer> currentCohortIds) {
+        int cohortId = incident.hasFormerCohortId()
+                ? incident.getFormerCohortId()
+                : currentCohortIds.getOrDefault(incident.getRobotName(), Cohorts.RETIRED);
+        Validation.require(
+                cohortId != Cohorts.RETIRED,
+                "robot " + Validation.quote(incident.getRobotName()) + " is not in the inventory");
+        return cohortId;
+    }
+
+    private CompletableFuture<List<IncidentSummary>> sendIncidents(List<IncidentPosting.Incident> incidents) {
         FleetTable table = state.getInventory().getTable();
-        return Futures.collectResults(PartitionCaller.listPartitionIds(state.getTopology()), partitionId -> {
-                    List<IncidentPosting.Incident> selected = incidents.stream()
-                            .filter(incident ->
-                                    (table.getSites(incident.getSiteId()).getPartitionId() == partitionId) == toOwner)
-                            .toList();
-                    return selected.isEmpty()
-                            ? CompletableFuture.completedFuture(IngestResponse.getDefaultInstance())
-                            : partitions.sendRequest(
-                                    partitionId,
-                                    requestFactory
-                                            .apply(selected)
-                                            .setMinStamp(state.getStamp())
-                                            .build(),
-                                    PartitionCaller.QUERY_TIMEOUT);
-                })
-                .thenApply(responses -> responses.stream().map(IngestResponse::getIncidentReceipt));
+        Map<Integer, List<IncidentPosting.Incident>> incidentsByPartition = incidents.stream()
+                .collect(Collectors.groupingBy(
+                        incident -> table.getSites(incident.getSiteId()).getPartitionId()));
+        return Futures.collectResults(
+                List.copyOf(incidentsByPartition.entrySet()),
+                entry -> partitions
+                        .sendRequest(
+                                entry.getKey(),
+                                IngestRequest.newBuilder()
+                                        .setMinStamp(state.getStamp())
+                                        .setIncidentPosting(
+                                                IncidentPosting.newBuilder().addAllIncidents(entry.getValue()))
+                                        .build(),
+                                PartitionCaller.QUERY_TIMEOUT)
+                        .thenApply(IngestResponse::getIncidentReceipt)
+                        .thenApply(receipt ->
+                                new IncidentSummary(receipt.getCountedCount(), receipt.getDuplicateCount())));
     }
 
     private IncidentPosting.Incident.Builder convertIncident(Incident incident) {

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts stored evidence to the API's, with the names of {@code table} in place of ids. */
 public record EvidenceDescriber(FleetTable table) {
@@ -40,10 +41,12 @@ public record EvidenceDescriber(FleetTable table) {
                 canary.getRawEventCount(),
                 canary.getWorkingSeconds(),
                 canary.hasValue() ? canary.getValue() : null,
+                findBaseline(canary),
                 control.getEventCount(),
                 control.getRawEventCount(),
                 control.getWorkingSeconds(),
                 control.hasValue() ? control.getValue() : null,
+                findBaseline(control),
                 evidence.hasRatio() && isMeasured ? evidence.getRatio() : null,
                 evidence.hasRatioLowerBound() ? evidence.getRatioLowerBound() : null,
                 evidence.hasRatioUpperBound() ? evidence.getRatioUpperBound() : null,
@@ -62,6 +65,11 @@ public record EvidenceDescriber(FleetTable table) {
                         .map(EvidenceDescriber::describePoint)
                         .toList(),
                 List.copyOf(evidence.getNotesList()));
+    }
+
+    private static @Nullable Double findBaseline(Arm arm) {
+        double baseline = arm.hasValue() ? arm.getBaselineValue() : arm.getExpectedCount();
+        return baseline > 0 ? baseline : null;
     }
 
     static Evidence.Scope convertKind(Scope scope) {
@@ -106,9 +114,11 @@ public record EvidenceDescriber(FleetTable table) {
                 null,
                 record.getCanaryExposureSeconds(),
                 null,
+                null,
                 record.getControlEventCount(),
                 null,
                 record.getControlExposureSeconds(),
+                null,
                 null,
                 record.hasRateRatio() ? record.getRateRatio() : null,
                 record.hasRateRatioLower() ? record.getRateRatioLower() : null,

@@ -26,6 +26,7 @@ final class EvidenceText {
                         evidence.canaryEventCount(),
                         evidence.canaryRawEventCount(),
                         evidence.canaryExposureSeconds())
+                + formatBaseline(evidence.canaryBaseline())
                 + ",");
         text.add(
                 evidence.controlExposureSeconds() == 0 && evidence.controlValue() == null
@@ -36,15 +37,16 @@ final class EvidenceText {
                                         evidence.controlEventCount(),
                                         evidence.controlRawEventCount(),
                                         evidence.controlExposureSeconds())
-                                + " on the controls.");
+                                + formatBaseline(evidence.controlBaseline()) + " on the controls.");
         if (evidence.onsetAt() != null && evidence.rateRatioSinceOnset() != null) {
             text.add(String.format(
                     Locale.ROOT,
-                    "Since about %s the ratio is x%.2f.",
+                    "Since about %s the ratio is x%.2f, with each arm relative to its baseline.",
                     evidence.onsetAt().truncatedTo(ChronoUnit.SECONDS),
                     evidence.rateRatioSinceOnset()));
         } else if (evidence.rateRatio() != null) {
-            text.add(String.format(Locale.ROOT, "The ratio is x%.2f.", evidence.rateRatio()));
+            text.add(String.format(
+                    Locale.ROOT, "The ratio is x%.2f, with each arm relative to its baseline.", evidence.rateRatio()));
         }
         if (evidence.scope() != Evidence.Scope.COHORT
                 && !evidence.worstCohorts().isEmpty()) {
@@ -55,6 +57,10 @@ final class EvidenceText {
         }
         evidence.notes().forEach(text::add);
         return text.toString();
+    }
+
+    private static String formatBaseline(@Nullable Double baseline) {
+        return baseline == null ? "" : " (baseline " + Evidence.formatValue(baseline) + ")";
     }
 
     private static String formatArm(

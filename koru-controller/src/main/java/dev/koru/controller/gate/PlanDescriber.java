@@ -6,12 +6,15 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.gate.design.Forecast;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.MetricDefinition;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the API's description of a plan. */
@@ -35,13 +38,25 @@ public final class PlanDescriber {
                 plan.getSeed(),
                 plan.getCohortsCount(),
                 countRobots(plan.getCohortsList()),
+                plan.getSpec().getMetricsList().stream()
+                        .map(MetricDefinition::getName)
+                        .toList(),
                 stages,
                 List.of(),
                 forecast.testsLeftToWatch().stream()
                         .map(test -> describeTest(test, null))
                         .toList(),
                 plan.getSpec().getFalseRollbackBudget(),
-                forecast.notes());
+                Stream.concat(
+                                plan.getSpec().getCriticalEventsList().stream()
+                                        .map(event ->
+                                                "The rollout stops once the candidate has %d of %s, however late they arrive."
+                                                        .formatted(
+                                                                event.getCount(),
+                                                                event.getMetric()
+                                                                        .getName())),
+                                forecast.notes().stream())
+                        .toList());
     }
 
     private static RolloutPlan.PlannedStage describeStage(
@@ -50,7 +65,10 @@ public final class PlanDescriber {
                 .filter(cohort -> drawnIds.get(cohort.getId()))
                 .toList();
         Duration duration = stage.expectedDuration();
-        Optional<Double> detectableRatio = stage.detections().stream()
+        // The forecast does not apply to silence, which is first if the rollout tests no reported incidents.
+        List<Forecast.Detection> detections =
+                plan.getSpec().getMetrics(0).getId() == BuiltInMetrics.SILENCE ? List.of() : stage.detections();
+        Optional<Double> detectableRatio = detections.stream()
                 .filter(detection -> detection.expectedDelay().compareTo(duration) <= 0)
                 .map(Forecast.Detection::rateRatio)
                 .min(Comparator.naturalOrder());
@@ -62,7 +80,7 @@ public final class PlanDescriber {
                 drawn.isEmpty() ? Math.min(stage.cohortCount(), countSites(plan.getCohortsList())) : countSites(drawn),
                 duration.toMillis() / 1000.0,
                 detectableRatio.orElse(null),
-                stage.detections().stream()
+                detections.stream()
                         .map(detection -> new RolloutPlan.Detection(
                                 Evidence.Scope.FLEET,
                                 detection.rateRatio(),

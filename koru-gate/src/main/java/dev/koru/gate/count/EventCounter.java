@@ -139,21 +139,36 @@ public final class EventCounter {
     /** Counts events that a server reports for a robot. They are raw events at once, and are filtered after a delay. */
     public void postIncident(int robotId, int metricId, long occurredMillis, long modelId, long count) {
         TrackedRobot robot = findRobot(robotId);
-        if (robot != null && count > 0) {
-            long pastMillis = Math.min(occurredMillis, counts.getTimeMillis());
-            if (counts.getTimeMillis() - pastMillis > PostedIncidentQueue.MAX_DELAY_MILLIS) {
-                robot.cohort.counts.addStaleEvents(metricId, modelId, count, pastMillis);
-                return;
-            }
-            robot.cohort.counts.addIncident(metricId, modelId, IncidentKind.DROPPED, count, pastMillis);
+        if (robot != null) {
+            postIncident(robot.cohort.id, robotId, metricId, occurredMillis, modelId, count);
+        }
+    }
+
+    /** Does the same for the cohort that the robot was in at {@code occurredMillis}, and may have left since. */
+    void postIncident(int cohortId, int robotId, int metricId, long occurredMillis, long modelId, long count) {
+        TrackedCohort cohort = cohorts.get(cohortId);
+        long pastMillis = Math.min(occurredMillis, counts.getTimeMillis());
+        if (counts.getTimeMillis() - pastMillis > PostedIncidentQueue.MAX_DELAY_MILLIS) {
+            addStaleEvents(cohortId, metricId, pastMillis, modelId, count);
+        } else if (cohort != null && count > 0) {
+            cohort.counts.addIncident(metricId, modelId, IncidentKind.DROPPED, count, pastMillis);
             postedIncidents.addIncident(
                     CounterSnapshot.PostedIncident.newBuilder()
+                            .setCohortId(cohortId)
                             .setRobotId(robotId)
                             .setMetricId(metricId)
                             .setModelId(modelId)
                             .setOccurredMillis(pastMillis)
                             .build(),
                     counts.getTimeMillis());
+        }
+    }
+
+    /** Counts events as critical events, and in no statistical test. */
+    void addStaleEvents(int cohortId, int metricId, long occurredMillis, long modelId, long count) {
+        TrackedCohort cohort = cohorts.get(cohortId);
+        if (cohort != null && count > 0) {
+            cohort.counts.addStaleEvents(metricId, modelId, count, occurredMillis);
         }
     }
 
@@ -336,9 +351,16 @@ public final class EventCounter {
     }
 
     private void countPostedIncident(CounterSnapshot.PostedIncident incident) {
-        TrackedRobot robot = findRobot(incident.getRobotId());
-        if (robot != null) {
-            countEvents(robot, incident.getMetricId(), incident.getModelId(), incident.getOccurredMillis(), 0, false);
+        TrackedCohort cohort = cohorts.get(incident.getCohortId());
+        if (cohort == null) {
+            return;
         }
+        TrackedRobot robot = findRobot(incident.getRobotId());
+        if (robot == null || !robot.cohort.equals(cohort)) {
+            // The robot has left the cohort, and taken the state of its debounce filter with it.
+            robot = new TrackedRobot(incident.getRobotId(), cohort);
+            postedIncidents.removeBurst(incident);
+        }
+        countEvents(robot, incident.getMetricId(), incident.getModelId(), incident.getOccurredMillis(), 0, false);
     }
 }

@@ -199,6 +199,16 @@ public final class PartitionCounter {
         events.postIncident(robotId, metricId, occurredMillis, modelId, count);
     }
 
+    /** Counts one posted incident for {@code cohortId}, which the robot has left since {@code occurredMillis}. */
+    public void addFormerIncident(int cohortId, int robotId, int metricId, long occurredMillis, long modelId) {
+        events.postIncident(cohortId, robotId, metricId, occurredMillis, modelId, 1);
+    }
+
+    /** See {@link EventCounter#addStaleEvents}. */
+    public void addStaleEvents(int cohortId, int metricId, long occurredMillis, long modelId, long count) {
+        events.addStaleEvents(cohortId, metricId, occurredMillis, modelId, count);
+    }
+
     /** Declares that every summary that reached a gateway by {@code newWatermarkMillis} has been added. */
     public void advanceWatermark(long newWatermarkMillis) {
         if (newWatermarkMillis <= watermarkMillis) {

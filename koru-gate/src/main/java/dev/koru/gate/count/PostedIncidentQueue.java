@@ -20,7 +20,8 @@ final class PostedIncidentQueue {
                     CounterSnapshot.PostedIncident::getOccurredMillis)
             .thenComparingInt(CounterSnapshot.PostedIncident::getRobotId)
             .thenComparingInt(CounterSnapshot.PostedIncident::getMetricId)
-            .thenComparingLong(CounterSnapshot.PostedIncident::getModelId);
+            .thenComparingLong(CounterSnapshot.PostedIncident::getModelId)
+            .thenComparingInt(CounterSnapshot.PostedIncident::getCohortId);
 
     private final PriorityQueue<CounterSnapshot.PostedIncident> incidents = new PriorityQueue<>(ORDER);
     private long delayMillis;
@@ -41,6 +42,13 @@ final class PostedIncidentQueue {
                         || incidents.element().getOccurredMillis() + delayMillis <= nowMillis)) {
             consumer.accept(incidents.remove());
         }
+    }
+
+    /** Removes the incidents that the debounce filter would merge with {@code first}. */
+    void removeBurst(CounterSnapshot.PostedIncident first) {
+        incidents.removeIf(incident -> incident.getRobotId() == first.getRobotId()
+                && incident.getMetricId() == first.getMetricId()
+                && incident.getOccurredMillis() - first.getOccurredMillis() < TrackedRobot.DEBOUNCE_MILLIS);
     }
 
     void saveState(CounterSnapshot.Builder state) {

@@ -139,7 +139,8 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
         notes.add(
                 plan.getHistoryDayCount() == 0
                         ? "There is no history, so durations assume one incident per robot-hour. The gate learns baselines from the controls, and sets the limits from them."
-                        : "Baselines cover " + plan.getHistoryDayCount() + " day(s) of history.");
+                        : "Baselines cover " + plan.getHistoryDayCount()
+                                + (plan.getHistoryDayCount() == 1 ? " day" : " days") + " of history.");
         if (spec.getShadow()) {
             notes.add("In shadow mode the gate reports alarms, and neither advances, probes nor rolls back.");
         } else if (spec.getProbesOff()) {

@@ -98,12 +98,21 @@ public final class Planner {
                 .forEach(metric -> metrics.put(metric.getId(), metric));
         IntStream.of(BuiltInMetrics.SILENCE, BuiltInMetrics.CRASH)
                 .forEach(id -> metrics.put(id, BuiltInMetrics.ALL.get(id)));
+        // The first metric sets the stages' lengths and has the required limit, so it must not be silence if there is
+        // another.
+        MetricDefinition first = metrics.values().stream()
+                .filter(metric -> !Layout.isDense(metric)
+                        && metric.getId() != BuiltInMetrics.SILENCE
+                        && metric.getId() != BuiltInMetrics.CRASH)
+                .findFirst()
+                .orElse(BuiltInMetrics.ALL.get(BuiltInMetrics.SILENCE));
         return DEFAULTS.toBuilder()
                 .mergeFrom(spec)
                 .addAllStages(spec.getStagesCount() == 0 ? DEFAULT_STAGES : List.of())
                 .clearMetrics()
                 .addAllMetrics(metrics.values().stream()
-                        .sorted(Comparator.comparing(metric -> Layout.isDense(metric)))
+                        .sorted(Comparator.comparing((MetricDefinition metric) -> Layout.isDense(metric))
+                                .thenComparing(metric -> !metric.equals(first)))
                         .toList())
                 .build();
     }

@@ -41,7 +41,9 @@ public final class DenseArms {
                 .setExpectedCount(isMean(metric) ? sums.getDenominator() : sums.getExpectedNumerator())
                 .setWorkingSeconds(completions ? sums.getDenominator() : 0);
         if (sums.getDenominator() > 0) {
-            arm.setValue((completions ? 3600 : 1) * sums.getNumerator() / sums.getDenominator());
+            double scale = completions ? 3600 : 1;
+            arm.setValue(scale * sums.getNumerator() / sums.getDenominator())
+                    .setBaselineValue(scale * sums.getExpectedNumerator() / sums.getDenominator());
         }
         return arm.build();
     }

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Checks, once, the conditions that a stage must meet to pass. */
@@ -221,12 +222,13 @@ final class Holds {
                             + " s",
                     IntStream.empty());
         }
-        denseLooks
+        String pendingNames = denseLooks
                 .streamPendingMetrics()
-                .forEach(metric -> addHold(
-                        Kind.KIND_INSUFFICIENT_EVIDENCE,
-                        "The test of " + layout.getMetric(metric).getName() + " needs more data",
-                        IntStream.empty()));
+                .mapToObj(metric -> layout.getMetric(metric).getName())
+                .collect(Collectors.joining(", "));
+        if (!pendingNames.isEmpty()) {
+            addHold(Kind.KIND_INSUFFICIENT_EVIDENCE, "More data is needed to test " + pendingNames, IntStream.empty());
+        }
     }
 
     private void checkSoak() {

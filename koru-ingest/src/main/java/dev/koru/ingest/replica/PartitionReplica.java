@@ -57,6 +57,9 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     public void onStateChanged() {
         log.onStateChanged();
         publisher.scheduleChanges();
+        if (requestHandler.hasHeldRequests()) {
+            context.eventLoop().execute(requestHandler::releaseHeldRequests);
+        }
     }
 
     @Override
@@ -108,6 +111,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     }
 
     void runTick() {
+        requestHandler.releaseHeldRequests();
         if (log.isLeader()) {
             splitter.continueSplit();
             configuration.proposeChanges();

@@ -38,6 +38,7 @@ final class RequestHandler {
     private final ReportExporter exporter;
     private final BlockingWorker exportWorker;
     private final BulkLane bulkLane = new BulkLane();
+    private final HeldRequests heldRequests = new HeldRequests();
 
     RequestHandler(
             ReplicaContext context,
@@ -61,10 +62,33 @@ final class RequestHandler {
     /** The future completes on the partition's event loop, and reports every failure as a response status. */
     CompletableFuture<IngestResponse.Builder> handleRequest(IngestRequest request, long arrivalMillis) {
         return CompletableFuture.completedFuture(request)
-                .thenCompose(received -> dispatchRequest(received, arrivalMillis))
+                .thenCompose(received -> mustHoldRequest(received)
+                        ? heldRequests.holdRequest(arrivalMillis, () -> dispatchRequest(received, arrivalMillis))
+                        : dispatchRequest(received, arrivalMillis))
                 .exceptionally(failure -> describeFailure(request, failure))
                 .thenApply(response -> response.setGateReachable(
                         context.services().controllers().isLeaderReachable() && !configuration.hasFailed()));
+    }
+
+    /** Answers the batches that have waited for the handoff, once it has arrived or cannot be expected soon. */
+    void releaseHeldRequests() {
+        if (!heldRequests.isEmpty()
+                && (!expectsHandoff()
+                        || heldRequests.hasExpired(context.eventLoop().getTimeMillis()))) {
+            heldRequests.releaseRequests();
+        }
+    }
+
+    boolean hasHeldRequests() {
+        return !heldRequests.isEmpty();
+    }
+
+    private boolean mustHoldRequest(IngestRequest request) {
+        return (request.hasSummaryBatch() || request.hasReportBatch()) && (!heldRequests.isEmpty() || expectsHandoff());
+    }
+
+    private boolean expectsHandoff() {
+        return log.isLeader() && configuration.isAwaitingHandoff();
     }
 
     private CompletableFuture<IngestResponse.Builder> dispatchRequest(IngestRequest request, long arrivalMillis) {
@@ -110,7 +134,7 @@ final class RequestHandler {
                                         .setDuplicateCount((int) result.duplicateCount())));
             case INCIDENT_KEY_QUERY ->
                 readState(state -> response.setIncidentReceipt(IncidentReceipt.newBuilder()
-                        .addAllKnownKeyHashes(state.findIncidentKeys(request.getIncidentKeyQuery()))));
+                        .addAllContexts(state.describeIncidents(request.getIncidentKeyQuery()))));
             case WORST_ROBOTS_QUERY ->
                 readState(state ->
                         response.setWorstRobots(state.getRobots().findWorstRobots(request.getWorstRobotsQuery())));

@@ -60,6 +60,7 @@ final class BacklogScorer {
     }
 
     private void addSummary(HealthReport last, long endMillis) {
+        recorder.selectCohortAt(endMillis);
         recorder.addSummary(
                 endMillis,
                 intervalMillis,

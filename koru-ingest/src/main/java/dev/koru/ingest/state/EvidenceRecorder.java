@@ -4,7 +4,10 @@ import dev.koru.gate.count.PartitionCounter;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricSummaryReader;
+import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.CohortDeparture;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 
 /** Passes summaries and their named metrics to the gate's counter, and records their raw events. */
@@ -22,6 +25,11 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
     private long modelId;
     private int namesIndex;
 
+    /** The cohort that the robot has left since the latest summary, which then counts only as critical events. */
+    private int formerCohortId = RobotState.NO_COHORT;
+
+    private long formerEndMillis;
+
     /** {@code nameLists} are those of one batch. */
     EvidenceRecorder(PartitionState state, List<MetricNames> nameLists) {
         counter = state.counter;
@@ -37,6 +45,25 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         robotId = newRobotId;
         modelId = newModelId;
         namesIndex = newNamesIndex;
+        formerCohortId = RobotState.NO_COHORT;
+    }
+
+    /** Finds the cohort of a spooled summary that ended at {@code endMillis}, and selects it for the calls that follow. */
+    void selectCohortAt(long endMillis) {
+        RobotState robot = state.robots.getRobot(slot);
+        formerEndMillis = endMillis;
+        if (robot.departures.isEmpty()) {
+            return;
+        }
+        Optional<CohortDeparture> departure = robot.findDepartureAfter(state.toEpochMillis(endMillis));
+        if (robot.cohortId == RobotState.NO_COHORT) {
+            // An offline robot stays in its cohort until it reconnects. It then sends its new partition the unexpired
+            // summaries.
+            departure = departure
+                    .or(() -> Optional.of(robot.departures.get(robot.departures.size() - 1)))
+                    .filter(found -> state.clockMillis - endMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS);
+        }
+        formerCohortId = departure.map(CohortDeparture::getCohortId).orElse(RobotState.NO_COHORT);
     }
 
     /** See {@link PartitionCounter#addSummary}. */
@@ -50,24 +77,26 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
             int pickFailureCount,
             int pickAttemptCount,
             int flags) {
-        counter.addSummary(
-                robotId,
-                modelId,
-                endMillis,
-                intervalMillis,
-                workingMillis,
-                takeoverCount,
-                stuckCount,
-                safetyStopCount,
-                pickFailureCount,
-                pickAttemptCount,
-                flags);
+        if (formerCohortId == RobotState.NO_COHORT) {
+            counter.addSummary(
+                    robotId,
+                    modelId,
+                    endMillis,
+                    intervalMillis,
+                    workingMillis,
+                    takeoverCount,
+                    stuckCount,
+                    safetyStopCount,
+                    pickFailureCount,
+                    pickAttemptCount,
+                    flags);
+        }
         state.tally.addWork(workingMillis);
-        state.recordEvents(slot, modelId, BuiltInMetrics.TAKEOVER, takeoverCount);
-        state.recordEvents(slot, modelId, BuiltInMetrics.STUCK, stuckCount);
-        state.recordEvents(slot, modelId, BuiltInMetrics.SAFETY_STOP, safetyStopCount);
-        state.recordEvents(slot, modelId, BuiltInMetrics.PICK_FAILURE, pickFailureCount);
-        state.recordEvents(slot, modelId, BuiltInMetrics.CRASH, Integer.bitCount(flags & PartitionCounter.CRASHED));
+        recordEvents(BuiltInMetrics.TAKEOVER, takeoverCount);
+        recordEvents(BuiltInMetrics.STUCK, stuckCount);
+        recordEvents(BuiltInMetrics.SAFETY_STOP, safetyStopCount);
+        recordEvents(BuiltInMetrics.PICK_FAILURE, pickFailureCount);
+        recordEvents(BuiltInMetrics.CRASH, Integer.bitCount(flags & PartitionCounter.CRASHED));
     }
 
     boolean isIncident(int nameIndex) {
@@ -76,15 +105,24 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
 
     @Override
     public void onCounter(int nameIndex, int count) {
-        counter.addCounter(handlesByNames[namesIndex][nameIndex], count);
+        if (formerCohortId == RobotState.NO_COHORT) {
+            counter.addCounter(handlesByNames[namesIndex][nameIndex], count);
+        }
         if (isIncident(nameIndex)) {
-            state.recordEvents(slot, modelId, incidentMetricIdsByNames[namesIndex][nameIndex], count);
+            recordEvents(incidentMetricIdsByNames[namesIndex][nameIndex], count);
         }
     }
 
     @Override
     public void onValues(int nameIndex, int count, double maximum, double sample) {
         counter.addValues(handlesByNames[namesIndex][nameIndex], count, maximum, sample);
+    }
+
+    private void recordEvents(int metricId, int count) {
+        state.recordEvents(slot, modelId, metricId, count);
+        if (formerCohortId != RobotState.NO_COHORT) {
+            counter.addStaleEvents(formerCohortId, metricId, formerEndMillis, modelId, count);
+        }
     }
 
     private static int[][] resolveNames(List<MetricNames> nameLists, ToIntFunction<String> resolver) {

@@ -7,11 +7,13 @@ import dev.koru.protocol.report.MetricKey;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentPosting;
+import dev.koru.protocol.wire.RobotStatusPage;
 import java.util.List;
 import java.util.Optional;
 
-/** Counts and stores the incidents that a server posts, each once and under the model that its robot ran at the time. */
+/** Counts and stores the incidents that a server posts, each once and under the cohort and model of its time. */
 final class IncidentApplier {
     private IncidentApplier() {}
 
@@ -20,8 +22,7 @@ final class IncidentApplier {
         Optional<String> problem = state.incidentKeys
                 .findAgeProblem(posting.getIncidentsList())
                 .or(() -> posting.getIncidentsList().stream()
-                        .filter(incident ->
-                                !state.hasSite(incident.getSiteId()) || !state.robots.isMember(incident.getRobotName()))
+                        .filter(incident -> !isOwnIncident(state, incident))
                         .findFirst()
                         .map(incident -> "robot '" + incident.getRobotName()
                                 + "' has left the partition; post the incidents again"));
@@ -39,14 +40,46 @@ final class IncidentApplier {
                 ApplyResult.NO_WAITS);
     }
 
+    /** Returns what the partition knows of {@code incident}, which may belong to another. */
+    static IncidentContext describeContext(PartitionState state, IncidentPosting.Incident incident) {
+        IncidentContext.Builder context =
+                IncidentContext.newBuilder().setCounted(state.incidentKeys.containsKey(incident.getKeyHash()));
+        state.robots.findRobot(incident.getRobotName()).ifPresent(robot -> {
+            robot.findDepartureAfter(incident.getEpochMillis()).ifPresent(context::setDeparture);
+            robot.timeline
+                    .findChangeBefore(incident.getEpochMillis())
+                    .ifPresent(change ->
+                            context.setModelId(change.getModelId()).setModelEpochSeconds(change.getEpochSeconds()));
+        });
+        return context.build();
+    }
+
+    private static boolean isOwnIncident(PartitionState state, IncidentPosting.Incident incident) {
+        return state.hasSite(incident.getSiteId())
+                && state.robots
+                        .findRobot(incident.getRobotName())
+                        .filter(robot -> robot.id != RobotState.NO_ID
+                                && (incident.hasFormerCohortId() || robot.cohortId != RobotState.NO_COHORT))
+                        .isPresent();
+    }
+
     /** An incident from before the robot's first contact has no model, so the gate does not count it. */
     private static void countIncident(PartitionState state, IncidentPosting.Incident incident) {
         RobotState robot = state.robots.findOrAddRobot(incident.getRobotName());
         int slot = state.robots.useSlot(robot.id);
         long ageMillis = Math.max(0, state.epochMillis - incident.getEpochMillis());
-        Optional<Long> knownModelId = robot.timeline.findModelId(Math.floorDiv(incident.getEpochMillis(), 1000));
+        Optional<Long> knownModelId = robot.timeline
+                .findChangeBefore(incident.getEpochMillis())
+                .map(RobotStatusPage.ModelChange::getModelId)
+                .or(() -> Optional.of(incident.getFallbackModelId()).filter(modelId -> incident.hasFallbackModelId()));
+        long occurredMillis = state.clockMillis - ageMillis;
         knownModelId.ifPresent(modelId -> {
-            state.counter.addIncident(robot.id, incident.getMetricId(), state.clockMillis - ageMillis, modelId, 1);
+            if (incident.hasFormerCohortId()) {
+                state.counter.addFormerIncident(
+                        incident.getFormerCohortId(), robot.id, incident.getMetricId(), occurredMillis, modelId);
+            } else {
+                state.counter.addIncident(robot.id, incident.getMetricId(), occurredMillis, modelId, 1);
+            }
             state.recordEvents(slot, modelId, incident.getMetricId(), 1);
         });
         MetricKey key = new MetricKey(incident.getMetricName(), true);

@@ -35,11 +35,10 @@ record ModelTimeline(ByteString encoded) {
         return changes;
     }
 
-    Optional<Long> findModelId(long epochSeconds) {
+    Optional<RobotStatusPage.ModelChange> findChangeBefore(long epochMillis) {
         return listChanges().stream()
-                .takeWhile(change -> change.getEpochSeconds() <= epochSeconds)
-                .reduce((earlier, later) -> later)
-                .map(RobotStatusPage.ModelChange::getModelId);
+                .takeWhile(change -> change.getEpochSeconds() <= Math.floorDiv(epochMillis, 1000))
+                .reduce((earlier, later) -> later);
     }
 
     ModelTimeline withCurrentModel(long epochSeconds, long modelId, int cohortId) {

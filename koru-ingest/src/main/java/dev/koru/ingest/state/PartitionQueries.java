@@ -3,8 +3,8 @@ package dev.koru.ingest.state;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.CountUpdate;
 import dev.koru.ingest.proto.PartitionConfiguration;
+import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentKeyQuery;
-import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.PartitionStatus;
 import java.util.List;
 import java.util.function.Supplier;
@@ -63,14 +63,13 @@ public final class PartitionQueries {
         return state.counter.captureHistory();
     }
 
-    /** Returns the known key hashes, or throws {@link IllegalArgumentException} if one may have been forgotten. */
-    public List<Long> findIncidentKeys(IncidentKeyQuery query) {
+    /** Throws {@link IllegalArgumentException} if the key of an incident may have been forgotten. */
+    public List<IncidentContext> describeIncidents(IncidentKeyQuery query) {
         state.incidentKeys.findAgeProblem(query.getIncidentsList()).ifPresent(problem -> {
             throw new IllegalArgumentException(problem);
         });
         return query.getIncidentsList().stream()
-                .map(IncidentPosting.Incident::getKeyHash)
-                .filter(state.incidentKeys::containsKey)
+                .map(incident -> IncidentApplier.describeContext(state, incident))
                 .toList();
     }
 

@@ -102,10 +102,7 @@ final class PartitionState {
                 RobotRows.readFrom(messages, snapshot.getRobotCount(), snapshot.getFeatureLevel()));
         Arrays.setAll(state.totals, snapshot::getTotals);
         for (int index = 0; index < snapshot.getRobotCount(); index++) {
-            RobotSnapshot saved = RobotSnapshot.parseFrom(messages.readByteArray());
-            RobotState robot = state.robots.findOrAddRobot(saved.getName());
-            state.robots.allocateSlot(robot);
-            robot.restoreSnapshot(saved);
+            state.robots.restoreRobot(RobotSnapshot.parseFrom(messages.readByteArray()));
         }
         state.indexInventory(state.configuration.getInventory());
         state.indexMetrics();
@@ -187,6 +184,9 @@ final class PartitionState {
         } else {
             merged.setInventory(previous.getInventory());
         }
+        if (change.getStamp().getGeneration() != previous.getStamp().getGeneration()) {
+            robots.clearDepartures();
+        }
         configuration = merged.build();
         indexMetrics();
         CounterConfigurer.configureCounter(counter, previous, configuration);
@@ -205,7 +205,7 @@ final class PartitionState {
     }
 
     private void indexInventory(PartitionInventory inventory) {
-        robots.assignIds(inventory);
+        robots.assignIds(inventory, epochMillis);
         cohortIdsBySite.clear();
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {
             cohortIdsBySite
@@ -223,8 +223,12 @@ final class PartitionState {
     }
 
     /** Converts a time on the log clock with the wall clock of the current entry. */
+    long toEpochMillis(long timeMillis) {
+        return epochMillis + timeMillis - clockMillis;
+    }
+
     long toEpochSeconds(long timeMillis) {
-        return Math.floorDiv(epochMillis + timeMillis - clockMillis, 1000);
+        return Math.floorDiv(toEpochMillis(timeMillis), 1000);
     }
 
     boolean hasSite(int siteId) {

@@ -3,10 +3,12 @@ package dev.koru.ingest.state;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.RobotSnapshot;
 import dev.koru.ingest.state.RobotRows.Field;
+import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.RobotStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,12 +41,17 @@ final class RobotState {
     /** Longer than the default lease, after which an agent without contact has left its candidate. */
     private static final long CONCURRENT_BOOT_TIMEOUT_MILLIS = 300_000;
 
+    private static final int MAX_DEPARTURE_COUNT = 16;
+
     final String name;
     int slot = RobotRows.NO_SLOT;
     int id = NO_ID;
     int cohortId = NO_COHORT;
     ModelTimeline timeline = ModelTimeline.EMPTY;
     boolean hasOtherSites;
+
+    /** The cohorts of this partition that the robot has left, the oldest first. Immutable. */
+    List<CohortDeparture> departures = List.of();
 
     private final RobotRows rows;
     private final List<BootState> boots = new ArrayList<>(0);
@@ -62,6 +69,7 @@ final class RobotState {
         archive = new BootArchive(snapshot.getArchivedBoots());
         timeline = new ModelTimeline(snapshot.getModelChanges());
         hasOtherSites = snapshot.getHasOtherSites();
+        departures = snapshot.getDeparturesList();
         for (RobotSnapshot.Boot bootSnapshot : snapshot.getBootsList()) {
             BootState boot = new BootState(bootSnapshot);
             boots.add(boot);
@@ -80,6 +88,24 @@ final class RobotState {
             mergeTail(boot.id, boot.storedSequences);
         }
         return boot;
+    }
+
+    /** Records that the robot leaves its current cohort. */
+    void recordDeparture(long epochMillis) {
+        CohortDeparture departure = CohortDeparture.newBuilder()
+                .setCohortId(cohortId)
+                .setEpochMillis(epochMillis)
+                .build();
+        departures = Stream.concat(departures.stream(), Stream.of(departure))
+                .skip(departures.size() / MAX_DEPARTURE_COUNT)
+                .toList();
+        hasOtherSites = true;
+    }
+
+    Optional<CohortDeparture> findDepartureAfter(long epochMillis) {
+        return departures.stream()
+                .filter(departure -> departure.getEpochMillis() > epochMillis)
+                .findFirst();
     }
 
     boolean hasBoot(long bootId) {
@@ -203,7 +229,8 @@ final class RobotState {
                 .setName(name)
                 .setArchivedBoots(archive.records())
                 .setModelChanges(timeline.encoded())
-                .setHasOtherSites(hasOtherSites);
+                .setHasOtherSites(hasOtherSites)
+                .addAllDepartures(departures);
         boots.forEach(boot -> snapshot.addBoots(boot.toSnapshot()));
         return snapshot.build();
     }

@@ -37,7 +37,16 @@ final class RobotTable {
         return robotsByName.computeIfAbsent(name, absent -> new RobotState(name, rows));
     }
 
-    void allocateSlot(RobotState robot) {
+    /** Adds the robot of the next slot, whose row is already restored. */
+    void restoreRobot(RobotSnapshot saved) {
+        RobotState robot = findOrAddRobot(saved.getName());
+        allocateSlot(robot);
+        robot.restoreSnapshot(saved);
+        storeSnapshot(robot.slot, saved);
+        changedSlots.clear(robot.slot);
+    }
+
+    private void allocateSlot(RobotState robot) {
         robotsBySlot.add(robot);
         robot.slot = robotsBySlot.size();
         rows.reserveRow(robot.slot);
@@ -45,19 +54,23 @@ final class RobotTable {
         changedSlots.set(robot.slot);
     }
 
-    void assignIds(PartitionInventory inventory) {
+    void assignIds(PartitionInventory inventory, long epochMillis) {
         identifiedRobots.forEach(robot -> robot.id = RobotState.NO_ID);
         int robotCount = inventory.getRobotIdsCount();
         slotsById = new int[robotCount == 0 ? 0 : inventory.getRobotIds(robotCount - 1) + 1];
+        @Nullable RobotState[] previousRobots = robotsById;
         robotsById = new RobotState[slotsById.length];
         identifiedRobots = new ArrayList<>(robotCount);
         for (int index = 0; index < robotCount; index++) {
-            RobotState robot = findOrAddRobot(inventory.getRobotNames(index));
-            robot.id = inventory.getRobotIds(index);
+            int robotId = inventory.getRobotIds(index);
+            String name = inventory.getRobotNames(index);
+            RobotState previous = robotId < previousRobots.length ? previousRobots[robotId] : null;
+            RobotState robot = previous != null && previous.name.equals(name) ? previous : findOrAddRobot(name);
+            robot.id = robotId;
             if (robot.slot != RobotRows.NO_SLOT
                     && robot.cohortId != RobotState.NO_COHORT
                     && robot.cohortId != inventory.getRobotCohortIds(index)) {
-                getRobotForChange(robot.slot).hasOtherSites = true;
+                getRobotForChange(robot.slot).recordDeparture(epochMillis);
             }
             robot.cohortId = inventory.getRobotCohortIds(index);
             slotsById[robot.id] = robot.slot;
@@ -65,6 +78,13 @@ final class RobotTable {
             identifiedRobots.add(robot);
         }
         groups = new RobotGroups(identifiedRobots);
+    }
+
+    /** A restore from backup can reassign the ids of cohorts. */
+    void clearDepartures() {
+        robotsBySlot.stream()
+                .filter(robot -> !robot.departures.isEmpty())
+                .forEach(robot -> getRobotForChange(robot.slot).departures = List.of());
     }
 
     RobotGroups getGroups() {
@@ -99,6 +119,10 @@ final class RobotTable {
         return robotId >= 0 && robotId < robotsById.length ? robotsById[robotId] : null;
     }
 
+    Optional<RobotState> findRobot(String name) {
+        return Optional.ofNullable(robotsByName.get(name));
+    }
+
     RobotState getRobot(int slot) {
         return robotsBySlot.get(slot - 1);
     }
@@ -117,12 +141,6 @@ final class RobotTable {
         robot.cohortId = RobotState.NO_COHORT;
     }
 
-    /** Returns true if the robot is at one of the partition's sites. */
-    boolean isMember(String name) {
-        RobotState robot = robotsByName.get(name);
-        return robot != null && robot.id != RobotState.NO_ID && robot.cohortId != RobotState.NO_COHORT;
-    }
-
     boolean hasRobot(String name) {
         return robotsByName.containsKey(name);
     }
@@ -134,10 +152,7 @@ final class RobotTable {
 
     /** Runs after each entry, so that a capture does not stall for all robots that a rollout has changed. */
     void refreshSnapshots() {
-        changedSlots.stream().forEach(slot -> {
-            snapshotsBySlot.set(slot - 1, getRobot(slot).createSnapshot());
-            slotsWithOtherSites.set(slot, getRobot(slot).hasOtherSites);
-        });
+        changedSlots.stream().forEach(slot -> storeSnapshot(slot, getRobot(slot).createSnapshot()));
         changedSlots.clear();
     }
 
@@ -145,5 +160,10 @@ final class RobotTable {
     List<RobotSnapshot> captureRobots() {
         refreshSnapshots();
         return new ArrayList<>(snapshotsBySlot);
+    }
+
+    private void storeSnapshot(int slot, RobotSnapshot snapshot) {
+        snapshotsBySlot.set(slot - 1, snapshot);
+        slotsWithOtherSites.set(slot, snapshot.getHasOtherSites());
     }
 }

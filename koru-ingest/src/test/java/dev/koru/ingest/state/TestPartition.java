@@ -50,7 +50,20 @@ final class TestPartition implements SegmentSink {
     }
 
     void configure(long generation, String task) {
-        FleetTable fleet = TestFleet.createFleet();
+        configure(generation, task, TestFleet.createFleet());
+    }
+
+    /** A {@code cohortId} of -1 moves the robot to another partition, or retires it. */
+    void moveRobot(int robotId, int cohortId) {
+        configure(
+                1,
+                "pick",
+                TestFleet.createFleet().toBuilder()
+                        .setRobotCohortIds(robotId, cohortId)
+                        .build());
+    }
+
+    private void configure(long generation, String task, FleetTable fleet) {
         PartitionConfiguration.Builder configuration = PartitionConfiguration.newBuilder()
                 .setStamp(Stamp.newBuilder().setGeneration(generation))
                 .setRetentionDays(30)

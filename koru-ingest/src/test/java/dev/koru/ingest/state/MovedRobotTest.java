@@ -1,0 +1,117 @@
+package dev.koru.ingest.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.gate.count.ModelCounts;
+import dev.koru.ingest.ReportRow;
+import dev.koru.ingest.TestFleet;
+import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.IncidentContext;
+import dev.koru.protocol.wire.IncidentKeyQuery;
+import dev.koru.protocol.wire.IncidentPosting;
+import dev.koru.protocol.wire.RobotStatus;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Events that arrive after their robot has left the cohort in which they occurred. */
+class MovedRobotTest {
+    private static final int ROBOT_ID = TestFleet.findCanaryRobot();
+    private static final int OTHER_COHORT_ID = 3;
+
+    private final TestPartition partition = new TestPartition();
+
+    @BeforeEach
+    void connectRobot() {
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(ROBOT_ID, 1, 0)
+                        .setStatus(RobotStatus.newBuilder().setRunningModelId(TestFleet.CANDIDATE_ID)));
+        partition.clockMillis = 60_000;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {OTHER_COHORT_ID, RobotState.NO_COHORT})
+    void postedBurstCountsOnceInTheFormerCohort(int newCohortId) throws IOException {
+        partition.moveRobot(ROBOT_ID, newCohortId);
+        partition.restartFromSnapshot();
+        IncidentPosting.Builder posting = IncidentPosting.newBuilder();
+        for (long clockMillis : new long[] {10_000, 12_000}) {
+            IncidentPosting.Incident.Builder incident = createIncident(clockMillis);
+            posting.addIncidents(incident.setFormerCohortId(
+                    describeIncident(incident).getDeparture().getCohortId()));
+        }
+
+        assertThat(partition
+                        .applyEntry(PartitionEntry.newBuilder().setIncidentPosting(posting))
+                        .acceptedCount())
+                .isEqualTo(2);
+        partition.clockMillis += 60_000;
+        partition.applySummaries(1);
+
+        assertThat(readCandidateCounts(TestFleet.CANARY_COHORT_ID).getRawCount(BuiltInMetrics.TAKEOVER))
+                .isEqualTo(2);
+        assertThat(readCandidateCounts(TestFleet.CANARY_COHORT_ID).getEventCount(BuiltInMetrics.TAKEOVER))
+                .isEqualTo(1);
+        assertThat(partition.countScoredEvents()).isEqualTo(2);
+    }
+
+    @Test
+    void incidentAfterTheMoveBelongsToTheNewPartition() {
+        partition.moveRobot(ROBOT_ID, RobotState.NO_COHORT);
+        IncidentPosting.Incident.Builder incident = createIncident(61_000);
+
+        assertThat(describeIncident(incident).hasDeparture()).isFalse();
+        assertThat(describeIncident(incident).getModelId()).isEqualTo(TestFleet.CANDIDATE_ID);
+        assertThat(partition
+                        .applyEntry(PartitionEntry.newBuilder()
+                                .setIncidentPosting(IncidentPosting.newBuilder().addIncidents(incident)))
+                        .errorMessage())
+                .contains("has left the partition");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {OTHER_COHORT_ID, RobotState.NO_COHORT})
+    void spooledEventsCountOnceInTheFormerCohort(int newCohortId) {
+        partition.moveRobot(ROBOT_ID, newCohortId);
+        partition.clockMillis += 3_600_000;
+        for (int attempt = 0; attempt < 2; attempt++) {
+            ReportRow.Builder frame = TestFleet.createReportFrame(ROBOT_ID, 1, 2);
+            frame.getBlockBuilder()
+                    .setModelId(TestFleet.CANDIDATE_ID)
+                    .setAgeMillis(3_630_000)
+                    .setScorable(true);
+            partition.applyReports(frame);
+        }
+
+        assertThat(readCandidateCounts(TestFleet.CANARY_COHORT_ID).getStaleCount(BuiltInMetrics.TAKEOVER))
+                .isEqualTo(3);
+        assertThat(readCandidateCounts(OTHER_COHORT_ID).getStaleCount(BuiltInMetrics.TAKEOVER))
+                .isZero();
+    }
+
+    private IncidentContext describeIncident(IncidentPosting.Incident.Builder incident) {
+        return partition
+                .stateMachine
+                .getQueries()
+                .describeIncidents(
+                        IncidentKeyQuery.newBuilder().addIncidents(incident).build())
+                .get(0);
+    }
+
+    private ModelCounts readCandidateCounts(int cohortId) {
+        return partition.readGateCounts().getCohort(cohortId).getModel(TestFleet.CANDIDATE_ID);
+    }
+
+    private static IncidentPosting.Incident.Builder createIncident(long clockMillis) {
+        return IncidentPosting.Incident.newBuilder()
+                .setRobotName("robot-" + ROBOT_ID)
+                .setSiteId(TestFleet.CANARY_COHORT_ID / 2)
+                .setMetricName("takeover")
+                .setEpochMillis(1_000_000 + clockMillis)
+                .setKeyHash(clockMillis);
+    }
+}
