@@ -2,6 +2,7 @@ package dev.koru.ingest.replica;
 
 import dev.koru.cluster.SitePartitions;
 import dev.koru.consensus.GroupAdmin;
+import dev.koru.ingest.state.HandoffWarmUp;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.Topology;
@@ -102,6 +103,8 @@ public final class PartitionHost {
 
     /** A node that repeats this on a new disk is like one with an old copy of its disk, which the restart rule covers. */
     private void formatNewPartition(Topology.Partition partition) throws IOException {
+        // The split is committed only once this replica votes, so no summary waits for the warm-up.
+        HandoffWarmUp.runOncePerProcess();
         try {
             GroupAdmin.formatGroup(
                     services.logDirectory(),

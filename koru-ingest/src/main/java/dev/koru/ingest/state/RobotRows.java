@@ -68,10 +68,16 @@ final class RobotRows {
         LEVEL_2_FIELDS.forEach(
                 field -> absentFields.set(getIndex(NO_SLOT, field), featureLevel == FeatureLevels.FIRST));
         RobotRows rows = new RobotRows(lastSlot);
-        for (int index = 0; index < rows.values.length; index++) {
-            rows.values[index] = absentFields.get(index % ROW_LENGTH) ? 0 : input.readInt64();
+        for (int slot = 0; slot <= lastSlot; slot++) {
+            rows.readRow(input, slot, absentFields);
         }
         return rows;
+    }
+
+    private void readRow(CodedInputStream input, int slot, BitSet absentFields) throws IOException {
+        for (int field = 0; field < ROW_LENGTH; field++) {
+            values[slot * ROW_LENGTH + field] = absentFields.get(field) ? 0 : input.readInt64();
+        }
     }
 
     void writeTo(CodedOutputStream output) throws IOException {

@@ -11,8 +11,10 @@ import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.protocol.wire.HandoffChunk;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionSplit;
+import dev.koru.protocol.wire.ReportCounts;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.StoredReport;
+import dev.koru.protocol.wire.TotalsQuery;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,16 @@ class SplitStateTest {
         assertThat(sendChunk(1, 100, handoff.size()).errorMessage()).contains("offset 100");
         assertThat(sendChunk(2, 100, handoff.size()).errorMessage()).isEmpty();
         assertThat(child.countScoredEvents()).isEqualTo(1);
+    }
+
+    @Test
+    void warmUpReachesTheChildsReports() throws IOException {
+        ReportCounts counts = HandoffWarmUp.runSplit()
+                .getRobots()
+                .getTotals(TotalsQuery.getDefaultInstance())
+                .getCounts();
+
+        assertThat(counts.getReportCount()).isEqualTo(4000);
     }
 
     private ApplyResult sendChunk(long term, int offset, int endOffset) {
