@@ -6,6 +6,7 @@ import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.CohortDay;
 import dev.koru.gate.proto.CohortHistory;
 import dev.koru.gate.proto.CounterSnapshot;
+import dev.koru.gate.proto.CounterSnapshot.ReplacedHistory;
 import dev.koru.gate.proto.ReleasedSnapshot;
 import dev.koru.protocol.BuiltInMetrics;
 import java.util.ArrayList;
@@ -15,10 +16,12 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a cohort's counts on its known-good model into days. A day without such work is skipped, so time on a candidate
- * never ages the history out.
+ * never ages the history out. If the previous known-good model returns, so does its history, without the events of the model
+ * that was rolled back.
  */
 final class DayRecorder {
     // Totals are the working seconds and the pick attempts, then for each metric id its debounced events, its
@@ -27,6 +30,9 @@ final class DayRecorder {
     private static final int PICK_ATTEMPTS = 1;
     private static final int FIRST_METRIC = 2;
     private static final int METRIC_FIELD_COUNT = 4;
+
+    /** Twice the default watch. An older history would predict less than that of another model. */
+    private static final int MAX_REPLACED_AGE_DAYS = 14;
 
     private final CohortCounts counts;
     private long modelId = CountedCohort.ANY_MODEL;
@@ -38,6 +44,8 @@ final class DayRecorder {
     /** A serialized {@link CohortHistory}, which takes a quarter of the memory of the parsed days. */
     private ByteString closedDays = ByteString.EMPTY;
 
+    private @Nullable ReplacedHistory replaced;
+
     DayRecorder(CohortCounts counts) {
         this.counts = counts;
     }
@@ -48,11 +56,24 @@ final class DayRecorder {
     }
 
     void setModelId(long newModelId) {
-        if (newModelId != modelId) {
-            openDay = computeOpenDay();
-            modelId = newModelId;
-            recordedTotals = readTotals();
+        if (newModelId == modelId) {
+            return;
         }
+        ReplacedHistory previous = replaced;
+        openDay = computeOpenDay();
+        replaced = modelId == CountedCohort.ANY_MODEL
+                ? null
+                : ReplacedHistory.newBuilder()
+                        .setModelId(modelId)
+                        .setClosedDays(closedDays)
+                        .addAllOpenDay(Arrays.stream(openDay).boxed().toList())
+                        .build();
+        if (previous != null && previous.getModelId() == newModelId) {
+            closedDays = previous.getClosedDays();
+            openDay = toArray(previous.getOpenDayList());
+        }
+        modelId = newModelId;
+        recordedTotals = readTotals();
     }
 
     /** The result lists all days up to now, newest first, on any thread. */
@@ -73,11 +94,20 @@ final class DayRecorder {
                 .orElse(0f);
         if (computeOpenDay()[SECONDS] > newestSeconds / 10) {
             replaceDays(captureDays().get());
+            replaced = replaced == null || replaced.getAgeDays() >= MAX_REPLACED_AGE_DAYS
+                    ? null
+                    : replaced.toBuilder().setAgeDays(replaced.getAgeDays() + 1).build();
         }
     }
 
+    /** Replaces the history of every model by {@code days}. */
+    void importDays(List<CohortDay> days) {
+        replaceDays(days);
+        replaced = null;
+    }
+
     /** Replaces all days by {@code days}, one day older, and opens an empty day. */
-    void replaceDays(List<CohortDay> days) {
+    private void replaceDays(List<CohortDay> days) {
         CohortHistory.Builder history = CohortHistory.newBuilder();
         days.stream()
                 .filter(day -> day.getAgeDays() < FleetHistory.MAX_AGE_DAYS)
@@ -91,16 +121,21 @@ final class DayRecorder {
         state.setKnownGoodModelId(modelId).setClosedDays(closedDays);
         Arrays.stream(openDay).forEach(state::addOpenDay);
         Arrays.stream(recordedTotals).forEach(state::addRecordedTotals);
+        if (replaced != null) {
+            state.setReplacedHistory(replaced);
+        }
     }
 
     void restoreState(CounterSnapshot.Cohort state) {
         modelId = state.getKnownGoodModelId();
         closedDays = state.getClosedDays();
-        openDay =
-                state.getOpenDayList().stream().mapToDouble(Double::doubleValue).toArray();
-        recordedTotals = state.getRecordedTotalsList().stream()
-                .mapToDouble(Double::doubleValue)
-                .toArray();
+        openDay = toArray(state.getOpenDayList());
+        recordedTotals = toArray(state.getRecordedTotalsList());
+        replaced = state.hasReplacedHistory() ? state.getReplacedHistory() : null;
+    }
+
+    private static double[] toArray(List<Double> values) {
+        return values.stream().mapToDouble(Double::doubleValue).toArray();
     }
 
     /** Returns the open day of a snapshot of 1197fe1 in this class's layout. Its counted events are an estimate. */

@@ -239,7 +239,7 @@ public final class EventCounter {
     public void importHistory(FleetHistory history) {
         for (TrackedCohort cohort : cohorts.values()) {
             if (!history.getDays(cohort.id).isEmpty()) {
-                cohort.history.replaceDays(history.getDays(cohort.id));
+                cohort.history.importDays(history.getDays(cohort.id));
             }
         }
     }

@@ -36,10 +36,7 @@ class PartitionCounterTest {
 
     PartitionCounterTest() {
         counter.advanceWatermark(nowMillis);
-        counter.configure(
-                List.of(new CountedCohort(
-                        0, OLD_MODEL_ID, IntStream.range(0, ROBOT_COUNT).boxed().toList())),
-                List.of(LATENCY));
+        setKnownGoodModel(OLD_MODEL_ID);
         runSeconds(20, OLD_MODEL_ID);
     }
 
@@ -144,15 +141,36 @@ class PartitionCounterTest {
     @Test
     void keepsTheHistoryThroughWeeksOnACandidate() {
         addTakeovers(0, OLD_MODEL_ID, nowMillis, 1);
-        for (int day = 0; day < 20; day++) {
-            nowMillis += FleetHistory.DAY_MILLIS;
-            runSeconds(5, NEW_MODEL_ID);
-            addTakeovers(day % ROBOT_COUNT, NEW_MODEL_ID, nowMillis, 1);
-        }
+        runDaysWithOneTakeover(20, NEW_MODEL_ID);
         assertThat(FleetHistory.fromBytes(counter.captureHistory().get().toBytes())
                         .getDays(0))
                 .singleElement()
                 .matches(day -> day.getEventCounts(TAKEOVER) == 1 && day.getWorkingSeconds() == 20 * ROBOT_COUNT);
+    }
+
+    @Test
+    void omitsAPromotedModelFromTheHistoryWhileItsPredecessorIsKnownGoodAgain() {
+        addTakeovers(0, OLD_MODEL_ID, nowMillis, 1);
+        setKnownGoodModel(NEW_MODEL_ID);
+        runDaysWithOneTakeover(3, NEW_MODEL_ID);
+        counter = PartitionCounter.fromSnapshot(counter.createSnapshot().toByteArray());
+        assertThat(sumHistoryTakeovers()).isEqualTo(4);
+
+        setKnownGoodModel(OLD_MODEL_ID);
+        assertThat(sumHistoryTakeovers()).isEqualTo(1);
+
+        setKnownGoodModel(NEW_MODEL_ID);
+        assertThat(sumHistoryTakeovers()).isEqualTo(4);
+    }
+
+    @Test
+    void keepsTheRecentHistoryWhenAModelReturnsAfterWeeks() {
+        setKnownGoodModel(NEW_MODEL_ID);
+        runDaysWithOneTakeover(20, NEW_MODEL_ID);
+
+        setKnownGoodModel(OLD_MODEL_ID);
+
+        assertThat(sumHistoryTakeovers()).isEqualTo(FleetHistory.MAX_AGE_DAYS + 1);
     }
 
     @Test
@@ -216,6 +234,27 @@ class PartitionCounterTest {
                 nowMillis - random.nextInt(50_000),
                 modelId,
                 random.nextInt(2));
+    }
+
+    private void setKnownGoodModel(long modelId) {
+        counter.configure(
+                List.of(new CountedCohort(
+                        0, modelId, IntStream.range(0, ROBOT_COUNT).boxed().toList())),
+                List.of(LATENCY));
+    }
+
+    private void runDaysWithOneTakeover(int dayCount, long modelId) {
+        for (int day = 0; day < dayCount; day++) {
+            nowMillis += FleetHistory.DAY_MILLIS;
+            runSeconds(5, modelId);
+            addTakeovers(day % ROBOT_COUNT, modelId, nowMillis, 1);
+        }
+    }
+
+    private long sumHistoryTakeovers() {
+        return counter.captureHistory().get().getDays(0).stream()
+                .mapToLong(day -> day.getEventCounts(TAKEOVER))
+                .sum();
     }
 
     private void runSeconds(int seconds, long modelId) {
