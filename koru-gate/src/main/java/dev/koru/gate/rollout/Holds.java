@@ -11,6 +11,7 @@ import dev.koru.gate.proto.BetRecord;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateHold.Kind;
 import dev.koru.protocol.wire.Scope;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -218,8 +219,7 @@ final class Holds {
                     - (origin == null ? 0 : context.getTimeMillis() - origin.getTimeMillis());
             addHold(
                     Kind.KIND_INSUFFICIENT_EVIDENCE,
-                    "The stage must count incidents on the candidate for another " + Math.max(1, remainingMillis / 1000)
-                            + " s",
+                    "The stage must count incidents on the candidate for another " + formatWait(remainingMillis),
                     IntStream.empty());
         }
         String pendingNames = denseLooks
@@ -231,12 +231,19 @@ final class Holds {
         }
     }
 
+    private static String formatWait(long millis) {
+        long seconds = Math.max(1, (millis + 999) / 1000);
+        return seconds < Duration.ofHours(1).toSeconds()
+                ? seconds + " s"
+                : String.format(Locale.ROOT, "%.1f h", seconds / 3600.0);
+    }
+
     private void checkSoak() {
         long soakMillis = stage.getSchedule().getSoakMillis();
         if (stage.getElapsedMillis() < soakMillis) {
             addHold(
                     Kind.KIND_SOAK,
-                    "The soak has " + (soakMillis - stage.getElapsedMillis() + 999) / 1000 + " s left",
+                    "The soak has " + formatWait(soakMillis - stage.getElapsedMillis()) + " left",
                     IntStream.empty());
             return;
         }
