@@ -11,8 +11,12 @@ public final class ErrorBudget {
     /** The probability that a model at a certification limit passes. */
     public static final double CERTIFICATION_LEVEL = 0.01;
 
-    private static final double LOOK_SHARE = 0.15;
-    private static final double RATE_SHARE = 0.25;
+    /** Of the looks at incidents and the rate rule together. */
+    private static final double STAGE_SHARE = 0.4;
+
+    /** The rate rule's part of that in the stages in which it runs. */
+    private static final double RATE_SHARE = 0.625;
+
     private static final double COUNT_TEST_SHARE = 0.05;
     private static final double DENSE_LOOK_SHARE = 0.05;
     private static final double FIRST_METRIC_SHARE = 0.6;
@@ -57,12 +61,12 @@ public final class ErrorBudget {
                     / (layout.getSpec().getStagesCount() - 1)
                     / (layout.getMetricCount() - layout.getIncidentMetricCount());
         }
-        return budget * LOOK_SHARE * getStageShare(stageIndex) * getScopeShare(scope) * getMetricShare(metric);
+        return getStageLevel(stageIndex, scope, metric) * (1 - getRateShare(stageIndex));
     }
 
     /** Returns the level of the rate rule for one pooled scope and metric in one stage. */
     public double getRateLevel(int stageIndex, int scope, int metric) {
-        return budget * RATE_SHARE * getStageShare(stageIndex) * getScopeShare(scope) * getMetricShare(metric);
+        return getRateShare(stageIndex) * getStageLevel(stageIndex, scope, metric);
     }
 
     public double getCountTestLevel(int scope, int metric) {
@@ -72,9 +76,20 @@ public final class ErrorBudget {
     /** Returns the level of a tier's {@code number}-th probe, from 1. */
     public double getProbeLevel(ProbeTier tier, int number) {
         boolean local = tier == ProbeTier.COHORT || tier == ProbeTier.SITE;
+        // Most bad models are bad from their first hours, so half of the share goes to a short series.
         return budget
                 * tier.share
-                * getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, local ? layout.getSiteCount() : 0));
+                * (getSeriesShare(number, MIN_NOMINAL_PROBE_COUNT)
+                        + getSeriesShare(number, Math.max(MIN_NOMINAL_PROBE_COUNT, local ? layout.getSiteCount() : 0)))
+                / 2;
+    }
+
+    private double getRateShare(int stageIndex) {
+        return new StageSchedule(layout, stageIndex).hasFewCanaries() ? RATE_SHARE : 0;
+    }
+
+    private double getStageLevel(int stageIndex, int scope, int metric) {
+        return budget * STAGE_SHARE * getStageShare(stageIndex) * getScopeShare(scope) * getMetricShare(metric);
     }
 
     /** A narrow stage collects evidence slowly, so a larger share saves more time there. */

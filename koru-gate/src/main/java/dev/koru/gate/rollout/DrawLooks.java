@@ -214,7 +214,8 @@ final class DrawLooks {
                         > level) {
             return false;
         }
-        context.alarms.raiseAlarm(Alarm.ofExperiment(Evidence.Rule.RULE_LOOK, test.scope, test.metric, experiment));
+        int scope = new RateComparison(context, test.metric, startMillis, cohort -> 1).narrowScope(test.scope);
+        context.alarms.raiseAlarm(Alarm.ofExperiment(Evidence.Rule.RULE_LOOK, scope, test.metric, experiment));
         return true;
     }
 

@@ -5,7 +5,10 @@ import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.ArmTotals;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * Compares the rates of one metric on the candidate and on other models, from a past time until now. Counts are Poisson around
@@ -17,11 +20,11 @@ final class RateComparison {
     private static final double CLASS_PRIOR_EVENT_COUNT = 20;
 
     /** Without events, the level of a site is known as well as if it had this many. */
-    private static final double SITE_PRIOR_EVENT_COUNT = 2;
+    private static final double SITE_PRIOR_EVENT_COUNT = 4;
 
-    // The probability of a disturbance is that of ten minutes a day. It grows in proportion to a longer window than
+    // The probability of a disturbance is that of 16 minutes a day. It grows in proportion to a longer window than
     // this.
-    private static final double MIN_DISTURBANCE_PROBABILITY = 0.007;
+    private static final double MIN_DISTURBANCE_PROBABILITY = 0.011;
     private static final double MAX_DISTURBANCE_PROBABILITY = 0.5;
     private static final double NOMINAL_WINDOW_SECONDS = 1500;
 
@@ -55,6 +58,9 @@ final class RateComparison {
     /** A site's counts say nothing about rates if the debounce blocks most of its controls, and at least this many robots. */
     private static final int MIN_SATURATED_ROBOT_COUNT = 6;
 
+    /** A narrower scope explains an alarm if its log likelihood ratio is higher by this, and the rest has less than this. */
+    private static final double ATTRIBUTION_MARGIN = 5;
+
     private final RolloutContext context;
     private final Layout layout;
     private final int metric;
@@ -65,11 +71,9 @@ final class RateComparison {
     private final double[][] expectedCounts;
 
     /**
-     * @param recounts the minutes of continuing bursts, in which their robots could have no counted event
      * @param ownLevels by cohort, how much worse than its site it was before it became a canary; 0 omits its time on the candidate
      */
-    RateComparison(
-            RolloutContext context, int metric, long startMillis, EventLog recounts, IntToDoubleFunction ownLevels) {
+    RateComparison(RolloutContext context, int metric, long startMillis, IntToDoubleFunction ownLevels) {
         this.context = context;
         this.metric = metric;
         layout = context.layout;
@@ -79,6 +83,7 @@ final class RateComparison {
                 MAX_DISTURBANCE_PROBABILITY,
                 MIN_DISTURBANCE_PROBABILITY * Math.max(1, seconds / NOMINAL_WINDOW_SECONDS));
         counts = new double[2][layout.getCohortCount()];
+        double[][] distinctCounts = new double[2][layout.getCohortCount()];
         double[][] blockedSeconds = new double[2][layout.getCohortCount()];
         context.eventLog.visitEvents(
                 metric, startMillis - Math.round(1000 * DEBOUNCE_SECONDS), (timeMillis, cohort, flags) -> {
@@ -88,13 +93,15 @@ final class RateComparison {
                         // window.
                         blockedSeconds[arm][cohort] +=
                                 Math.min(seconds, DEBOUNCE_SECONDS - (double) (startMillis - timeMillis) / 1000);
-                    } else if ((flags & EventLog.COUNTED) != 0 && (arm == 0 || (flags & EventLog.IN_WASHOUT) == 0)) {
+                    } else if ((flags & (EventLog.COUNTED | EventLog.REPEAT)) != 0
+                            && (arm == 0 || (flags & EventLog.IN_WASHOUT) == 0)) {
                         counts[arm][cohort]++;
+                        distinctCounts[arm][cohort] += (flags & EventLog.COUNTED) != 0 ? 1 : 0;
                         blockedSeconds[arm][cohort] +=
                                 Math.min(DEBOUNCE_SECONDS, (double) (nowMillis - timeMillis) / 1000);
                     }
                 });
-        recounts.visitEvents(
+        context.recountLog.visitEvents(
                 metric,
                 Math.min(startMillis, nowMillis - RECOUNT_MILLIS),
                 (timeMillis, cohort, flags) ->
@@ -103,7 +110,12 @@ final class RateComparison {
         WorkLog.Interval interval = context.workLog.getInterval(startMillis);
         double toleratedRatio = Tolerances.getToleratedRatio(layout.getMetric(metric));
         for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
+            double debouncedRatio = context.baselines.getDebouncedRatio(metric, cohort);
             for (int arm = 0; arm < 2; arm++) {
+                // The distinct filter drops a fifth of all events, and with them a fifth of the evidence. They count as
+                // far as the cohort's distinct events predict them, which still limits a faulty robot.
+                counts[arm][cohort] = Math.min(
+                        counts[arm][cohort], Math.max(1, Math.ceil(distinctCounts[arm][cohort] * debouncedRatio)));
                 double workingSeconds = interval.getModelSeconds(cohort, arm == 1);
                 // An offset can outlast its rise, and would make a control look quiet.
                 expectedCounts[arm][cohort] = (arm == 1
@@ -111,6 +123,7 @@ final class RateComparison {
                                         * toleratedRatio
                                         * ownLevels.applyAsDouble(cohort)
                                 : context.baselines.getRate(metric, cohort))
+                        * debouncedRatio
                         * Math.max(MIN_COUNTABLE_SHARE * workingSeconds, workingSeconds - blockedSeconds[arm][cohort]);
             }
             if (context.assignments.isExcluded(cohort)) {
@@ -170,6 +183,51 @@ final class RateComparison {
     /** Returns the events that the canaries of {@code scope} would have had on the old model. */
     double getExpectedCount(int scope) {
         return sumMembers(expectedCounts[1], scope);
+    }
+
+    /**
+     * Returns the class, site or cohort that explains an alarm in a pooled {@code scope}; else {@code scope}. Cohorts that were
+     * rolled back are included, so that their past events cause no wider rollback.
+     */
+    int narrowScope(int scope) {
+        int best = scope;
+        double widerStrength = computeStrength(scope, cohort -> true);
+        int[][] tiers = {
+            layout.listPooledScopes(),
+            IntStream.range(layout.getCohortCount(), layout.getFirstPooledScope())
+                    .toArray(),
+            layout.getMembers(scope)
+        };
+        for (int[] tier : tiers) {
+            int strongest = Arrays.stream(tier)
+                    .boxed()
+                    .max(Comparator.comparingDouble(
+                            area -> computeStrength(area, cohort -> layout.isMember(cohort, scope))))
+                    .orElseThrow();
+            double strength = computeStrength(strongest, cohort -> layout.isMember(cohort, scope));
+            if (strength >= widerStrength + ATTRIBUTION_MARGIN
+                    && computeStrength(scope, cohort -> !layout.isMember(cohort, strongest)) < ATTRIBUTION_MARGIN) {
+                best = strongest;
+            }
+            widerStrength = Math.max(widerStrength, strength);
+        }
+        int[] canaries = Arrays.stream(layout.getMembers(best))
+                .filter(context.assignments::isCanary)
+                .toArray();
+        return !layout.isPooled(best) && canaries.length == 1 ? canaries[0] : best;
+    }
+
+    /** Returns the log likelihood ratio of a rise on the candidate, in the members of {@code area} that pass {@code filter}. */
+    private double computeStrength(int area, IntPredicate filter) {
+        double count = 0;
+        double expectedCount = 0;
+        for (int cohort : layout.getMembers(area)) {
+            if (expectedCounts[1][cohort] > 0 && filter.test(cohort)) {
+                count += counts[1][cohort];
+                expectedCount += expectedCounts[1][cohort];
+            }
+        }
+        return Alarm.computeStrength(count, expectedCount);
     }
 
     private double computeSiteEvidence(int site, int scope, double ratio) {

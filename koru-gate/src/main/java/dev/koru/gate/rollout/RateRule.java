@@ -33,6 +33,12 @@ final class RateRule {
 
     private static final double MEDIAN_ONSET_SECONDS = 1200;
 
+    /**
+     * The likelihood ratio jumps with each event, and on average ends well above its threshold. A threshold of 1 / level would
+     * use under half of the level (journal/rate-rule.md).
+     */
+    private static final double OVERSHOOT_FACTOR = 0.625;
+
     private static final int ONSET_CANDIDATE_COUNT = 64;
 
     /** Saves time: a test reads the controls only above this log likelihood ratio against the baselines. */
@@ -86,7 +92,6 @@ final class RateRule {
     private final RolloutContext context;
     private final Layout layout;
     private final int metricCount;
-    private final EventLog recounts;
 
     // Both by scope * metric count + metric.
     private final Map<Integer, Test> tests = new HashMap<>();
@@ -104,7 +109,6 @@ final class RateRule {
         this.context = context;
         layout = context.layout;
         metricCount = layout.getIncidentMetricCount();
-        recounts = new EventLog(layout, context.getTimeMillis());
     }
 
     void addEvent(int cohort, int metric, IncidentKind kind, boolean onCandidate, boolean inWashout) {
@@ -112,8 +116,9 @@ final class RateRule {
             return;
         }
         if (kind == IncidentKind.RECOUNT) {
-            recounts.addEvent(metric, context.getTimeMillis(), cohort, onCandidate ? EventLog.ON_CANDIDATE : 0);
-        } else if (active && kind.isCounted() && onCandidate && !inWashout) {
+            context.recountLog.addEvent(
+                    metric, context.getTimeMillis(), cohort, onCandidate ? EventLog.ON_CANDIDATE : 0);
+        } else if (active && onCandidate && !inWashout) {
             int[] scopes = layout.getScopes(cohort);
             for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
                 int scope = scopes[position];
@@ -143,8 +148,9 @@ final class RateRule {
         for (Test test : changedTests) {
             boolean duplicatesFleet = test.scope != layout.getFleetScope()
                     && layout.getMembers(test.scope).length == layout.getCohortCount();
-            if (!duplicatesFleet && (testImmediateOnset(test) || testLateOnset(test))) {
-                raiseAlarm(test.scope, test.metric);
+            if (!duplicatesFleet) {
+                testImmediateOnset(test);
+                testLateOnset(test);
             }
         }
         changedTests.clear();
@@ -158,7 +164,6 @@ final class RateRule {
                         context,
                         metric,
                         startMillis,
-                        recounts,
                         cohort ->
                                 filter.test(cohort) ? ownLevels.getOrDefault(cohort * metricCount + metric, 1.0) : 0));
     }
@@ -179,12 +184,13 @@ final class RateRule {
 
     /** Returns whether the test must be repeated. */
     private boolean testProbeStart(ProbeStart start) {
-        if (isSwitchSlow(start)
-                && compareRates(start.metric(), start.timeMillis(), cohort -> true)
+        Optional<RateComparison> harmful = isSwitchSlow(start)
+                ? compareRates(start.metric(), start.timeMillis(), cohort -> true)
                         .filter(comparison ->
                                 comparison.computeHarmEvidence(start.scope(), PROBE_RATIO) >= Cusum.THRESHOLD)
-                        .isPresent()) {
-            raiseAlarm(start.scope(), start.metric());
+                : Optional.empty();
+        if (harmful.isPresent()) {
+            raiseAlarm(harmful.get().narrowScope(start.scope()), start.metric());
             return false;
         }
         return context.getTimeMillis() - start.timeMillis() < PROBE_TEST_MILLIS;
@@ -237,31 +243,31 @@ final class RateRule {
         return context.stage.getRecord().getStartMillis() + layout.getSpec().getWarmUpMillis();
     }
 
-    private boolean testImmediateOnset(Test test) {
+    private void testImmediateOnset(Test test) {
         if (test.eventCount < test.nextImmediateCount) {
-            return false;
+            return;
         }
         test.nextImmediateCount = test.eventCount + (int) (RETEST_SHARE * test.eventCount);
         WorkLog.Interval interval = context.workLog.getInterval(getStartMillis());
         double expectedCount = Arrays.stream(layout.getMembers(test.scope))
-                .mapToDouble(
-                        cohort -> context.offsets.getRate(test.metric, cohort) * interval.getModelSeconds(cohort, true))
+                .mapToDouble(cohort -> getDebouncedRate(test.metric, cohort) * interval.getModelSeconds(cohort, true))
                 .sum();
         // The controls may have half of their baselines.
-        return Alarm.computeStrength(test.eventCount, expectedCount / 2) >= MIN_STRENGTH
-                && isSignificant(test, getStartMillis(), IMMEDIATE_ONSET_SHARE);
+        if (Alarm.computeStrength(test.eventCount, expectedCount / 2) >= MIN_STRENGTH) {
+            testOnset(test, getStartMillis(), IMMEDIATE_ONSET_SHARE);
+        }
     }
 
     /** Tests the onset that the baselines make most likely. */
-    private boolean testLateOnset(Test test) {
+    private void testLateOnset(Test test) {
         long nowMillis = context.getTimeMillis();
         if (test.eventCount < test.nextLateCount) {
-            return false;
+            return;
         }
         if (nowMillis >= test.rateExpiryMillis) {
             test.rateExpiryMillis = nowMillis + RATE_LIFETIME_MILLIS;
             test.rate = Arrays.stream(layout.getMembers(test.scope))
-                    .mapToDouble(cohort -> context.offsets.getRate(test.metric, cohort)
+                    .mapToDouble(cohort -> getDebouncedRate(test.metric, cohort)
                             * context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING))
                     .sum();
         }
@@ -286,27 +292,34 @@ final class RateRule {
         double scaleSeconds =
                 MEDIAN_ONSET_SECONDS + (double) Math.max(0, nowMillis - bestWindowMillis - getStartMillis()) / 1000;
         double windowSeconds = (double) bestWindowMillis / 1000;
-        return bestWindowMillis > 0
-                && isSignificant(
-                        test,
-                        nowMillis - bestWindowMillis,
-                        (1 - IMMEDIATE_ONSET_SHARE)
-                                * MEDIAN_ONSET_SECONDS
-                                * (1 / scaleSeconds - 1 / (scaleSeconds + windowSeconds)));
+        if (bestWindowMillis > 0) {
+            testOnset(
+                    test,
+                    nowMillis - bestWindowMillis,
+                    (1 - IMMEDIATE_ONSET_SHARE)
+                            * MEDIAN_ONSET_SECONDS
+                            * (1 / scaleSeconds - 1 / (scaleSeconds + windowSeconds)));
+        }
     }
 
-    private boolean isSignificant(Test test, long onsetMillis, double onsetProbability) {
+    private double getDebouncedRate(int metric, int cohort) {
+        return context.offsets.getRate(metric, cohort) * context.baselines.getDebouncedRatio(metric, cohort);
+    }
+
+    private void testOnset(Test test, long onsetMillis, double onsetProbability) {
         RateComparison comparison =
                 compareRates(test.metric, onsetMillis, cohort -> true).orElse(null);
         if (comparison == null) {
-            return false;
+            return;
         }
         double likelihoodRatio = IntStream.range(0, RATIOS.length)
                 .filter(bet -> RATIOS[bet] >= getMinRatio(test.scope))
                 .mapToDouble(
                         bet -> RATIO_WEIGHTS[bet] * Math.exp(comparison.computeHarmEvidence(test.scope, RATIOS[bet])))
                 .sum();
-        return likelihoodRatio * onsetProbability * context.budget.getRateLevel(stageIndex, test.scope, test.metric)
-                >= 1;
+        if (likelihoodRatio * onsetProbability * context.budget.getRateLevel(stageIndex, test.scope, test.metric)
+                >= OVERSHOOT_FACTOR) {
+            raiseAlarm(comparison.narrowScope(test.scope), test.metric);
+        }
     }
 }

@@ -27,6 +27,10 @@ final class RolloutContext {
     final Assignments assignments;
     final StageState stage;
     final EventLog eventLog;
+
+    /** The minutes of continuing bursts, in which their robots could have no further incident. */
+    final EventLog recountLog;
+
     final WorkLog workLog;
     final Alarms alarms;
 
@@ -39,6 +43,7 @@ final class RolloutContext {
         assignments = new Assignments(observations, records);
         stage = new StageState(observations, records);
         eventLog = new EventLog(layout, counts.getTimeMillis());
+        recountLog = new EventLog(layout, counts.getTimeMillis());
         workLog = new WorkLog(observations);
         alarms = new Alarms(observations);
     }

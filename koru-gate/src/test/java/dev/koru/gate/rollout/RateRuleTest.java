@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
+import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,28 @@ class RateRuleTest {
         GateStep.Rollback rollback = fleet.awaitRollback(Duration.ofSeconds(timeoutSeconds));
         assertThat(rollback.getCohortIdsList()).isEmpty();
         assertThat(rollback.getEvidence().getRule()).isEqualTo(Evidence.Rule.RULE_RATE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, KIND_SITE", "true, KIND_COHORT"})
+    void rollsBackOnlyTheScopeThatExplainsAPooledAlarm(boolean oneCohort, Scope.Kind expectedKind) {
+        SimulatedFleet fleet = new SimulatedFleet(20, 3);
+        fleet.hourlyTakeoverCount = 0.2;
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.5));
+        List<Integer> harmedIds = fleet.listCandidateCohortIds().stream()
+                .filter(id -> id / SimulatedFleet.COHORTS_PER_SITE == 7)
+                .limit(oneCohort ? 1 : SimulatedFleet.COHORTS_PER_SITE)
+                .toList();
+        fleet.runFor(Duration.ofSeconds(40));
+
+        fleet.setBehavior(multiplyTakeovers(9000, robot -> harmedIds.contains(robot.cohort.id())));
+        GateStep.Rollback rollback = fleet.awaitRollback(Duration.ofSeconds(5));
+        fleet.runFor(Duration.ofMinutes(10));
+
+        assertThat(rollback.getEvidence().getScope().getKind()).isEqualTo(expectedKind);
+        assertThat(rollback.getCohortIdsList()).containsAll(harmedIds);
+        assertThat(fleet.listRollbacks()).containsExactly(rollback);
     }
 
     @Test
