@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /**
  * A random assignment. The cohorts form blocks, and one uniformly drawn slot of each block runs the candidate, or is the
- * only one that does not if the draw is <em>inverted</em>. A lone cohort has an empty second slot. A <em>row</em> is a
+ * only one that does not if the draw is <em>inverted</em>. Small blocks have empty slots, so that a lone cohort is drawn too. A <em>row</em> is a
  * position in the draw's list of cohorts. Immutable.
  */
 public final class Draw {
@@ -28,6 +28,7 @@ public final class Draw {
     /** Up to this many cohorts per canary, blocks are pairs within a site. */
     private static final double MAX_PAIRED_BLOCK_SIZE = 2.3;
 
+    private static final int PAIR_SIZE = 2;
     private static final int MIN_SAMPLED_BLOCK_SIZE = 4;
     private static final double MAX_LOG_LIKELIHOOD = 99;
 
@@ -38,9 +39,11 @@ public final class Draw {
 
     private final int[] drawnSlots;
     private final boolean inverted;
+    private final int minSlotCount;
     private final boolean[] canaries;
 
-    private Draw(int[] cohorts, int[] blockSizes, int[] drawnSlots, boolean inverted) {
+    private Draw(int[] cohorts, int[] blockSizes, int[] drawnSlots, boolean inverted, int minSlotCount) {
+        this.minSlotCount = minSlotCount;
         this.cohorts = cohorts;
         this.drawnSlots = drawnSlots;
         this.inverted = inverted;
@@ -68,13 +71,15 @@ public final class Draw {
         int[] cohorts = toArray(sorted);
         double blockSize = 1 / Math.min(canaryShare, 1 - canaryShare);
         if (blockSize <= MAX_PAIRED_BLOCK_SIZE) {
-            return drawSlots(cohorts, cutPairs(layout, cohorts), false, random);
+            return drawSlots(cohorts, cutPairs(layout, cohorts), false, PAIR_SIZE, random);
         }
-        int blockCount = (int) Math.min(cohorts.length, Math.max(1, Math.round(cohorts.length / blockSize)));
-        int[] blockSizes = IntStream.range(0, blockCount)
-                .map(block -> (cohorts.length + block) / blockCount)
-                .toArray();
-        return drawSlots(cohorts, blockSizes, canaryShare > 0.5, random);
+        return drawSlots(cohorts, cutBlocks(cohorts.length, blockSize), canaryShare > 0.5, PAIR_SIZE, random);
+    }
+
+    /** Draws a third of {@code candidates} on average, however few they are. */
+    public static Draw drawThird(Layout layout, int[] candidates, RandomGenerator random) {
+        return drawSlots(
+                shuffleWithinSites(layout, candidates, random), cutBlocks(candidates.length, 3), false, 3, random);
     }
 
     /** Draws one control at each site. A site's only candidate shares a block with the next site. */
@@ -91,7 +96,7 @@ public final class Draw {
                 start = end;
             }
         }
-        return drawSlots(cohorts, blockSizes.build().toArray(), true, random);
+        return drawSlots(cohorts, blockSizes.build().toArray(), true, PAIR_SIZE, random);
     }
 
     /**
@@ -119,7 +124,7 @@ public final class Draw {
         int[] blockSizes = IntStream.range(0, drawn.length)
                 .map(block -> 1 + firstOther.applyAsInt(block + 1) - firstOther.applyAsInt(block))
                 .toArray();
-        return Optional.of(new Draw(rows, blockSizes, new int[drawn.length], inverted));
+        return Optional.of(new Draw(rows, blockSizes, new int[drawn.length], inverted, PAIR_SIZE));
     }
 
     /** Returns {@code values} in random order. */
@@ -134,7 +139,8 @@ public final class Draw {
                 toArray(record.getCohortsList()),
                 toArray(record.getBlockSizesList()),
                 toArray(record.getDrawnSlotsList()),
-                record.getInverted());
+                record.getInverted(),
+                Math.max(PAIR_SIZE, record.getMinSlotCount()));
     }
 
     /**
@@ -168,7 +174,7 @@ public final class Draw {
                                         drawnSlots[blocks[i]] - sampledSlots[i] + slot, getBlockSize(blocks[i]))]);
             }
         }
-        return new Draw(rows.build().toArray(), sampledSizes, sampledSlots, inverted);
+        return new Draw(rows.build().toArray(), sampledSizes, sampledSlots, inverted, minSlotCount);
     }
 
     /** Returns this draw with further rows, which are in no block and only serve for comparison. */
@@ -177,7 +183,8 @@ public final class Draw {
                 IntStream.concat(Arrays.stream(cohorts), references).toArray(),
                 IntStream.range(0, getBlockCount()).map(this::getBlockSize).toArray(),
                 drawnSlots,
-                inverted);
+                inverted,
+                minSlotCount);
     }
 
     /** Returns the cohort of each row. Callers must not change it. */
@@ -281,11 +288,12 @@ public final class Draw {
     }
 
     int getSlotCount(int block) {
-        return Math.max(2, getBlockSize(block));
+        return Math.max(minSlotCount, getBlockSize(block));
     }
 
     PeriodRecord.Builder toRecord() {
-        PeriodRecord.Builder record = PeriodRecord.newBuilder().setInverted(inverted);
+        PeriodRecord.Builder record =
+                PeriodRecord.newBuilder().setInverted(inverted).setMinSlotCount(minSlotCount);
         Arrays.stream(cohorts).forEach(record::addCohorts);
         IntStream.range(0, getBlockCount())
                 .forEach(block -> record.addBlockSizes(getBlockSize(block)).addDrawnSlots(drawnSlots[block]));
@@ -304,14 +312,23 @@ public final class Draw {
         return blockStarts[block + 1] - blockStarts[block];
     }
 
-    private static Draw drawSlots(int[] cohorts, int[] blockSizes, boolean inverted, RandomGenerator random) {
+    private static Draw drawSlots(
+            int[] cohorts, int[] blockSizes, boolean inverted, int minSlotCount, RandomGenerator random) {
         return new Draw(
                 cohorts,
                 blockSizes,
                 Arrays.stream(blockSizes)
-                        .map(size -> random.nextInt(Math.max(2, size)))
+                        .map(size -> random.nextInt(Math.max(minSlotCount, size)))
                         .toArray(),
-                inverted);
+                inverted,
+                minSlotCount);
+    }
+
+    private static int[] cutBlocks(int cohortCount, double blockSize) {
+        int blockCount = (int) Math.min(cohortCount, Math.max(1, Math.round(cohortCount / blockSize)));
+        return IntStream.range(0, blockCount)
+                .map(block -> (cohortCount + block) / blockCount)
+                .toArray();
     }
 
     /** The odd cohort of a site joins that site's last pair. */

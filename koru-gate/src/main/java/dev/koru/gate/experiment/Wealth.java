@@ -1,6 +1,9 @@
 package dev.koru.gate.experiment;
 
 import dev.koru.gate.proto.BetRecord;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /**
  * Operations on the wealth of a set of bets. Its mean is an e-value: by Ville's inequality, fair bets ever raise it to
@@ -24,12 +27,22 @@ public final class Wealth {
         return next.build();
     }
 
+    /** Returns each bet's log payoff if its stake is divided equally among several fair variants. */
+    public static double[] averagePayoffs(List<double[]> logPayoffsByVariant) {
+        return IntStream.range(0, logPayoffsByVariant.get(0).length)
+                .mapToDouble(bet -> computeLogMean(logPayoffsByVariant.stream().mapToDouble(payoffs -> payoffs[bet])))
+                .toArray();
+    }
+
     /** Returns the logarithm of the e-value over that of {@code 1 / level}. The test is significant at 1. */
     public static double computeProgress(BetRecord test, double level) {
-        double eValue = test.getLogWealthList().stream()
-                .mapToDouble(logWealth -> Math.exp(Math.max(-MAX_LOG_WEALTH, Math.min(MAX_LOG_WEALTH, logWealth))))
+        return computeLogMean(test.getLogWealthList().stream().mapToDouble(Double::doubleValue)) / -Math.log(level);
+    }
+
+    private static double computeLogMean(DoubleStream logarithms) {
+        return Math.log(logarithms
+                .map(logarithm -> Math.exp(Math.max(-MAX_LOG_WEALTH, Math.min(MAX_LOG_WEALTH, logarithm))))
                 .average()
-                .orElse(1);
-        return Math.log(eValue) / -Math.log(level);
+                .orElse(1));
     }
 }

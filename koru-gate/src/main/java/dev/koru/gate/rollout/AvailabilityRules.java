@@ -41,6 +41,9 @@ final class AvailabilityRules {
     private static final int MIN_FAILED_ROBOT_COUNT = 3;
     private static final double MAX_CHANCE_PROBABILITY = 1e-6;
 
+    /** The loss of most of the fleet is itself rare, so its test has few chances to err. */
+    private static final double MAX_FLEET_SURVIVAL_PROBABILITY = 1e-3;
+
     /** Among thousands of cohorts, some access point is nearly always down. */
     private static final double MAX_LOST_SHARE = 0.002;
 
@@ -240,7 +243,10 @@ final class AvailabilityRules {
                 double probability = Math.pow(4 * computeLostControlShare(scope).orElse(1), (double)
                         streamMembers(lostCohorts, scope).count());
                 if ((probability <= MAX_CHANCE_PROBABILITY && hasMatchedControls(lostCohorts, scope))
-                        || computeSurvivalProbability(lostCohorts, scope) <= MAX_CHANCE_PROBABILITY) {
+                        || computeSurvivalProbability(lostCohorts, scope)
+                                <= (scope == layout.getFleetScope()
+                                        ? MAX_FLEET_SURVIVAL_PROBABILITY
+                                        : MAX_CHANCE_PROBABILITY)) {
                     context.alarms.raiseAlarm(Alarm.ofRule(
                             Evidence.Rule.RULE_SILENCE,
                             scope,

@@ -40,7 +40,7 @@ public final class Gate implements AutoCloseable {
     private final Monitors monitors;
     private final EvidenceBuilder evidence;
     private final Probes probes;
-    private final PooledSuspicions pooledSuspicions;
+    private final SuspicionFilter suspicionFilter;
     private final Stages stages;
     private final StageTests stageTests;
     private SavedRollout saved = SavedRollout.createInitial();
@@ -62,7 +62,7 @@ public final class Gate implements AutoCloseable {
         monitors = new Monitors(context);
         evidence = new EvidenceBuilder(context);
         probes = new Probes(context, monitors.detectors, evidence);
-        pooledSuspicions = new PooledSuspicions(context);
+        suspicionFilter = new SuspicionFilter(context);
         stages = new Stages(context, probes);
         stageTests = new StageTests(context, probes);
         context.layout
@@ -216,13 +216,13 @@ public final class Gate implements AutoCloseable {
             events.findEvidence().ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
         }
         List<Alarm> alarms = context.alarms.takeAlarms();
-        if (!alarms.isEmpty() || pooledSuspicions.hasDeferrals()) {
+        if (!alarms.isEmpty() || suspicionFilter.hasDeferrals()) {
             alarms.stream()
                     .filter(alarm -> !alarm.isSuspicion())
                     .sorted(Comparator.comparingInt(Alarm::scope).reversed())
                     .forEach(decision::actOnAlarm);
             if (!decision.isFinal()) {
-                List<Alarm> suspicions = pooledSuspicions.selectDue(
+                List<Alarm> suspicions = suspicionFilter.selectDue(
                         alarms.stream().filter(Alarm::isSuspicion).toList());
                 probes.startProbes(suspicions, decision);
                 suspicions.forEach(monitors.rateRule::followProbe);

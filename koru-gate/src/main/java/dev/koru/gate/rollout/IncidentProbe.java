@@ -54,6 +54,12 @@ final class IncidentProbe extends Probe {
     /** Above this level over both arms, a probe that clears has seen a rise on both models. */
     private static final double SHARED_RISE_RATIO = 1.4;
 
+    /**
+     * Above this harm progress, a third of the cohorts run the candidate instead of half. That proves harm about as fast
+     * with fewer incidents, but would be slower to clear a good model.
+     */
+    private static final double MIN_SUSPECT_PROGRESS = 0.1;
+
     private static final double SATURATED_RECOUNT_SHARE = 0.3;
 
     /** Whether the period that is being scored counts the recounts of the probe's metric. */
@@ -109,7 +115,9 @@ final class IncidentProbe extends Probe {
         state.setPeriodMillis(Math.max(
                 computePeriodMillis(),
                 Math.max(blockSize > 2 ? washoutMillis / 3 : washoutMillis, state.getLongWashoutMillis() / 3)));
-        Draw draw = Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
+        Draw draw = blockSize <= 2 && getHarmProgress() > MIN_SUSPECT_PROGRESS
+                ? Draw.drawThird(context.layout, cohorts, random)
+                : Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
         if (context.layout.isCohort(scope)) {
             draw = draw.addReferences(Arrays.stream(context.layout.getMembers(context.layout.getSite(scope)))
                     .filter(cohort -> cohort != scope));

@@ -20,6 +20,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The tests at the end of a stage's periods: harm on the counts, and the certification of its limits. A certifying stage
@@ -47,6 +48,9 @@ final class StageTests {
     // The weights of the previous estimate in a correction by the stage's events, and by those of the last hour.
     private static final double STAGE_PRIOR_EVENT_COUNT = 20;
     private static final double RECENT_PRIOR_EVENT_COUNT = 100;
+
+    /** A small fleet's events are scarce, so its bets are averaged over this many thinnings, which removes their noise. */
+    private static final int THINNING_COUNT = 32;
 
     private static final long REDRAW_INTERVAL_MILLIS = 60_000;
 
@@ -241,12 +245,12 @@ final class StageTests {
         return test.getProgress() > 0 || (countTimeouts() >= 2 && !hasHarmEvidence(test));
     }
 
-    private static BetRecord addCertificationBets(
-            BetRecord test, PeriodCounts counts, double level, RandomGenerator random) {
-        BetRecord scored = Wealth.addPayoffs(
-                test,
-                counts.createCertificationSample(test, random)
-                        .computeStagePayoffs(1 / test.getLimit(), 1 / Math.sqrt(test.getLimit())));
+    private BetRecord addCertificationBets(BetRecord test, PeriodCounts counts, double level, RandomGenerator random) {
+        List<double[]> payoffs = Stream.generate(() -> counts.createCertificationSample(test, random)
+                        .computeStagePayoffs(1 / test.getLimit(), 1 / Math.sqrt(test.getLimit())))
+                .limit(stage.getSchedule().isLargeFleet() ? 1 : THINNING_COUNT)
+                .toList();
+        BetRecord scored = Wealth.addPayoffs(test, Wealth.averagePayoffs(payoffs));
         return scored.toBuilder()
                 .setProgress(Wealth.computeProgress(scored, level))
                 .build();

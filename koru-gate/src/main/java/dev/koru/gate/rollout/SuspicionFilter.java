@@ -1,15 +1,14 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.RobotGauge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Checks a pooled suspicion against the stage's own controls before it starts a probe. If they share the rise, it is
- * dropped. If they do not, it waits briefly, because the looks are about to decide and a probe would take away their data.
+ * Checks a suspicion against the stage's controls in its scope before it starts a probe. If they share the rise, it is
+ * dropped. Otherwise a pooled one waits briefly, because the looks are about to decide and a probe would take away their data.
  */
-final class PooledSuspicions {
+final class SuspicionFilter {
     private static final int MIN_CANARY_COUNT = 8;
 
     /** A suspicion waits for three times as long as its events took, unless that is longer than this. */
@@ -31,7 +30,7 @@ final class PooledSuspicions {
     private final RolloutContext context;
     private final List<Deferral> deferrals = new ArrayList<>();
 
-    PooledSuspicions(RolloutContext context) {
+    SuspicionFilter(RolloutContext context) {
         this.context = context;
     }
 
@@ -43,10 +42,13 @@ final class PooledSuspicions {
     List<Alarm> selectDue(List<Alarm> suspicions) {
         List<Alarm> due = new ArrayList<>();
         for (Alarm suspicion : suspicions) {
-            if (!context.layout.isPooled(suspicion.scope())
-                    || context.layout.isDense(suspicion.metric())
+            if (context.layout.isDense(suspicion.metric())
                     || context.stage.getSchedule().isLast()) {
                 due.add(suspicion);
+            } else if (!context.layout.isPooled(suspicion.scope())) {
+                if (!isSharedByControls(suspicion, readRun(suspicion, context.getTimeMillis()))) {
+                    due.add(suspicion);
+                }
             } else if (deferrals.stream()
                     .noneMatch(deferral -> deferral.suspicion().scope() == suspicion.scope()
                             && deferral.suspicion().metric() == suspicion.metric())) {
@@ -94,18 +96,19 @@ final class PooledSuspicions {
     }
 
     private boolean isSharedByControls(Alarm suspicion, Run run) {
-        double candidateRate = 0;
-        double controlRate = 0;
+        // In a swap, the arms may have changed during the run.
+        WorkLog.Interval interval = context.workLog.getInterval(run.startMillis - 1000);
+        double candidateExpectedCount = 0;
+        double controlExpectedCount = 0;
         for (int cohort : context.layout.getMembers(suspicion.scope())) {
             double rate = isCompared(cohort, suspicion) ? context.offsets.getRate(suspicion.metric(), cohort) : 0;
-            int candidateRobotCount = context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING);
-            candidateRate += rate * candidateRobotCount;
-            controlRate += rate * (context.observations.getWorkingCount(cohort) - candidateRobotCount);
+            candidateExpectedCount += rate * interval.getModelSeconds(cohort, true);
+            controlExpectedCount += rate * interval.getModelSeconds(cohort, false);
         }
         // The controls must be nearer to the candidate's level than to the baseline, on a logarithmic scale.
         return run.controlCount >= MIN_CONTROL_EVENT_COUNT
-                && run.controlCount * candidateRate * Math.sqrt(suspicion.getRatio())
-                        >= run.candidateCount * controlRate;
+                && run.controlCount * candidateExpectedCount * Math.sqrt(suspicion.getRatio())
+                        >= run.candidateCount * controlExpectedCount;
     }
 
     private long computeDelayMillis(Alarm suspicion, Run run) {
