@@ -37,6 +37,7 @@ public record RolloutPlan(
                 seed,
                 targetCohortCount,
                 targetRobotCount,
+                metrics,
                 stages,
                 unwatchedCohorts,
                 testsLeftToWatch,
