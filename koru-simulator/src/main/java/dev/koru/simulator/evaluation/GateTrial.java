@@ -162,10 +162,12 @@ public final class GateTrial {
         GateLabels.describeStep(step).forEach(this::logDecision);
         step.getNoticesList().stream().filter(GateStep.Notice::getPage).forEach(notice -> costs.recordPage());
         step.getRollbacksList().forEach(this::applyRollback);
-        if (!forced && (step.hasAdvance() || step.getPromote())) {
+        // An advance to the current stage only draws further canaries.
+        boolean startsStage = step.hasAdvance() && step.getAdvance().getStageIndex() >= stages.getStageNumber();
+        if (!forced && (startsStage || step.getPromote())) {
             stages.recordPass(getNowSeconds());
         }
-        if (step.hasAdvance()) {
+        if (startsStage) {
             lastStageEnded = stages.getStageNumber() == scenario.countEvaluatedStages();
         }
         if (lastStageEnded || step.getPromote()) {
@@ -174,8 +176,9 @@ public final class GateTrial {
         if (lastStageEnded) {
             return;
         }
-        if (step.hasAdvance()) {
-            startStage(step.getAdvance());
+        step.getAdvance().getAddedCohortIdsList().forEach(canaryCohorts::set);
+        if (startsStage) {
+            startStage();
         }
         if (step.getPromote()) {
             stages.recordPromotion(getNowSeconds());
@@ -228,10 +231,9 @@ public final class GateTrial {
         return robotCount;
     }
 
-    private void startStage(GateStep.Advance advance) {
+    private void startStage() {
         stages.startStage(getNowSeconds());
         gate.setAdvanceAllowed(!stages.isStageHeld());
-        advance.getAddedCohortIdsList().forEach(canaryCohorts::set);
         StageScript script = model.createStageScript(stages.getStageNumber(), canaryCohorts);
         script.describeHarm(model.getLayout()).forEach(this::logDecision);
         script.forEachExclusion(

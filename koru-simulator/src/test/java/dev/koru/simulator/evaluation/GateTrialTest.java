@@ -143,6 +143,28 @@ class GateTrialTest {
     }
 
     @Test
+    void countsNoStageAsPassedWhenTheGateDrawsItAgain() {
+        String yaml = """
+                fleet: {robots: 300}
+                history: {duration: 1d}
+                effects: [{kind: shutdown}]
+                evaluation: {last_stage: 1, stage_timeout: 3d}
+                """;
+
+        String decisionLog = new TrialRunner(1, 1, 1, () -> {})
+                .runTrials(List.of(ScenarioLoader.parse(yaml)), setup -> {
+                    GateTrial trial = GateTrial.startTrial(setup);
+                    assertThat(trial.finishTrial().passSeconds()).containsExactly(Double.POSITIVE_INFINITY);
+                    return trial.getDecisionLog();
+                })
+                .get(0)
+                .get(0);
+
+        assertThat(decisionLog.lines().filter(line -> line.contains("stage 1 adds")))
+                .hasSizeGreaterThan(1);
+    }
+
+    @Test
     void dependsOnlyOnTheSeed() {
         String yaml = "effects: [{factor: 2}]";
 
