@@ -90,7 +90,7 @@ class RevertOrderTest extends SingleRobotFixture {
                 cluster.directive);
         sendOrder(ORDER, cluster.directive);
 
-        robot.assertCondition(RobotStatus.Condition.CONDITION_OUT_OF_SERVICE);
+        assertThat(robot.switchedDigests).containsExactly(MODEL_A.getDigest(), MODEL_B.getDigest(), null);
     }
 
     @Test
