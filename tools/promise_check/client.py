@@ -34,12 +34,13 @@ class Client:
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
         )
 
-    def send_request(self, path: str, body: dict | None = None, timeout_seconds: float = 3) -> Call:
+    def send_request(self, path: str, body: dict | None = None, timeout_seconds: float = 3, token: str = "") -> Call:
+        """`token` defaults to the admin token."""
         endpoint = secrets.choice(re.findall(r"https://[\w.:-]+", self._profile_file.read_text()))
         request = urllib.request.Request(
             f"{endpoint}/v1{path}",
             None if body is None else json.dumps(body).encode(),
-            {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"},
+            {"Authorization": f"Bearer {token or self._token}", "Content-Type": "application/json"},
         )
         start_time = get_time()
         try:

@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""Checks the promises of docs/backup.md: no model returns after the controllers lose the decision that withdrew it.
+"""Checks the promises of docs/backup.md: no model returns after the controllers lose the decision that withdrew it, and
+a model whose promotion they lose keeps running and can still be rolled back.
 
 Usage: recovery.py [SEED]. It keeps its temporary directory after a failure.
 """
 
+import math
 import random
 import shutil
 import time
@@ -34,6 +36,12 @@ def recover_from_old_log(check: PromiseCheck) -> None:
     directory = check.get_node_directory(NODE_NAMES[0])
     (check.directory / "old-log").rename(directory / "data/controller")
     check.run_koru(f"cluster recover --node-directory {directory} --controller")
+
+
+def rebuild_cluster(check: PromiseCheck) -> None:
+    check.run_koru("cluster stop")
+    shutil.rmtree(check.directory / ".koru/nodes")
+    check.run_koru("cluster rebuild koru.backup")
 
 
 def save_old_state(check: PromiseCheck) -> None:
@@ -69,6 +77,22 @@ def lose_rollback(check: PromiseCheck, name: str, promoted: bool, recover: Calla
     check.run_koru("model baseline good")
 
 
+def lose_promotion(check: PromiseCheck, name: str, recover: Callable[[PromiseCheck], None]) -> None:
+    known_good_digest = check.robots[0].get_fallback_digest()
+    digest = check.start_rollout(name, len(check.robots))
+    save_old_state(check)
+    check.promote_rollout(name, check.robots)
+    recover(check)
+    check.recover_cluster(expected_warning="koru model baseline")
+    time.sleep(SETTLE_SECONDS)
+    if any(checks.find_revert_time(robot, digest) < math.inf for robot in check.robots):
+        check.add_violation(f"P2: a robot left {name} after the loss of its promotion")
+    check.run_koru(f"model baseline {name}")
+    check.roll_back_and_wait(name, digest)
+    if check.count_robots(known_good_digest) != len(check.robots):
+        check.add_violation(f"P4: after the rollback of {name}, a robot does not run the previous model")
+
+
 def lose_decisions(check: PromiseCheck) -> None:
     check.await_fleet()
     check.writes.stop()  # Every backup has the confirmed writes.
@@ -76,7 +100,11 @@ def lose_decisions(check: PromiseCheck) -> None:
     for number, (promoted, recover) in enumerate(random.sample(rounds, len(rounds))):
         print(f"Fault: {recover.__name__}, promoted={promoted}", flush=True)
         lose_rollback(check, f"release-{number}", promoted, recover)
+    lose_promotion(check, "restored", random.choice([restore_backup, recover_from_old_log]))
     check.check_robots([])
+    # A rebuild erases the reports, so it follows their check.
+    lose_rollback(check, "rebuilt-rollback", True, rebuild_cluster)
+    lose_promotion(check, "rebuilt-promotion", rebuild_cluster)
 
 
 if __name__ == "__main__":
