@@ -69,7 +69,7 @@ final class Lane<W extends BatchWriter> {
         long nowMillis = eventLoop.getTimeMillis();
         boolean hasMore = !items.isEmpty() || sendsEmptyBatch;
         while (hasMore && generation != 0 && inFlightCount < limits.batchesInFlight()) {
-            hasMore = sendBatch(nowMillis);
+            hasMore = sendBatch(nowMillis, false);
         }
         if (hasMore && nowMillis - purgeTimeMillis >= PURGE_PERIOD_MILLIS) {
             purgeTimeMillis = nowMillis;
@@ -77,8 +77,15 @@ final class Lane<W extends BatchWriter> {
         }
     }
 
+    /** Sends one urgent batch, unless the partition is slow to answer the earlier ones. */
+    void flushUrgently() {
+        if (!items.isEmpty() && generation != 0 && inFlightCount < limits.batchesInFlight() / 2) {
+            sendBatch(eventLoop.getTimeMillis(), true);
+        }
+    }
+
     /** Returns true if the batch was full. */
-    private boolean sendBatch(long nowMillis) {
+    private boolean sendBatch(long nowMillis, boolean urgent) {
         W writer = writerFactory.get();
         Map<EventLoop, List<LaneItem<W>>> itemsByOwner = new LinkedHashMap<>();
 
@@ -95,7 +102,7 @@ final class Lane<W extends BatchWriter> {
                         .add(item);
             }
         }
-        Batch.Builder batch = Batch.newBuilder().setGeneration(batchGeneration).setBody(writer.finishBatch());
+        Batch.Builder batch = Batch.newBuilder().setGeneration(batchGeneration).setUrgent(urgent).setBody(writer.finishBatch());
 
         inFlightCount++;
         client.send(() -> createRequest(batch, nowMillis))

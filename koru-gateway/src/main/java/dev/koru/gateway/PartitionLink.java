@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The lanes to one partition, and whether its summaries reach the gate. Any thread may call the getters. */
 final class PartitionLink {
@@ -17,6 +18,9 @@ final class PartitionLink {
 
     /** Applies while acknowledgements are slow or missing. */
     private static final long MAX_FLUSH_INTERVAL_MILLIS = 110;
+
+    /** Limits the urgent batches of all gateways together to 250 a second per partition. */
+    private static final long URGENT_INTERVAL_MILLIS_PER_GATEWAY = 4;
 
     /** Longer than a partition election, so that a failover does not send robots to other gateways. */
     private static final long HEALTH_TIMEOUT_MILLIS = 4000;
@@ -30,7 +34,11 @@ final class PartitionLink {
     private final Lane<ReportBatchWriter> bulkLane;
     private final Lane<ReportBatchWriter> backlogLane;
     private final DeadlineTimer flushTimer;
+    private final DeadlineTimer urgentFlushTimer;
+    private final AtomicBoolean urgentFlushRequested = new AtomicBoolean();
     private long flushDeadlineMillis;
+    private long nextUrgentFlushMillis = Long.MIN_VALUE;
+    private volatile int gatewayCount;
     private volatile long responseMillis = Long.MIN_VALUE;
     private volatile long healthySinceMillis;
     private volatile long healthyUntilMillis = Long.MIN_VALUE;
@@ -38,6 +46,7 @@ final class PartitionLink {
     PartitionLink(NodeContext context, EventLoop eventLoop, int partitionId, long gatewayBootId) {
         this.eventLoop = eventLoop;
         flushTimer = new DeadlineTimer(eventLoop, this::flushLanes);
+        urgentFlushTimer = new DeadlineTimer(eventLoop, this::flushUrgently);
         summaryLane = new Lane<>(
                 LIMITS,
                 eventLoop,
@@ -64,6 +73,18 @@ final class PartitionLink {
         summaryLane.setGeneration(generation);
         bulkLane.setGeneration(generation);
         backlogLane.setGeneration(generation);
+    }
+
+    void setGatewayCount(int gatewayCount) {
+        this.gatewayCount = gatewayCount;
+    }
+
+    /** Sends the waiting summaries as soon as the rate limit allows. Thread-safe. */
+    void requestUrgentFlush() {
+        if (!urgentFlushRequested.getAndSet(true)) {
+            eventLoop.execute(
+                    () -> urgentFlushTimer.setDeadline(Math.max(nextUrgentFlushMillis, eventLoop.getTimeMillis())));
+        }
     }
 
     Lane<SummaryBatchWriter> getSummaryLane() {
@@ -102,9 +123,19 @@ final class PartitionLink {
     private void flushLanes() {
         flushDeadlineMillis = eventLoop.getTimeMillis() + MAX_FLUSH_INTERVAL_MILLIS;
         flushTimer.setDeadline(flushDeadlineMillis);
+        if (urgentFlushTimer.isPending()) {
+            urgentFlushTimer.cancel();
+            urgentFlushRequested.set(false);
+        }
         summaryLane.flush(true);
         bulkLane.flush(false);
         backlogLane.flush(false);
+    }
+
+    private void flushUrgently() {
+        nextUrgentFlushMillis = eventLoop.getTimeMillis() + URGENT_INTERVAL_MILLIS_PER_GATEWAY * gatewayCount;
+        urgentFlushRequested.set(false);
+        summaryLane.flushUrgently();
     }
 
     private void recordSummaryResponse(IngestResponse response) {

@@ -30,7 +30,11 @@ final class PartitionLinks {
             links.add(link);
             link.start();
         }
-        links.forEach(link -> link.setGeneration(generation));
+        int gatewayCount = (int) topology.getNodesList().stream().filter(Topology.Node::getGateway).count();
+        for (PartitionLink link : links) {
+            link.setGeneration(generation);
+            link.setGatewayCount(gatewayCount);
+        }
         partitionCount = topology.getPartitionsCount();
     }
 }

@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.SequenceRange;
+import dev.koru.protocol.wire.Summary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -62,6 +63,9 @@ final class ReportForwarder {
     void forwardFrame(ReportFrame frame, List<BlockTotals> blockTotals, boolean viewIsCurrent, long nowMillis) {
         if (frame.getSummariesCount() > 0 || frame.hasStatus()) {
             getPartition().getSummaryLane().addItem(new SummaryItem(frame, nowMillis));
+            if (frame.getSummariesCount() > 0 && hasIncident(frame.getSummaries(frame.getSummariesCount() - 1))) {
+                getPartition().requestUrgentFlush();
+            }
         }
         for (int index = 0; index < frame.getBlocksCount(); index++) {
             ReportBlock block = frame.getBlocks(index);
@@ -104,6 +108,16 @@ final class ReportForwarder {
 
     void close() {
         closed = true;
+    }
+
+    /** Ignores the model, so that the events of canaries and controls reach the gate equally fast. */
+    private static boolean hasIncident(Summary summary) {
+        return summary.getTakeoverCount() > 0
+                || summary.getSafetyStopCount() > 0
+                || summary.getStuckCount() > 0
+                || summary.getPickFailureCount() > 0
+                || summary.getCrashed()
+                || summary.getSelfReverted();
     }
 
     private ReportBlock markRemovedSite(ReportBlock block, boolean viewIsCurrent) {

@@ -36,6 +36,37 @@ class GatewayReportTest {
     }
 
     @Test
+    void forwardsEachIncidentWithoutWaitingForTheNextFlush() {
+        for (int sequence = 1; sequence <= 10; sequence++) {
+            fixture.runForMillis(207);
+            fixture.ingestRequests.clear();
+            ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(sequence);
+            frame.getSummariesBuilder(0).setTakeoverCount(sequence % 2);
+            robot.sendFrame(frame);
+            fixture.runForMillis(10);
+
+            assertThat(fixture.ingestRequests)
+                    .filteredOn(request -> request.getSummaryBatch().getUrgent())
+                    .hasSize(sequence % 2);
+        }
+    }
+
+    @Test
+    void limitsTheRateOfUrgentBatches() {
+        for (int sequence = 1; sequence <= 16; sequence++) {
+            ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(sequence);
+            frame.getSummariesBuilder(0).setTakeoverCount(1);
+            robot.sendFrame(frame);
+            fixture.runForMillis(1);
+        }
+        fixture.runForMillis(20);
+
+        assertThat(fixture.ingestRequests)
+                .filteredOn(request -> request.getSummaryBatch().getUrgent())
+                .hasSizeBetween(2, 5);
+    }
+
+    @Test
     void returnsTheCreditOfABacklogWithoutWaitingForAFrame() {
         for (int sequence = 1; sequence <= 16; sequence++) {
             robot.sendFrame(GatewayFixture.Robot.createFrame(sequence));

@@ -14,7 +14,7 @@ import java.util.WeakHashMap;
  * all counts and then the changes, so one that is congested skips updates and loses nothing.
  */
 final class CountPublisher {
-    private static final long MIN_INTERVAL_MILLIS = 20;
+    private static final long MIN_INTERVAL_MILLIS = 10;
     private static final long OBSERVED_MODELS_PERIOD_MILLIS = 1000;
 
     /** A controller ignores updates for a while if a forced recovery has set the log clock back. */

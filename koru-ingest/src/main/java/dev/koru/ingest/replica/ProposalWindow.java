@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Releases proposals in groups, in submission order. A replication round costs the same system calls and fsyncs for one
  * batch as for the batches of all gateways. So a round starts {@link #LINGER_MILLIS} after its first proposal and at most
- * once per {@link #INTERVAL_MILLIS}, or as soon as {@link #MAX_HELD_BYTES} are waiting. The measurements are in
- * journal/ingest-cpu.md.
+ * once per {@link #INTERVAL_MILLIS}, or as soon as {@link #MAX_HELD_BYTES} or an urgent proposal are waiting. The
+ * gateways limit the rate of urgent ones. The measurements are in journal/ingest-cpu.md.
  */
 final class ProposalWindow {
     static final long INTERVAL_MILLIS = 40;
@@ -30,15 +30,15 @@ final class ProposalWindow {
     }
 
     /** Runs {@code proposal} in a later task of the event loop. */
-    void submitProposal(int sizeBytes, Runnable proposal) {
+    void submitProposal(int sizeBytes, boolean urgent, Runnable proposal) {
         heldProposals.add(proposal);
-        boolean becameFull = heldBytes < MAX_HELD_BYTES && heldBytes + sizeBytes >= MAX_HELD_BYTES;
+        boolean releasesNow = urgent || (heldBytes < MAX_HELD_BYTES && heldBytes + sizeBytes >= MAX_HELD_BYTES);
         heldBytes += sizeBytes;
-        if (timer != null && becameFull) {
+        if (timer != null && releasesNow) {
             timer.cancel();
         }
-        if (timer == null || becameFull) {
-            long delayMillis = becameFull ? 0 : Math.max(LINGER_MILLIS, nextReleaseMillis - eventLoop.getTimeMillis());
+        if (timer == null || releasesNow) {
+            long delayMillis = releasesNow ? 0 : Math.max(LINGER_MILLIS, nextReleaseMillis - eventLoop.getTimeMillis());
             timer = eventLoop.schedule(Duration.ofMillis(delayMillis), this::releaseProposals);
         }
     }

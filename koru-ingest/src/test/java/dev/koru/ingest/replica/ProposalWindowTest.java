@@ -36,9 +36,18 @@ class ProposalWindowTest {
         assertThat(releasedSizes).containsExactly(1, ProposalWindow.MAX_HELD_BYTES, ProposalWindow.MAX_HELD_BYTES);
     }
 
+    @Test
+    void releasesAnUrgentProposalAtOnceAfterTheHeldOnes() {
+        submitProposals(1);
+        window.submitProposal(2, true, () -> releasedSizes.add(2));
+        simulation.runFor(Duration.ofMillis(1));
+
+        assertThat(releasedSizes).containsExactly(1, 2);
+    }
+
     private void submitProposals(int... sizes) {
         for (int sizeBytes : sizes) {
-            window.submitProposal(sizeBytes, () -> releasedSizes.add(sizeBytes));
+            window.submitProposal(sizeBytes, false, () -> releasedSizes.add(sizeBytes));
             simulation.runFor(STEP);
         }
     }
