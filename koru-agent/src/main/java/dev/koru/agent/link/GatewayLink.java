@@ -46,6 +46,8 @@ public final class GatewayLink {
     /** A slow handshake means that other robots are waiting for their first connection, so the standby waits longer. */
     private static final int STANDBY_DELAY_PER_CONNECT_TIME = 5;
 
+    private static final long MAX_STANDBY_DELAY_MILLIS = 10_000;
+
     /** Receives the link's events. */
     public interface Listener {
         Hello.Builder createHello();
@@ -124,6 +126,10 @@ public final class GatewayLink {
     /** Discards {@code frame} if no gateway is connected. */
     public void sendFrame(ReportFrame.Builder frame) {
         if (active != null) {
+            if (standby == null) {
+                // Only a missing answer can tell this robot that its gateway no longer delivers reverts.
+                frame.setAcknowledgementRequested(true);
+            }
             active.sendFrame(frame, listener.listHeldOrders());
         }
     }
@@ -192,6 +198,9 @@ public final class GatewayLink {
             long jitterMillis =
                     FAILOVER_JITTER_MILLIS + RETRY_JITTER_MILLIS * (failedAttemptCount / rotation.getAddressCount());
             connectTimer.setDelay(random.nextLong(Math.min(jitterMillis, MAX_RETRY_JITTER_MILLIS)));
+        } else if (active.isOverdue() && needsStandby() && failedAttemptCount == 0) {
+            // After a false suspicion the new connection becomes the standby, so its handshake is not wasted.
+            connectTimer.setDelay(random.nextLong(responseTimeout.getTimeoutMillis() / 2));
         } else if (active.isOverdue()) {
             // A standby that is going to answer has done so by then, and so has a gateway that lost one packet.
             scheduleWithJitter(Math.max(responseTimeout.getTimeoutMillis(), getBackoffMillis(failedAttemptCount - 1)));
@@ -204,6 +213,10 @@ public final class GatewayLink {
             rotation.restartAtPreferredAddress();
             scheduleWithJitter(REBALANCE_DELAY_MILLIS);
         }
+    }
+
+    private boolean needsStandby() {
+        return standby == null && standbyDelayMillis < REBALANCE_DELAY_MILLIS;
     }
 
     private void scheduleWithJitter(long minDelayMillis) {
@@ -226,8 +239,9 @@ public final class GatewayLink {
 
     private void onFirstDirective(GatewaySession session, boolean quiet) {
         aliasAttemptCount = 0;
-        standbyDelayMillis =
-                STANDBY_DELAY_MILLIS + (quiet ? 0 : STANDBY_DELAY_PER_CONNECT_TIME * session.getAgeMillis());
+        standbyDelayMillis = Math.min(
+                MAX_STANDBY_DELAY_MILLIS,
+                STANDBY_DELAY_MILLIS + (quiet ? 0 : STANDBY_DELAY_PER_CONNECT_TIME * session.getAgeMillis()));
         if (active == null
                 || (session.isHealthy() && (!active.isHealthy() || (isPreferred(session) && !isPreferred(active))))) {
             activateSession(session);

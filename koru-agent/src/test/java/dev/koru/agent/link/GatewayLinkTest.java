@@ -249,6 +249,34 @@ class GatewayLinkTest {
     }
 
     @Test
+    void leavesAFrozenGatewayAtItsNextFrameWhileItWaitsForAStandby() {
+        robots.forEach(SimulatedRobot::start);
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        firstGateway.machine.pause();
+        cluster.helloCount = 0;
+        robots.forEach(robot -> robot.agent.submitReport(SimulatedRobot.NORMAL_REPORT));
+
+        assertFailoverWithin(Duration.ofMillis(400));
+    }
+
+    @Test
+    void opensItsStandbyWithinSecondsOfASlowHandshake() {
+        cluster.gateways.forEach(gateway -> gateway.machine.pause());
+        robots.forEach(SimulatedRobot::start);
+        cluster.runSeconds(8);
+        firstGateway.machine.resume();
+        cluster.runSeconds(1);
+        cluster.gateways.subList(1, 3).forEach(gateway -> gateway.machine.resume());
+        cluster.runSeconds(21);
+        firstGateway.machine.kill();
+        cluster.handshakeCount = 0;
+        cluster.simulation.runFor(Duration.ofMillis(20));
+
+        assertThat(robots).allMatch(robot -> robot.agent.findGateway().isPresent());
+        assertThat(cluster.handshakeCount).isZero();
+    }
+
+    @Test
     void connectsPastTwoFrozenGateways() {
         firstGateway.machine.pause();
         cluster.gateways.get(1).machine.pause();
