@@ -102,7 +102,10 @@ final class Lane<W extends BatchWriter> {
                         .add(item);
             }
         }
-        Batch.Builder batch = Batch.newBuilder().setGeneration(batchGeneration).setUrgent(urgent).setBody(writer.finishBatch());
+        Batch.Builder batch = Batch.newBuilder()
+                .setGeneration(batchGeneration)
+                .setUrgent(urgent)
+                .setBody(writer.finishBatch());
 
         inFlightCount++;
         client.send(() -> createRequest(batch, nowMillis))

@@ -30,7 +30,9 @@ final class PartitionLinks {
             links.add(link);
             link.start();
         }
-        int gatewayCount = (int) topology.getNodesList().stream().filter(Topology.Node::getGateway).count();
+        int gatewayCount = (int) topology.getNodesList().stream()
+                .filter(Topology.Node::getGateway)
+                .count();
         for (PartitionLink link : links) {
             link.setGeneration(generation);
             link.setGatewayCount(gatewayCount);

@@ -80,7 +80,8 @@ final class PartitionLog {
     CompletableFuture<ApplyResult> proposeBatch(
             Batch batch, long arrivalMillis, Function<Batch, PartitionEntry.Builder> toEntry) {
         CompletableFuture<Batch> released = new CompletableFuture<>();
-        window.submitProposal(batch.getBody().size(), batch.getUrgent(), () -> released.complete(updateAge(batch, arrivalMillis)));
+        window.submitProposal(
+                batch.getBody().size(), batch.getUrgent(), () -> released.complete(updateAge(batch, arrivalMillis)));
         return released.thenApply(toEntry).thenCompose(this::proposeEntry);
     }
 

@@ -13,6 +13,7 @@ import dev.koru.simulator.scenario.Action;
 import dev.koru.simulator.scenario.LiveRun;
 import dev.koru.simulator.scenario.Scenario;
 import dev.koru.simulator.wire.CoordinatorMessage;
+import dev.koru.simulator.wire.FleetCounters;
 import dev.koru.simulator.wire.StageStart;
 import java.io.IOException;
 import java.time.Duration;
@@ -188,13 +189,20 @@ final class RolloutRun {
     private void waitUntilSettled(LiveRun.Outcome outcome) throws InterruptedException {
         if (outcome == LiveRun.Outcome.ROLLED_BACK) {
             context.events().getTime(name, Action.Trigger.ROLLBACK).complete(clock.getMillis());
-            clock.waitUntil(() -> countCandidateRobots() == 0, REVERT_TIMEOUT);
+            clock.waitUntil(this::haveRobotsReverted, REVERT_TIMEOUT);
             clock.printProgress("%s: %d robots still run %s".formatted(name, countCandidateRobots(), modelName));
             context.operator().listDecisions(name).stream()
                     .filter(DecisionLog::isFullRollback)
                     .findFirst()
                     .ifPresent(context.operator()::readProgress);
         }
+    }
+
+    /** Only the last rollout waits for offline robots. Those of an earlier one return, and are checked, during the later ones. */
+    private boolean haveRobotsReverted() {
+        FleetCounters counters = context.workers().sumCounters();
+        boolean last = number == settings.repeat() * settings.releases().size();
+        return counters.getCandidateRobotCount() <= (last ? 0 : counters.getOfflineCandidateRobotCount());
     }
 
     private LiveRun.Outcome getOutcome() {

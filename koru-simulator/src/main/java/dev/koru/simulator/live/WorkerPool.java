@@ -100,6 +100,7 @@ final class WorkerPool {
                 .setConnectedRobotCount(sumCounter(FleetCounters::getConnectedRobotCount))
                 .setConnectingRobotCount(sumCounter(FleetCounters::getConnectingRobotCount))
                 .setCandidateRobotCount(sumCounter(FleetCounters::getCandidateRobotCount))
+                .setOfflineCandidateRobotCount(sumCounter(FleetCounters::getOfflineCandidateRobotCount))
                 .setDrainingRobotCount(sumCounter(FleetCounters::getDrainingRobotCount))
                 .setProducedReportCount(sumCounter(FleetCounters::getProducedReportCount))
                 .setAcknowledgedReportCount(sumCounter(FleetCounters::getAcknowledgedReportCount))

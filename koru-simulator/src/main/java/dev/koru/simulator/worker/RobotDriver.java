@@ -34,6 +34,7 @@ final class RobotDriver implements RobotHost {
     private final CountedFlag connected;
     private final CountedFlag connecting;
     private final CountedFlag onCandidate;
+    private final CountedFlag offlineOnCandidate;
     private final CountedFlag draining;
     private final CountedFlag stale;
     private RobotProcess process;
@@ -62,6 +63,7 @@ final class RobotDriver implements RobotHost {
         connected = new CountedFlag(metrics.connectedRobots);
         connecting = new CountedFlag(metrics.connectingRobots);
         onCandidate = new CountedFlag(metrics.candidateRobots);
+        offlineOnCandidate = new CountedFlag(metrics.offlineCandidateRobots);
         draining = new CountedFlag(metrics.drainingRobots);
         stale = new CountedFlag(metrics.staleRobots);
         process = new RobotProcess(machine);
@@ -158,6 +160,7 @@ final class RobotDriver implements RobotHost {
 
     void refreshCandidate() {
         onCandidate.setValue(runningModelId != 0 && runningModelId == shard.getCandidateModelId());
+        offlineOnCandidate.setValue(onCandidate.isSet() && !robot.isLinkUp());
         site.setCandidateRunning(robotIndex, onCandidate.isSet() && shard.isCandidateScripted());
     }
 
@@ -208,6 +211,7 @@ final class RobotDriver implements RobotHost {
         connecting.setValue(awaitingConnection);
         stale.setValue(robot.isLinkUp() && machine.sharedLoop().getTimeMillis() - acknowledgedMillis > STALE_MILLIS);
         draining.setValue(hasBacklog && robot.isLinkUp());
+        offlineOnCandidate.setValue(onCandidate.isSet() && !robot.isLinkUp());
     }
 
     private void addBacklog(FleetEvent.Backlog backlog) {

@@ -17,6 +17,7 @@ final class WorkerMetrics {
     final LongAdder connectedRobots = new LongAdder();
     final LongAdder connectingRobots = new LongAdder();
     final LongAdder candidateRobots = new LongAdder();
+    final LongAdder offlineCandidateRobots = new LongAdder();
     final LongAdder drainingRobots = new LongAdder();
     final LongAdder staleRobots = new LongAdder();
     final LongAdder dials = new LongAdder();
@@ -37,6 +38,7 @@ final class WorkerMetrics {
                         .setConnectedRobotCount(connectedRobots.sum())
                         .setConnectingRobotCount(connectingRobots.sum())
                         .setCandidateRobotCount(candidateRobots.sum())
+                        .setOfflineCandidateRobotCount(offlineCandidateRobots.sum())
                         .setDrainingRobotCount(drainingRobots.sum())
                         .setProducedReportCount(producedReports.sum())
                         .setAcknowledgedReportCount(acknowledgedReports.sum())
