@@ -167,7 +167,7 @@ public final class Controller {
                                 new UploadArea(environment.getDisk(), modelStore),
                                 modelCopies,
                                 tracker),
-                        new RolloutService(requests, gateRunner, partitions, tracker),
+                        new RolloutService(requests, gateRunner, partitions, tracker, options.maxHeapBytes()),
                         new ReportService(requests, partitions, options.maxHeapBytes()),
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),

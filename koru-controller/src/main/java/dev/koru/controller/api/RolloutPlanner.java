@@ -47,6 +47,10 @@ final class RolloutPlanner {
         StartValidator.checkStart(state, spec.name(), model.getDigest(), targets, retry, spec.takeOver());
     }
 
+    int countTargets() {
+        return targets.cardinality();
+    }
+
     GatePlan createPlan(FleetHistory history, long seed) {
         return GatePlans.createPlan(state, spec, model.getDigest(), targets, history, seed);
     }

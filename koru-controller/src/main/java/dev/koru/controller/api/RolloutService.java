@@ -29,9 +29,13 @@ public final class RolloutService implements RolloutApi {
     private final RevertService reverts;
 
     public RolloutService(
-            RequestExecutor requests, GateRunner gateRunner, PartitionCaller partitions, PartitionTracker tracker) {
+            RequestExecutor requests,
+            GateRunner gateRunner,
+            PartitionCaller partitions,
+            PartitionTracker tracker,
+            long maxHeapBytes) {
         queries = new RolloutQueries(requests, gateRunner, partitions, tracker);
-        starter = new RolloutStarter(requests, queries, gateRunner, partitions);
+        starter = new RolloutStarter(requests, queries, gateRunner, partitions, new RolloutHeapLimit(maxHeapBytes));
         commands = new RolloutCommands(requests, queries, gateRunner);
         reverts = new RevertService(requests, queries);
     }

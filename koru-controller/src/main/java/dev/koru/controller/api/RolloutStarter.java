@@ -36,9 +36,15 @@ final class RolloutStarter {
     private final RolloutQueries queries;
     private final GateRunner gateRunner;
     private final PartitionCaller partitions;
+    private final RolloutHeapLimit heapLimit;
 
     RolloutStarter(
-            RequestExecutor requests, RolloutQueries queries, GateRunner gateRunner, PartitionCaller partitions) {
+            RequestExecutor requests,
+            RolloutQueries queries,
+            GateRunner gateRunner,
+            PartitionCaller partitions,
+            RolloutHeapLimit heapLimit) {
+        this.heapLimit = heapLimit;
         this.requests = requests;
         this.queries = queries;
         this.gateRunner = gateRunner;
@@ -110,6 +116,7 @@ final class RolloutStarter {
     private CompletableFuture<StartRollout.Builder> createRollout(
             ControllerState state, RolloutSpec spec, boolean retry) {
         RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
+        heapLimit.checkStart(state, planner.countTargets());
         long seed = spec.seed() == null ? requests.generateNumber(MAX_GENERATED_SEED) : spec.seed();
         Executor worker = requests.getBulkWorker();
         return GatePlans.fetchHistory(partitions, state, worker)
