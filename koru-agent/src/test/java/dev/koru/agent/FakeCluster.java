@@ -47,6 +47,7 @@ public final class FakeCluster {
     public Duration helloDelay = Duration.ZERO;
     public boolean granting = true;
     public boolean acknowledging = true;
+    public int summaryPeriodMillis;
     public int grantCount;
     public int helloCount;
     public int handshakeCount;

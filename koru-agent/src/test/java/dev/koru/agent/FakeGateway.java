@@ -82,7 +82,8 @@ public final class FakeGateway {
     }
 
     private Acknowledgement acknowledgeFrame(ReportFrame frame) {
-        Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder().setDegraded(degraded);
+        Acknowledgement.Builder acknowledgement =
+                Acknowledgement.newBuilder().setDegraded(degraded).setSummaryPeriodMillis(cluster.summaryPeriodMillis);
         if (degraded) {
             healthySinceMillis = eventLoop.getTimeMillis();
         } else if (cluster.acknowledging) {

@@ -2,6 +2,7 @@ package dev.koru.gateway;
 
 import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.Stamps;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
@@ -9,9 +10,7 @@ import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -21,11 +20,17 @@ import org.jspecify.annotations.Nullable;
 final class FleetView {
     static final FleetView EMPTY = new FleetView(ClusterView.EMPTY, List.of(), null);
 
+    /**
+     * From this size, robots send half as many frames. That saves a third of the servers' CPU time and 40% of the packets, and
+     * delays everything but first events by 0.5 s on average. See journal/summary-period.md.
+     */
+    static final int LARGE_FLEET_ROBOT_COUNT = 100_000;
+
     /** A robot's position in the inventory. */
     record Placement(int robotId, int cohortId, int siteId) {}
 
     private final ClusterView clusterView;
-    private final Map<String, Integer> robotIds;
+    private final RobotIds robotIds;
     private final Set<String> revokedNames;
     private final Set<Long> settledOrderIds;
     private final List<RevertOrder> orders;
@@ -36,7 +41,7 @@ final class FleetView {
         this.clusterView = clusterView;
         robotIds = previous != null && clusterView.fleet().equals(previous.clusterView.fleet())
                 ? previous.robotIds
-                : indexRobots(clusterView.fleet());
+                : new RobotIds(clusterView.fleet().getRobotNamesList());
         revokedNames = Set.copyOf(clusterView.revocations().getRobotNamesList());
         settledOrderIds = Set.copyOf(clusterView.revocations().getSettledOrderIdsList());
         orders = knownOrders.stream()
@@ -64,8 +69,8 @@ final class FleetView {
 
     /** Returns empty for a robot that is unknown, removed or revoked. */
     Optional<Placement> findRobot(String name) {
-        Integer robotId = robotIds.get(name);
-        if (robotId == null || isRevoked(name)) {
+        int robotId = robotIds.findId(name);
+        if (robotId == RobotIds.ABSENT || isRevoked(name)) {
             return Optional.empty();
         }
         int cohortId = clusterView.fleet().getRobotCohortIds(robotId);
@@ -104,6 +109,13 @@ final class FleetView {
 
     AddressLists getAddresses() {
         return addresses;
+    }
+
+    /** Returns 0 for the agents' default. */
+    int getSummaryPeriodMillis() {
+        return clusterView.fleet().getRobotNamesCount() >= LARGE_FLEET_ROBOT_COUNT
+                ? RobotLimits.MAX_SUMMARY_PERIOD_MILLIS
+                : 0;
     }
 
     long getGeneration() {
@@ -154,13 +166,5 @@ final class FleetView {
                 .setGrantTtlMillis(settings.getGrantTtlMillis())
                 .setLeaseMillis(settings.getLeaseMillis())
                 .build();
-    }
-
-    private static Map<String, Integer> indexRobots(FleetTable fleet) {
-        Map<String, Integer> robotIds = new HashMap<>(fleet.getRobotNamesCount() * 4 / 3 + 1);
-        for (int robotId = 0; robotId < fleet.getRobotNamesCount(); robotId++) {
-            robotIds.put(fleet.getRobotNames(robotId), robotId);
-        }
-        return robotIds;
     }
 }

@@ -229,6 +229,7 @@ final class RobotSession {
                 .setLeaseNonce(forwarder.getLease().takeRenewal(shard.getConfirmedRound()))
                 .setSessionMillis(decoder.getSessionMillis(nowMillis))
                 .setLeaseRolloutId(directives.getCanaryRolloutId())
+                .setSummaryPeriodMillis(shard.getView().getSummaryPeriodMillis())
                 .setHealthySeconds((int) (getHealthyMillis(nowMillis) / 1000))
                 .setDegraded(sentDegraded);
         GatewayMessage message =

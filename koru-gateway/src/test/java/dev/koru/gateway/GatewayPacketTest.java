@@ -135,18 +135,36 @@ class GatewayPacketTest {
                         .getStamp());
     }
 
+    @Test
+    void largeFleetGetsTheLongerSummaryPeriod() {
+        GatewayFixture.Robot robot = fixture.connectRobot("control");
+        robot.waitForHeartbeat();
+        addRobots(FleetView.LARGE_FLEET_ROBOT_COUNT);
+        robot.waitForHeartbeat();
+
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getSummaryPeriodMillis)
+                .startsWith(0)
+                .endsWith(2000);
+    }
+
     private List<GatewayFixture.Robot> connectStandbysBeyondTheBurst() {
         fixture.publishView(false);
-        List<String> names =
-                IntStream.range(0, 1100).mapToObj(index -> "robot-" + index).toList();
+        return addRobots(1100).stream()
+                .map(name -> fixture.connectAgent(name, Hello.newBuilder().setStandby(true)))
+                .toList();
+    }
+
+    private List<String> addRobots(int robotCount) {
+        List<String> names = IntStream.range(0, robotCount)
+                .mapToObj(index -> "robot-" + index)
+                .toList();
         fixture.publishUpdate(ViewUpdate.newBuilder()
                 .setFleetChange(FleetChange.newBuilder()
                         .setAdditions(FleetTable.newBuilder()
                                 .addAllRobotNames(names)
                                 .addAllRobotCohortIds(Collections.nCopies(names.size(), 0)))));
-        return names.stream()
-                .map(name -> fixture.connectAgent(name, Hello.newBuilder().setStandby(true)))
-                .toList();
+        return names;
     }
 
     private static boolean hasCandidate(GatewayFixture.Robot robot) {

@@ -25,10 +25,10 @@ import java.util.stream.IntStream;
 public final class FrameSender {
     private static final int MAX_QUEUED_SUMMARIES = 128;
     private static final int MAX_SUMMARY_BYTES_PER_FRAME = 8192;
-    /** Longer than the report period, so a reporting robot sends no empty frames. */
-    private static final int HEARTBEAT_MILLIS = 1250;
+    /** A heartbeat is due this long after a summary, so a reporting robot sends no empty frames. */
+    private static final int HEARTBEAT_MARGIN_MILLIS = 250;
 
-    /** Every second frame requests an acknowledgement. Each one costs a packet, and shows that the gateway runs. */
+    /** A frame requests an acknowledgement every 2 s. Each one costs a packet, and shows that the gateway runs. */
     private static final int ACKNOWLEDGEMENT_PERIOD_MILLIS = 1100;
 
     private static final int RATE_LIMIT_RETRY_MILLIS = 100;
@@ -68,6 +68,7 @@ public final class FrameSender {
     private long acknowledgementDueMillis = Long.MIN_VALUE;
     private FrameEncoder encoder = new FrameEncoder(0);
     private RobotStatus installation = RobotStatus.getDefaultInstance();
+    private int summaryPeriodMillis = RobotLimits.SUMMARY_PERIOD_MILLIS;
     private long lastNonce;
     private long lastContactMillis = Long.MIN_VALUE;
 
@@ -118,6 +119,9 @@ public final class FrameSender {
         acknowledgement.getRangesList().forEach(spool::acknowledgeRange);
         lastContactMillis = eventLoop.getTimeMillis();
         encoder.onAcknowledgement(acknowledgement, lastContactMillis);
+        summaryPeriodMillis = Math.max(
+                RobotLimits.SUMMARY_PERIOD_MILLIS,
+                Math.min(RobotLimits.MAX_SUMMARY_PERIOD_MILLIS, acknowledgement.getSummaryPeriodMillis()));
         flush();
     }
 
@@ -165,6 +169,10 @@ public final class FrameSender {
         frameRequired = true;
     }
 
+    int getSummaryPeriodMillis() {
+        return summaryPeriodMillis;
+    }
+
     void assignFirstSite(int siteId) {
         summaries.replaceAll(queued ->
                 new QueuedSummary(queued.summary().toBuilder().setSiteId(siteId).build(), queued.endMillis()));
@@ -204,7 +212,7 @@ public final class FrameSender {
 
         if (frame.getSummariesCount() + frame.getBlocksCount() > 0
                 || frameRequired
-                || nowMillis >= toSendTime(lastNonce) + HEARTBEAT_MILLIS) {
+                || nowMillis >= getHeartbeatTimeMillis()) {
             if (frameRequired || nowMillis >= acknowledgementDueMillis) {
                 frame.setAcknowledgementRequested(true);
                 acknowledgementDueMillis = nowMillis + ACKNOWLEDGEMENT_PERIOD_MILLIS;
@@ -218,9 +226,11 @@ public final class FrameSender {
             output.accept(encoder.finishFrame(frame.setLeaseNonce(lastNonce), nowMillis));
         }
         flushTimer.setDeadline(
-                sentSummaryCount < summaries.size()
-                        ? nowMillis + RATE_LIMIT_RETRY_MILLIS
-                        : toSendTime(lastNonce) + HEARTBEAT_MILLIS);
+                sentSummaryCount < summaries.size() ? nowMillis + RATE_LIMIT_RETRY_MILLIS : getHeartbeatTimeMillis());
+    }
+
+    private long getHeartbeatTimeMillis() {
+        return toSendTime(lastNonce) + summaryPeriodMillis + HEARTBEAT_MARGIN_MILLIS;
     }
 
     private long toSendTime(long leaseNonce) {

@@ -14,12 +14,11 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
- * Folds reports into summaries and blocks. A summary closes when it covers one second, when the model or the site
+ * Folds reports into summaries and blocks. A summary closes when it covers the summary period, when the model or the site
  * changes, and at once when a metric has its first event for 10 s: a rare event is evidence that should not wait, while
  * a storm adds few summaries in 10 s. Confined to the agent's event loop.
  */
 public final class ReportCollector {
-    private static final int SUMMARY_PERIOD_MILLIS = 1000;
     private static final int QUIET_PERIOD_MILLIS = 10_000;
     /** The four built-in incidents, and groups of named counters. */
     private static final int EVENT_KIND_COUNT = 16;
@@ -59,7 +58,7 @@ public final class ReportCollector {
         addRawReport(report, lastReportMillis);
         foldReport(report);
         unsentIntervalMillis += report.intervalMillis();
-        boolean nextReportOverflows = unsentIntervalMillis + report.intervalMillis() > SUMMARY_PERIOD_MILLIS;
+        boolean nextReportOverflows = unsentIntervalMillis + report.intervalMillis() > sender.getSummaryPeriodMillis();
         if (recordEvents(report)) {
             sender.requestAcknowledgement();
             closeSummary();
@@ -69,7 +68,7 @@ public final class ReportCollector {
             queueSummary();
             sender.flush();
         } else if (!closeTimer.isPending()) {
-            closeTimer.setDelay(SUMMARY_PERIOD_MILLIS);
+            closeTimer.setDelay(sender.getSummaryPeriodMillis());
         }
         nextReportUrgent = false;
     }

@@ -15,6 +15,8 @@ import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SummaryTest extends SingleRobotFixture {
     @Test
@@ -37,6 +39,25 @@ class SummaryTest extends SingleRobotFixture {
         assertThat(cluster.listSummaries())
                 .extracting(Summary::getTakeoverCount)
                 .containsExactly(1, 1000, 1000, 1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 60_000})
+    void longerPeriodHalvesTheFramesAndDelaysNoFirstEvent(int requestedPeriodMillis) {
+        cluster.summaryPeriodMillis = requestedPeriodMillis;
+        cluster.runSeconds(3);
+        robot.submitReports(NORMAL_REPORT, 2);
+        deliverFrames();
+        cluster.frames.clear();
+
+        robot.submitReports(NORMAL_REPORT, 10);
+        robot.submitReports(new HealthReport(100, true, 0, 0, 1, 0, 0), 1);
+        deliverFrames();
+
+        assertThat(cluster.frames)
+                .allMatch(ReportFrame::getAcknowledgementRequested)
+                .extracting(frame -> frame.getSummaries(0).getIntervalMillis())
+                .containsExactly(2000, 2000, 2000, 2000, 2000, 100);
     }
 
     @Test

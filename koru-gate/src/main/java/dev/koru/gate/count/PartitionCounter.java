@@ -4,6 +4,7 @@ import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.CountUpdate;
 import dev.koru.gate.proto.CounterSnapshot;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.HashMap;
 import java.util.List;
@@ -342,7 +343,8 @@ public final class PartitionCounter {
             return;
         }
         CohortCounts cohort = robot.cohort.counts;
-        long arrivalIntervalMillis = Math.min(SCAN_INTERVAL_MILLIS, counts.getTimeMillis() - robot.lastArrivalMillis);
+        long arrivalIntervalMillis =
+                Math.min(RobotLimits.MAX_SUMMARY_PERIOD_MILLIS, counts.getTimeMillis() - robot.lastArrivalMillis);
         if (counts.getTimeMillis() - summaryEndMillis > EventCounter.MAX_TIMELY_AGE_MILLIS) {
             cohort.addUntimedWork(summaryModelId, workingMillis * 0.001);
         } else if (intervalMillis - arrivalIntervalMillis > MAX_JITTER_MILLIS) {

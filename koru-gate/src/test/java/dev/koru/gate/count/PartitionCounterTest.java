@@ -53,6 +53,20 @@ class PartitionCounterTest {
     }
 
     @Test
+    void summariesOfTwoSecondsAreABacklogOnlyIfTheyArriveTogether() {
+        for (int index = 0; index < 3; index++) {
+            nowMillis += 2000;
+            counter.addSummary(0, OLD_MODEL_ID, nowMillis, 2000, 2000, 0, 0, 0, 0, 0, 0);
+        }
+        double backlogSeconds = publishCounts().getModel(OLD_MODEL_ID).backlogSeconds;
+        counter.addSummary(0, OLD_MODEL_ID, nowMillis, 2000, 2000, 0, 0, 0, 0, 1, 0);
+        addTakeovers(0, OLD_MODEL_ID, nowMillis, 1);
+
+        assertThat(backlogSeconds).isZero();
+        assertThat(publishCounts().getModel(OLD_MODEL_ID).backlogSeconds).isEqualTo(2);
+    }
+
+    @Test
     void countsAFaultyRobotAgainOnlyAfterThreeOthers() {
         for (int robotId : new int[] {0, 0, 1, 2, 0, 3, 0}) {
             runSeconds(40, OLD_MODEL_ID);

@@ -35,6 +35,12 @@ public final class RobotLimits {
     /** Agents and gateways drop older summaries. The gate then reads the raw reports instead. */
     public static final long SUMMARY_EXPIRY_MILLIS = 15_000;
 
+    /** The time that a summary covers, unless an event closes it early. A gateway can ask for up to the maximum. */
+    public static final int SUMMARY_PERIOD_MILLIS = 1000;
+
+    /** A frame's answer must arrive well within {@link #SILENCE_TIMEOUT_MILLIS} of the previous one. */
+    public static final int MAX_SUMMARY_PERIOD_MILLIS = 2000;
+
     private static final int BLOCK_OVERHEAD_BYTES = 256;
 
     /** A robot closes its active connection after this long without a message. */
