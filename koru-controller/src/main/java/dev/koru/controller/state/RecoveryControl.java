@@ -1,9 +1,11 @@
 package dev.koru.controller.state;
 
+import dev.koru.controller.proto.AccessState;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import dev.koru.controller.proto.SigningKeyRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.Assignments;
@@ -24,6 +26,10 @@ public final class RecoveryControl {
                 .addAllTokenNames(state.getTokensList().stream()
                         .filter(TokenRecord::getRevoked)
                         .map(TokenRecord::getName)
+                        .toList())
+                .addAllSigningKeyNames(state.getAccess().getSigningKeysList().stream()
+                        .filter(SigningKeyRecord::getRevoked)
+                        .map(key -> key.getKey().getName())
                         .toList())
                 .build();
     }
@@ -59,6 +65,12 @@ public final class RecoveryControl {
                 state.setTokens(index, state.getTokens(index).toBuilder().setRevoked(true));
             }
         }
+        AccessState.Builder access = state.getAccess().toBuilder();
+        access.getSigningKeysBuilderList().stream()
+                .filter(key ->
+                        lost.getSigningKeyNamesList().contains(key.getKey().getName()))
+                .forEach(key -> key.setRevoked(true));
+        state.setAccess(access);
         for (String digest : lost.getRecalledDigestsList()) {
             if (Models.findIndex(state, digest).isEmpty()) {
                 recallUnregisteredModel(state, digest);
