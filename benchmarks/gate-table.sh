@@ -7,8 +7,10 @@
 # SHARD            I/N runs every N-th selected job, starting with the I-th (from 0), for N machines
 # TRACE_DIRECTORY  adds a job for each recorded trace in this directory (docs/scenarios.md)
 # TRIAL_PERCENT    scales all trial counts
+# THREAD_COUNT     threads per job (default: 4); as many jobs run at once as the cores allow
 # KORU_LIBRARY_DIRECTORY  the lib directory of an installed koru; by default, this checkout is built
 set -euo pipefail
+shopt -s extglob
 
 if (($# != 2)) || [[ ! $2 =~ ^[1-9][0-9]*$ ]]; then
   echo "usage: $0 OUTPUT_DIRECTORY SEED" >&2
@@ -19,6 +21,7 @@ output_directory=$(cd "$1" && pwd)
 trace_directory=${TRACE_DIRECTORY:+$(cd "$TRACE_DIRECTORY" && pwd)}
 seed=$2
 IFS=/ read -r shard_index shard_count <<<"${SHARD:-0/1}"
+thread_count=${THREAD_COUNT:-4}
 job_count=0
 jobs=()
 cd "$(dirname "${BASH_SOURCE[0]}")/../scenarios/gate"
@@ -34,7 +37,7 @@ add_job() {
   shift
   if [[ $name =~ ${JOB_PATTERN:-.} ]] && ((job_count++ % shard_count == shard_index)) && [[ ! -s $result ]]; then
     IFS=' ' read -r checksum _ < <(cksum <<<"$name")
-    set -- "$result" gate "$@" --seed $((seed + checksum)) --json
+    set -- "$result" gate "$@" --seed $((seed + checksum)) --threads "$thread_count" --json
     jobs+=("$*")
   fi
 }
@@ -52,50 +55,54 @@ evaluate_scenarios() {
     --decision-log "$output_directory/$name.log" "${@/#/--set=}"
 }
 
+# Arguments: NAME GOOD_TRIALS TRIALS TRIALS_PER_FLEET, then those of `koru gate compare`.
+compare_peers() {
+  add_job "$1" compare "${@:5}" --good-trials "$(scale_count "$2")" --trials "$(scale_count "$3")" --trials-per-fleet "$4"
+}
+
+compare_peers peers-drawn 1000 160 8 drawn-fleet.yaml drawn/harm.yaml --peer-stages 10m,10m,30m,30m
+compare_peers peers-stage-1 2000 60 10 stage-1-held.yaml delay/*-x{3,10}.yaml --set fleet.drawn=true \
+  --set history.duration=1d --set nuisance.lasting_changes.per_week=2 --set 'evaluation.stage_holds=[1h]'
+
+evaluate_scenarios promotion-42000 drawn/good-life.yaml 320 16 evaluation.watch_duration=0s
+evaluate_scenarios stage "../@(bad-release|subtle-regression|cohort-regression).yaml" 200 100 history.duration=2d
+evaluate_scenarios stage-site ../site-regression.yaml 100 10
+evaluate_scenarios stage-late-x10 delay/fleet-x10.yaml 200 100 history.duration=2d effects.0.onset=10m
+evaluate_scenarios stage-x10-2000 ../bad-release.yaml 200 10 fleet.robots=2000
+evaluate_scenarios stage-x10-twelve-metrics twelve-metrics.yaml 200 100 history.duration=2d 'effects=[{factor: 10}]'
+evaluate_scenarios watch 'watch/*.yaml' 20 10
+evaluate_scenarios dense 'dense/*.yaml' 12 6
+evaluate_scenarios drawn-fleet-x1.5 drawn/fleet-x1.5.yaml 100 10
+evaluate_scenarios drawn-harm-2000 drawn/harm.yaml 600 4 fleet.robots=2000
 evaluate_scenarios life-2000 drawn/good-life.yaml 480 1 fleet.robots=2000
 evaluate_scenarios life-500 drawn/good-life.yaml 480 1 fleet.robots=500
 evaluate_scenarios life-50 drawn/good-life.yaml 640 1 fleet.robots=50
-evaluate_scenarios promotion-42000 drawn/good-life.yaml 320 16 evaluation.watch_duration=0s
-evaluate_scenarios drawn-harm-42000 drawn/harm.yaml 128 8
-evaluate_scenarios drawn-harm-2000 drawn/harm.yaml 600 4 fleet.robots=2000
-
-for name in bad-release subtle-regression cohort-regression site-regression; do
-  evaluate_scenarios "stage-$name" "../$name.yaml" 100 100
-done
-evaluate_scenarios stage-late-x10 delay/fleet-x10.yaml 100 100 effects.0.onset=10m
-evaluate_scenarios stage-x10-2000 ../bad-release.yaml 200 10 fleet.robots=2000
-evaluate_scenarios stage-x10-twelve-metrics twelve-metrics.yaml 100 100 history.duration=1d 'effects=[{factor: 10}]'
-evaluate_scenarios watch 'watch/*.yaml' 20 5
-evaluate_scenarios dense 'dense/*.yaml' 12 4
-evaluate_scenarios drawn-fleet-x1.5 drawn/fleet-x1.5.yaml 64 8
 
 slower='effects=[{metrics: [throughput, totes_moved], factor: 0.98}, {metrics: [cycle_time, grasp_time], factor: 1.02}]'
 day=(fleet.robots=2000 history.duration=1d evaluation.watch_duration=1d)
-evaluate_scenarios twelve-metrics twelve-metrics.yaml 160 4 "${day[@]}"
-evaluate_scenarios twelve-metrics-slower twelve-metrics.yaml 160 4 "${day[@]}" "$slower"
+evaluate_scenarios twelve-metrics twelve-metrics.yaml 300 4 "${day[@]}"
+evaluate_scenarios twelve-metrics-slower twelve-metrics.yaml 300 4 "${day[@]}" "$slower"
 evaluate_scenarios small-field-good 'field-good/*.yaml' 20 2 fleet.robots=2000
 evaluate_scenarios small-field-harm 'field-harm/*.yaml' 20 2 fleet.robots=2000
+evaluate_scenarios field-good 'field-good/*.yaml' 8 8 evaluation.watch_duration=2h
+evaluate_scenarios good 'good/*.yaml' 12 12 history.duration=6h 'evaluation.stage_holds=[1h]' evaluation.last_stage=1
+evaluate_scenarios million-robots million-robots.yaml 4 4 history.duration=6h
 if [[ -n $trace_directory ]]; then
   for file in "$trace_directory"/*.cohorts; do
     evaluate_scenarios "trace-$(basename "$file" .cohorts)" ../good-release.yaml 48 1 \
       "evaluation.trace=${file%.cohorts}" evaluation.watch_duration=7d
   done
 fi
-evaluate_scenarios life-5000 drawn/good-life.yaml 304 1 fleet.robots=5000
-evaluate_scenarios thirty-two-metrics thirty-two-metrics.yaml 100 4 "${day[@]}"
-evaluate_scenarios field-good 'field-good/*.yaml' 12 6
-evaluate_scenarios field-harm 'field-harm/*.yaml' 12 6
-evaluate_scenarios harm 'harm/*.yaml' 20 20
-evaluate_scenarios good 'good/*.yaml' 20 20
-add_job peers compare stage-1-held.yaml delay/*-x{3,10}.yaml --good-trials "$(scale_count 800)" \
-  --trials "$(scale_count 60)" --trials-per-fleet 10 --set fleet.drawn=true --set history.duration=1d \
-  --set nuisance.lasting_changes.per_week=2 --set 'evaluation.stage_holds=[4h]'
+evaluate_scenarios thirty-two-metrics thirty-two-metrics.yaml 300 4 "${day[@]}"
+evaluate_scenarios life-5000 drawn/good-life.yaml 300 1 fleet.robots=5000
+evaluate_scenarios field-harm 'field-harm/*.yaml' 4 4
+evaluate_scenarios harm 'harm/!(late-*).yaml' 20 20 history.duration=1d
 
-for part in {1..60}; do
-  evaluate_scenarios "life-42000.$part" drawn/good-life.yaml 8 1
+for part in {1..480}; do
+  evaluate_scenarios "life-42000.$part" drawn/good-life.yaml 1 1
 done
 
-# Each job uses all cores. Three at a time keep them busy while one waits for its last trials.
 ((${#jobs[@]} == 0)) || printf '%s\n' "${jobs[@]}" |
   "${JAVA_HOME:+$JAVA_HOME/bin/}java" -XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms2g \
-    -cp "$library_directory/*:$library_directory/tools/*" ../../benchmarks/RunGateJobs.java 3
+    -cp "$library_directory/*:$library_directory/tools/*" ../../benchmarks/RunGateJobs.java \
+    $((($(nproc) + thread_count - 1) / thread_count))

@@ -1,0 +1,4 @@
+description: Takeovers x5 everywhere, once a robot has run the candidate for 4 hours.
+extends: ../drawn-fleet.yaml
+effects: [{factor: 5, min_model_age: 4h}]
+evaluation: {watch_duration: 48h}
