@@ -41,12 +41,14 @@ final class EvidenceText {
         if (evidence.onsetAt() != null && evidence.rateRatioSinceOnset() != null) {
             text.add(String.format(
                     Locale.ROOT,
-                    "Since about %s the ratio is x%.2f, with each arm relative to its baseline.",
+                    "Since about %s the ratio is x%s, with each arm relative to its baseline.",
                     evidence.onsetAt().truncatedTo(ChronoUnit.SECONDS),
-                    evidence.rateRatioSinceOnset()));
+                    formatRatio(evidence.rateRatioSinceOnset())));
         } else if (evidence.rateRatio() != null) {
             text.add(String.format(
-                    Locale.ROOT, "The ratio is x%.2f, with each arm relative to its baseline.", evidence.rateRatio()));
+                    Locale.ROOT,
+                    "The ratio is x%s, with each arm relative to its baseline.",
+                    formatRatio(evidence.rateRatio())));
         }
         if (evidence.scope() != Evidence.Scope.COHORT
                 && !evidence.worstCohorts().isEmpty()) {
@@ -63,15 +65,21 @@ final class EvidenceText {
         return baseline == null ? "" : " (baseline " + Evidence.formatValue(baseline) + ")";
     }
 
+    private static String formatRatio(double ratio) {
+        return String.format(Locale.ROOT, ratio < 10 ? "%.2f" : "%.0f", ratio);
+    }
+
     private static String formatArm(
             @Nullable Double value, long eventCount, @Nullable Long rawEventCount, double workingSeconds) {
         return value != null
                 ? Evidence.formatValue(value)
                 : String.format(
                         Locale.ROOT,
-                        "%d events (%d reported) in %.2f robot-hours",
+                        workingSeconds < SECONDS_PER_HOUR
+                                ? "%d events (%d reported) in %.0f robot-seconds"
+                                : "%d events (%d reported) in %.1f robot-hours",
                         eventCount,
                         rawEventCount,
-                        workingSeconds / SECONDS_PER_HOUR);
+                        workingSeconds < SECONDS_PER_HOUR ? workingSeconds : workingSeconds / SECONDS_PER_HOUR);
     }
 }
