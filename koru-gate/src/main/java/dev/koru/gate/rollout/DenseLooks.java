@@ -28,6 +28,10 @@ final class DenseLooks {
     private static final double FIRST_LOOK_MILLIS = 10_000;
     private static final double LOOK_GROWTH = 1.5;
     private static final int LOOK_COUNT = 15;
+
+    /** A robot that already reports the candidate may need this long to resume its work. */
+    private static final double SWITCH_PAUSE_MILLIS = 10_000;
+
     private static final double MAX_LOST_CONTROL_SHARE = 0.1;
 
     /** With fewer canaries, a draw can hardly certify anything, and the estimate decides whether to probe. */
@@ -66,12 +70,12 @@ final class DenseLooks {
             lookCount++;
         }
         for (int metric : context.layout.listDenseMetrics()) {
-            if (experiment.getPeriod().hasCanaryBaseline(metric)) {
+            if (experiment.getPeriod().hasCanaryBaseline(metric) && computePauseFactor(origin, metric) > 0) {
                 RankSample sample = new RankSample(
                         experiment.getPeriod(), origin, metric, cohort -> !context.assignments.isExcluded(cohort));
                 RandomGenerator random = context.createLookRandom(origin.getTimeMillis() + lookCount, 0, metric);
-                testHarm(experiment, sample, metric, random);
-                testLimit(experiment, sample, metric, context.getTimeMillis() - origin.getTimeMillis(), random);
+                testHarm(experiment, sample, metric, computePauseFactor(origin, metric), random);
+                testLimit(experiment, sample, metric, origin, random);
             }
         }
     }
@@ -100,6 +104,13 @@ final class DenseLooks {
                         && context.stage.getExperiment().getPeriod().hasCanaryBaseline(metric));
     }
 
+    /** Returns the working share, relative to the usual one, of a robot that only paused after its switch; 1 for other metrics. */
+    private double computePauseFactor(Origin origin, int metric) {
+        return context.layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE
+                ? 1 - SWITCH_PAUSE_MILLIS / (double) (context.getTimeMillis() - origin.getTimeMillis())
+                : 1;
+    }
+
     private boolean hasLooks() {
         return context.stage.getSchedule().isNarrow()
                 && !context.stage.isSwapping()
@@ -112,12 +123,14 @@ final class DenseLooks {
                         >= FIRST_LOOK_MILLIS * Math.pow(LOOK_GROWTH, lookCount);
     }
 
-    private void testHarm(Experiment experiment, RankSample sample, int metric, RandomGenerator random) {
+    private void testHarm(
+            Experiment experiment, RankSample sample, int metric, double pauseFactor, RandomGenerator random) {
         if (!sample.hasEnoughEvents() || hasLostControls(experiment.getPeriod().getDraw())) {
             return;
         }
         Draw draw = experiment.getPeriod().getDraw();
-        int[] scores = sample.computeScores(Tolerances.getToleratedRatio(context.layout.getMetric(metric)), 1, random);
+        int[] scores = sample.computeScores(
+                pauseFactor * Tolerances.getToleratedRatio(context.layout.getMetric(metric)), 1, random);
         int[] canaryRows =
                 IntStream.range(0, draw.getDrawnCount()).filter(draw::isCanary).toArray();
         for (int scope : context.layout.listPooledScopes()) {
@@ -154,7 +167,8 @@ final class DenseLooks {
     }
 
     private void testLimit(
-            Experiment experiment, RankSample sample, int metric, long elapsedMillis, RandomGenerator random) {
+            Experiment experiment, RankSample sample, int metric, Origin origin, RandomGenerator random) {
+        long elapsedMillis = context.getTimeMillis() - origin.getTimeMillis();
         int fleet = context.layout.getFleetScope();
         MetricDefinition definition = context.layout.getMetric(metric);
         boolean timedOut = elapsedMillis
@@ -167,8 +181,9 @@ final class DenseLooks {
             }
             return;
         }
-        double limit = Tolerances.getLimitRatio(definition, context.stage.getIndex() == 0);
-        double tolerated = Tolerances.getToleratedRatio(definition);
+        double pauseFactor = computePauseFactor(origin, metric);
+        double limit = pauseFactor * Tolerances.getLimitRatio(definition, context.stage.getIndex() == 0);
+        double tolerated = pauseFactor * Tolerances.getToleratedRatio(definition);
         double ratio = DenseArms.estimateRatio(sample.sumArm(true), sample.sumArm(false))
                 .orElse(1);
         // 0 at the tolerated ratio, and 1 at the limit.

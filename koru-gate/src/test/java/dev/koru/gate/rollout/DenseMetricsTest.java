@@ -50,6 +50,17 @@ class DenseMetricsTest {
     }
 
     @Test
+    void toleratesAPauseInWorkAfterTheSwitch() {
+        fleet.setBehavior(robot -> robot.working &= !robot.onCandidate || robot.secondsSinceAssignment > 20);
+        fleet.start(createSpec(0.2, 0.5));
+
+        fleet.runFor(Duration.ofMinutes(6));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
+    }
+
+    @Test
     void rollsBackASlowerCycleTimeDespiteOutliers() {
         fleet.setBehavior(robot -> robot.cycleTime = robot.onCandidate ? 12 : 10);
         fleet.start(createSpec(0.2, 0.5).addMetrics(CYCLE_TIME));
