@@ -8,6 +8,7 @@ import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -36,6 +37,13 @@ final class AvailabilityRules {
     /** A loss that begins this soon after a switch is attributed to it. A later one may be the end of a shift. */
     private static final long MAX_ATTRIBUTION_DELAY_MILLIS = 1_800_000;
 
+    // Among this many canaries, an outage of an access point rarely begins this soon after the switch.
+    private static final int MAX_PROMPT_CANARY_COUNT = 30;
+    private static final long MAX_PROMPT_DELAY_MILLIS = 120_000;
+
+    /** An outage does not end when leases expire, so a loss that has relapsed this often follows the candidate. */
+    private static final int MIN_RELAPSE_COUNT = 2;
+
     private static final int MIN_SITE_COUNT = 3;
     private static final double MIN_CONTROL_SHARE = 0.08;
     private static final int MIN_FAILED_ROBOT_COUNT = 3;
@@ -58,6 +66,11 @@ final class AvailabilityRules {
     // have.
     private final Map<Integer, Long> silentSinceMillis = new TreeMap<>();
     private final Map<Integer, Long> recoveredSinceMillis = new TreeMap<>();
+
+    private final Map<Integer, Integer> relapseCounts = new HashMap<>();
+
+    /** By cohort, the start of its first lasting loss that followed a switch. */
+    private final Map<Integer, Long> firstLossMillis = new HashMap<>();
 
     private final BitSet changedCohorts = new BitSet();
     private final BitSet judgedLosses = new BitSet();
@@ -142,7 +155,9 @@ final class AvailabilityRules {
         if (onCandidate && silent) {
             lostSinceMillis.putIfAbsent(cohort, nowMillis);
             silentSinceMillis.putIfAbsent(cohort, nowMillis);
-            recoveredSinceMillis.remove(cohort);
+            if (recoveredSinceMillis.remove(cohort) != null) {
+                relapseCounts.merge(cohort, 1, Integer::sum);
+            }
         } else if (lostSinceMillis.containsKey(cohort)) {
             // A silence that ends before any lease expires is a poor link, even if it recurs.
             Long sinceMillis = silentSinceMillis.remove(cohort);
@@ -157,6 +172,7 @@ final class AvailabilityRules {
     private void endLoss(int cohort) {
         lostSinceMillis.remove(cohort);
         recoveredSinceMillis.remove(cohort);
+        relapseCounts.remove(cohort);
         judgedLosses.clear(cohort);
     }
 
@@ -334,9 +350,7 @@ final class AvailabilityRules {
         if (!isSiteReachable(cohort) || sharedByControls) {
             return;
         }
-        if (assignments.getMillisSinceSwitch(cohort) - LASTING_LOSS_MILLIS <= MAX_ATTRIBUTION_DELAY_MILLIS
-                && hasReachableControl(cohort)
-                && !context.stage.getSchedule().isLast()) {
+        if (hasReachableControl(cohort) && !context.stage.getSchedule().isLast() && attributeLoss(cohort)) {
             context.alarms.raiseAlarm(
                     Alarm.ofRule(
                             Evidence.Rule.RULE_SILENCE,
@@ -346,6 +360,19 @@ final class AvailabilityRules {
         } else {
             suspectOnce(cohort);
         }
+    }
+
+    /** Records a lasting loss, and returns whether it follows the cohort's switches too closely to be an outage. */
+    private boolean attributeLoss(int cohort) {
+        long sinceMillis = lostSinceMillis.getOrDefault(cohort, 0L);
+        long delayMillis = assignments.getMillisSinceSwitch(cohort) - (context.getTimeMillis() - sinceMillis);
+        boolean repeated = delayMillis <= LASTING_LOSS_MILLIS
+                && firstLossMillis.computeIfAbsent(cohort, key -> sinceMillis) < sinceMillis;
+        boolean relapsing = delayMillis <= MAX_ATTRIBUTION_DELAY_MILLIS
+                && relapseCounts.getOrDefault(cohort, 0) >= MIN_RELAPSE_COUNT;
+        boolean prompt = delayMillis <= MAX_PROMPT_DELAY_MILLIS
+                && context.stage.getSchedule().getCanaryCount() <= MAX_PROMPT_CANARY_COUNT;
+        return repeated || relapsing || prompt;
     }
 
     private OptionalDouble computeLostControlShare(int scope) {

@@ -36,6 +36,9 @@ final class IncidentProbe extends Probe {
     private static final double SWITCHED_SHARE = 0.9;
     private static final double PERIOD_EVENT_COUNT = 4.5;
 
+    private static final double FIRST_AVAILABILITY_PERIOD_MILLIS = 300_000;
+    private static final double AVAILABILITY_PERIOD_GROWTH = 1.5;
+
     /** The first period is not scored, so it only has to let the robots switch. */
     private static final long FIRST_PERIOD_MILLIS = 30_000;
 
@@ -46,6 +49,10 @@ final class IncidentProbe extends Probe {
     private static final long MAX_OFFSET_LIFETIME_MILLIS = Duration.ofDays(7).toMillis();
     private static final long RECURRENCE_WINDOW_MILLIS = Duration.ofHours(4).toMillis();
     private static final long MIN_LONG_WASHOUT_MILLIS = Duration.ofMinutes(15).toMillis();
+
+    // A pooled rise of this ratio pages if its probes clear. If it outlasts the offset, the washout grows up to this.
+    private static final double LARGE_RISE_RATIO = 2.8;
+    private static final long MAX_LONG_WASHOUT_MILLIS = Duration.ofHours(8).toMillis();
 
     // A large probe shrinks its candidate arm to this many events per third of a washout, or to this many cohorts.
     private static final double CANDIDATE_ARM_EVENT_COUNT = 30;
@@ -84,10 +91,21 @@ final class IncidentProbe extends Probe {
             if (shared) {
                 drawSample(decision.getRandom());
             }
+        } else if (hasAcceptedLargeRise()) {
+            state.setLongWashoutMillis(Math.round(Math.min(
+                    (double) MAX_LONG_WASHOUT_MILLIS, (double) MIN_LONG_WASHOUT_MILLIS * BACKOFF * getBackoff())));
+            drawSample(decision.getRandom());
         }
         streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         state.setNextDrawMillis(context.getTimeMillis() + FIRST_PERIOD_MILLIS);
         saveState();
+    }
+
+    /** Returns whether the last probe of a pooled scope cleared it at a level that little but a model would explain. */
+    boolean hasAcceptedLargeRise() {
+        return context.layout.isPooled(state.getScope())
+                && getOffset().getFactorsCount() > 0
+                && getOffset().getFactors(state.getMetric()) >= LARGE_RISE_RATIO;
     }
 
     /** Limits the switches to a random sample that is twice as large as the candidate arm would be. */
@@ -298,8 +316,14 @@ final class IncidentProbe extends Probe {
                 / Math.log(estimateRatio())
                 * switchBudgetFactor
                 * getBackoff();
-        return Math.round(
-                Math.min((double) StageSchedule.MAX_PERIOD_MILLIS, 1000 * eventCount / computeSuspectedRate()));
+        // A cohort that goes silent adds no further events, so the first periods must not wait for them.
+        double maxMillis = context.layout.isAvailability(state.getMetric())
+                ? FIRST_AVAILABILITY_PERIOD_MILLIS
+                        * Math.pow(AVAILABILITY_PERIOD_GROWTH, state.getFinishedPeriodCount())
+                : Double.POSITIVE_INFINITY;
+        return Math.round(Math.min(
+                Math.min(maxMillis, (double) StageSchedule.MAX_PERIOD_MILLIS),
+                1000 * eventCount / computeSuspectedRate()));
     }
 
     private double countRecounts(Origin origin, int metric, int row) {

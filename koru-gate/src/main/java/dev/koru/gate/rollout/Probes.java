@@ -347,6 +347,11 @@ final class Probes {
             boolean cleared = outcome == Probe.Outcome.CLEAR;
             if (probe instanceof IncidentProbe incidentProbe) {
                 incidentProbe.saveOffset(cleared);
+                if (incidentProbe.hasAcceptedLargeRise()) {
+                    decision.reportAlarm(
+                            Alarm.ofSuspicion(probe.state.getScope(), probe.state.getMetric(), 1, 1),
+                            "The rate stays at several times its baseline on both models. The candidate can still be the cause, if its harm outlasts a switch or takes hours to build up.");
+                }
             } else if (!probe.state.getScheduled() && layout.isPooled(probe.state.getScope())) {
                 saveBudget(budget.toBuilder().setDenseClearCount(budget.getDenseClearCount() + 1));
             }

@@ -37,6 +37,30 @@ class AvailabilityRulesTest {
                 .containsExactly(lostId);
     }
 
+    @Test
+    void probesACohortWhoseAccessPointFailsMinutesAfterItsSwitch() {
+        fleet.start(createSpec(0.1, 0.5));
+        int lostId = fleet.listCandidateCohortIds().get(1);
+        fleet.runFor(Duration.ofMinutes(5));
+
+        fleet.setBehavior(robot -> robot.reporting = robot.cohort.id() != lostId);
+        fleet.runFor(Duration.ofMinutes(15));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listCandidateCohortIds()).doesNotContain(lostId);
+    }
+
+    @Test
+    void rollsBackOneCohortThatGoesSilentMinutesAfterEachSwitch() {
+        fleet.start(createSpec(0.1, 0.5));
+        int lostId = fleet.listCandidateCohortIds().get(1);
+
+        fleet.setBehavior(robot -> robot.reporting =
+                robot.cohort.id() != lostId || !robot.onCandidate || robot.secondsSinceAssignment < 240);
+
+        assertThat(fleet.awaitRollback(Duration.ofHours(1)).getCohortIdsList()).containsExactly(lostId);
+    }
+
     /** The lease returns a silent robot to the old model after 120 s. It then reports, and gets the candidate again. */
     @ParameterizedTest
     @ValueSource(doubles = {0.01, 1})
