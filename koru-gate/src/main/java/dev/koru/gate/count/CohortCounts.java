@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The cumulative counts of one cohort. A getter without a model sums over all models. */
 public final class CohortCounts {
+    /** The share of a robot's working time that the debounce may block at the cohort's mean rate. */
+    private static final double MAX_DEBOUNCED_SHARE = 0.05;
+
+    /** Keeps a burst in a cohort's first minutes from passing for its mean rate. */
+    private static final double PRIOR_WORKING_SECONDS = 7200;
+
     private static final int MAX_MODEL_COUNT = 6;
 
     /** Bounds the time that one row can take. A cohort's filters pass far fewer events between two updates. */
@@ -76,6 +82,15 @@ public final class CohortCounts {
     /** Returns the number of events that passed both filters. */
     public long getEventCount(int metricId) {
         return getCount(metricId, IncidentKind.TIMELY) + getCount(metricId, IncidentKind.UNTIMED);
+    }
+
+    /**
+     * Returns the time after an event in which its robot's next one is part of the same burst. It is shorter for a frequent
+     * metric: with 30 s, a rise from 60 to 180 events per robot-hour would add only a tenth to the count.
+     */
+    public long getDebounceMillis(int metricId) {
+        double meanGapSeconds = (getWorkingSeconds() + PRIOR_WORKING_SECONDS) / (double) (getEventCount(metricId) + 1);
+        return Math.round(Math.min(TrackedRobot.DEBOUNCE_MILLIS, 1000 * MAX_DEBOUNCED_SHARE * meanGapSeconds));
     }
 
     public long getDebouncedCount(int metricId) {

@@ -119,7 +119,8 @@ final class TrackedRobot {
     /** Records an event. Returns {@link IncidentKind#REPEAT} if it starts a burst, pending the distinct filter. */
     IncidentKind debounceEvent(int metricId, long occurredMillis) {
         int index = reserveMetric(metricId);
-        boolean startsBurst = Math.abs(occurredMillis - eventMillis[index]) >= DEBOUNCE_MILLIS;
+        long gapMillis = Math.abs(occurredMillis - eventMillis[index]);
+        boolean startsBurst = gapMillis >= DEBOUNCE_MILLIS || gapMillis >= cohort.counts.getDebounceMillis(metricId);
         eventMillis[index] = occurredMillis;
         if (!startsBurst && Math.abs(occurredMillis - eventMillis[index + 1]) < RECOUNT_MILLIS) {
             return IncidentKind.DROPPED;

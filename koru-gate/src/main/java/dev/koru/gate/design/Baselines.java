@@ -44,6 +44,18 @@ public final class Baselines {
         return (getColumn(metric, DEBOUNCED)[cohort] + priorRatio) / (getEventCount(metric, cohort) + 1);
     }
 
+    /** Returns the fleet's debounced events over those that its counted events predict if no incident repeats. */
+    public double getRepeatFactor(int metric) {
+        double debouncedCount = PRIOR_EVENT_COUNT;
+        double predictedCount = PRIOR_EVENT_COUNT;
+        for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
+            debouncedCount += getColumn(metric, DEBOUNCED)[cohort];
+            predictedCount +=
+                    getEventCount(metric, cohort) / DistinctFilter.getPassingShare(layout.getRobotCount(cohort));
+        }
+        return debouncedCount / predictedCount;
+    }
+
     /** Returns the number of events on which the cohort's rate rests. */
     public double getEventCount(int metric, int cohort) {
         return getColumn(metric, COUNTED)[cohort];

@@ -41,6 +41,9 @@ final class CohortRule {
     /** Above this many expected events per hour, the threshold grows in proportion, so that a short shock cannot reach it. */
     private static final double NOMINAL_HOURLY_COUNT = 8;
 
+    /** Against the controls of its classes too, a canary must be nearer to this ratio than to 1. */
+    private static final double CONFIRMED_RATIO = 10;
+
     private static final double CONTROL_MARGIN = 1.3;
 
     private static final int MAX_TESTED_CONTROL_COUNT = 3000;
@@ -69,6 +72,7 @@ final class CohortRule {
         final long startMillis = context.getTimeMillis();
         SiteComparison.Totals firstTotals;
         SiteComparison.Totals runTotals;
+        long runStartMillis = startMillis;
 
         State(int cohort, int metric, double thresholdFactor) {
             this.cohort = cohort;
@@ -176,15 +180,17 @@ final class CohortRule {
         if (!isTestable(state)) {
             state.firstTotals = state.site.readTotals();
             state.runTotals = state.firstTotals;
+            state.runStartMillis = context.getTimeMillis();
             return;
         }
         double countScore = computeCountScore(state);
         if (countScore <= 0) {
             state.runTotals = state.site.readTotals();
+            state.runStartMillis = context.getTimeMillis();
         } else if (!state.canary) {
             double score = Math.min(countScore, computeAffectedScore(state));
             worstControlScores[state.metric] = Math.max(worstControlScores[state.metric], score);
-        } else if (computeProgress(state) >= 1) {
+        } else if (computeProgress(state) >= 1 && !isExplainedByClasses(state)) {
             context.alarms.raiseAlarm(Alarm.ofRule(
                     Evidence.Rule.RULE_COHORT,
                     state.cohort,
@@ -192,6 +198,13 @@ final class CohortRule {
                     countAffectedRobots(state)
                             + " of the cohort's robots were affected, and no control cohort was nearly as bad."));
         }
+    }
+
+    /** The controls at a canary's site may all have other tasks, and so miss a rise in its task on both models. */
+    private boolean isExplainedByClasses(State state) {
+        return new RateComparison(context, state.metric, state.runStartMillis, cohort -> 1)
+                        .computePlainEvidence(state.cohort, CONFIRMED_RATIO)
+                < 0;
     }
 
     private boolean isTestable(State state) {

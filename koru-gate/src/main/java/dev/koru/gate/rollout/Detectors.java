@@ -29,7 +29,7 @@ final class Detectors {
     private static final double SHARE_THRESHOLD = 12;
     private static final double COHORT_SHARE_THRESHOLD = 8;
 
-    /** A suspicion waits for the cohort test, which needs no probe, until its rise is this old. */
+    /** A suspicion waits for the cohort and site rules, which need no probe, until its rise is this old. */
     private static final long MAX_DEFERRAL_MILLIS = 1_200_000;
 
     private static final double MAX_IGNORED_WORKING_CHANGE = 0.15;
@@ -53,6 +53,7 @@ final class Detectors {
     private final Layout layout;
     private final GrossHarmRule grossHarm;
     private final CohortRule cohortRule;
+    private final SiteRule siteRule;
     private final int metricCount;
     private final Detector[] detectors;
     private final SlowDetectors slow;
@@ -70,7 +71,8 @@ final class Detectors {
     private final double[] readCandidateSeconds;
     private final double[] windowSeconds;
 
-    Detectors(RolloutContext context, GrossHarmRule grossHarm, CohortRule cohortRule) {
+    Detectors(RolloutContext context, GrossHarmRule grossHarm, CohortRule cohortRule, SiteRule siteRule) {
+        this.siteRule = siteRule;
         this.cohortRule = cohortRule;
         this.context = context;
         this.grossHarm = grossHarm;
@@ -334,9 +336,7 @@ final class Detectors {
         if (!layout.isCohort(scope)) {
             best = narrowSuspicion(best, sinceMillis);
         }
-        if (layout.isCohort(best.scope())
-                && cohortRule.isClose(best.scope(), metric)
-                && context.getTimeMillis() - sinceMillis < MAX_DEFERRAL_MILLIS) {
+        if (context.getTimeMillis() - sinceMillis < MAX_DEFERRAL_MILLIS && isDirectRuleClose(best.scope(), metric)) {
             return;
         }
         if (best.scope() != scope) {
@@ -344,6 +344,12 @@ final class Detectors {
         }
         getDetector(scope, metric).fast.resetScore();
         context.alarms.raiseAlarm(best);
+    }
+
+    private boolean isDirectRuleClose(int scope, int metric) {
+        return !layout.isPooled(scope)
+                && ((layout.isCohort(scope) && cohortRule.isClose(scope, metric))
+                        || siteRule.isClose(layout.getSite(layout.getMembers(scope)[0]), metric));
     }
 
     private Alarm narrowSuspicion(Alarm suspicion, long sinceMillis) {

@@ -181,7 +181,9 @@ public final class Gate implements AutoCloseable {
     /** Returns why the stage has not passed, most serious first. Cheaper than {@link #explain}. */
     public List<GateHold> listHolds(long nowMillis, Conditions conditions) {
         counts.advanceTime(nowMillis);
-        return saved.promoted() ? List.of() : new Holds(context).listHolds(conditions, monitors, probes);
+        return saved.promoted()
+                ? List.of()
+                : new Holds(context).listHolds(conditions, monitors, probes, suspicionFilter);
     }
 
     public Explanation explain(long nowMillis, Conditions conditions) {

@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks, once, the conditions that a stage must meet to pass. */
 final class Holds {
@@ -48,7 +49,7 @@ final class Holds {
     }
 
     /** Returns the conditions that are not met, most serious first. */
-    List<GateHold> listHolds(Conditions conditions, Monitors monitors, Probes probes) {
+    List<GateHold> listHolds(Conditions conditions, Monitors monitors, Probes probes, SuspicionFilter suspicionFilter) {
         if (conditions.rollbackUnacknowledged()) {
             addHold(
                     Kind.KIND_COHORT_ROLLED_BACK,
@@ -79,9 +80,11 @@ final class Holds {
         addCohortHold(
                 Kind.KIND_WARNING,
                 "The incidents of these canary cohorts do not yet exclude harm, so the stage collects more data",
-                IntStream.concat(
+                Stream.of(
                                 monitors.cohortRule.listWarnings().stream().mapToInt(CohortRule.Warning::cohort),
-                                new RateWarnings(context, monitors.rateRule).streamCanaries())
+                                new RateWarnings(context, monitors.rateRule).streamCanaries(),
+                                suspicionFilter.streamDeferredCanaries())
+                        .flatMapToInt(canaries -> canaries)
                         .distinct()
                         .toArray());
         addCohortHold(

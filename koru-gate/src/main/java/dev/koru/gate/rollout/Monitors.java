@@ -19,6 +19,7 @@ final class Monitors implements CountListener {
     private final RolloutContext context;
     private final long candidateModelId;
     private final GrossHarmRule grossHarm;
+    private final SiteRule siteRule;
     private final DenseDetectors denseDetectors;
     private final BurstWeights burstWeights;
     private long windowNumber;
@@ -29,8 +30,9 @@ final class Monitors implements CountListener {
         grossHarm = new GrossHarmRule(context);
         burstWeights = new BurstWeights(context);
         cohortRule = new CohortRule(context);
+        siteRule = new SiteRule(context);
         rateRule = new RateRule(context);
-        detectors = new Detectors(context, grossHarm, cohortRule);
+        detectors = new Detectors(context, grossHarm, cohortRule, siteRule);
         availability = new AvailabilityRules(context);
         denseLooks = new DenseLooks(context);
         looks = new Looks(context);
@@ -73,6 +75,7 @@ final class Monitors implements CountListener {
         if (kind.isCounted()) {
             grossHarm.addLevelEvent(cohort, metric);
             cohortRule.addEvent(cohort, metric);
+            siteRule.addEvent(cohort, metric, onCandidate, inWashout);
         }
         if (onCandidate && !inWashout) {
             detectors.addEvent(cohort, metric, kind);
@@ -104,6 +107,7 @@ final class Monitors implements CountListener {
         grossHarm.confirmAlarms();
         cohortRule.runTests();
         rateRule.runTests();
+        siteRule.runTests();
         availability.runChecks();
         detectors.confirmFastAlarms();
         denseDetectors.finishDueInterval();

@@ -6,6 +6,7 @@ import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.ArmTotals;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -49,7 +50,7 @@ final class RateComparison {
     /** The log likelihood ratio against an obstruction, for each further robot with an event. */
     private static final double EVIDENCE_PER_ROBOT = 0.8;
 
-    private static final double DEBOUNCE_SECONDS = 30;
+    private static final double MAX_DEBOUNCE_SECONDS = 30;
     private static final long RECOUNT_MILLIS = 60_000;
 
     /** The lower limit of the share of working time in which the debounce lets an event count. */
@@ -61,10 +62,16 @@ final class RateComparison {
     /** A narrower scope explains an alarm if its log likelihood ratio is higher by this, and the rest has less than this. */
     private static final double ATTRIBUTION_MARGIN = 5;
 
+    /** Busy and faulty robots give this repeat factor without any repeated incident. */
+    private static final double USUAL_REPEAT_FACTOR = 1.15;
+
     private final RolloutContext context;
     private final Layout layout;
     private final int metric;
     private final double disturbanceProbability;
+
+    /** The variance of a count over its mean, if an incident repeats on its robot after the debounce. */
+    private final double repeatDispersion;
 
     // By arm (control, candidate) and cohort.
     private final double[][] counts;
@@ -82,23 +89,31 @@ final class RateComparison {
         disturbanceProbability = Math.min(
                 MAX_DISTURBANCE_PROBABILITY,
                 MIN_DISTURBANCE_PROBABILITY * Math.max(1, seconds / NOMINAL_WINDOW_SECONDS));
+        repeatDispersion = Math.max(1, context.baselines.getRepeatFactor(metric) / USUAL_REPEAT_FACTOR);
         counts = new double[2][layout.getCohortCount()];
         double[][] distinctCounts = new double[2][layout.getCohortCount()];
+        double[] debounceSeconds = layout.streamCohorts()
+                .mapToDouble(cohort ->
+                        (double) context.observations.getCohort(cohort).getDebounceMillis(layout.getMetricId(metric))
+                                / 1000)
+                .toArray();
         double[][] blockedSeconds = new double[2][layout.getCohortCount()];
         context.eventLog.visitEvents(
-                metric, startMillis - Math.round(1000 * DEBOUNCE_SECONDS), (timeMillis, cohort, flags) -> {
+                metric, startMillis - Math.round(1000 * MAX_DEBOUNCE_SECONDS), (timeMillis, cohort, flags) -> {
                     int arm = flags & EventLog.ON_CANDIDATE;
                     if (timeMillis < startMillis) {
                         // An earlier event still blocks its robot. A rise can reach the controls just before the
                         // window.
-                        blockedSeconds[arm][cohort] +=
-                                Math.min(seconds, DEBOUNCE_SECONDS - (double) (startMillis - timeMillis) / 1000);
+                        blockedSeconds[arm][cohort] += Math.max(
+                                0,
+                                Math.min(
+                                        seconds, debounceSeconds[cohort] - (double) (startMillis - timeMillis) / 1000));
                     } else if ((flags & (EventLog.COUNTED | EventLog.REPEAT)) != 0
                             && (arm == 0 || (flags & EventLog.IN_WASHOUT) == 0)) {
                         counts[arm][cohort]++;
                         distinctCounts[arm][cohort] += (flags & EventLog.COUNTED) != 0 ? 1 : 0;
                         blockedSeconds[arm][cohort] +=
-                                Math.min(DEBOUNCE_SECONDS, (double) (nowMillis - timeMillis) / 1000);
+                                Math.min(debounceSeconds[cohort], (double) (nowMillis - timeMillis) / 1000);
                     }
                 });
         context.recountLog.visitEvents(
@@ -131,29 +146,33 @@ final class RateComparison {
                 expectedCounts[0][cohort] = 0;
             }
         }
-        double blockSeconds = Math.min(seconds, DEBOUNCE_SECONDS);
         for (int site = layout.getCohortCount(); site < layout.getFirstPooledScope(); site++) {
-            // The latest events have blocked no time yet, but their robots are just as saturated.
-            double siteBlockedSeconds =
-                    Math.max(sumMembers(blockedSeconds[0], site), blockSeconds * sumMembers(counts[0], site));
-            if (siteBlockedSeconds >= MIN_SATURATED_ROBOT_COUNT * blockSeconds
-                    && 2 * siteBlockedSeconds
-                            > Arrays.stream(layout.getMembers(site))
-                                    .mapToDouble(cohort -> interval.getModelSeconds(cohort, false))
-                                    .sum()) {
+            double blockedRobotCount = 0;
+            double blockedSurplus = 0;
+            for (int cohort : layout.getMembers(site)) {
+                // The latest events have blocked no time yet, but their robots are just as saturated.
+                double blockSeconds = Math.min(seconds, debounceSeconds[cohort]);
+                double cohortBlockedSeconds = Math.max(blockedSeconds[0][cohort], blockSeconds * counts[0][cohort]);
+                blockedRobotCount += cohortBlockedSeconds / blockSeconds;
+                blockedSurplus += context.baselines.getRate(metric, cohort)
+                        * (2 * cohortBlockedSeconds - interval.getModelSeconds(cohort, false));
+            }
+            if (blockedRobotCount >= MIN_SATURATED_ROBOT_COUNT && blockedSurplus > 0) {
                 omitSite(site);
             }
+        }
+        for (double[] values : List.of(counts[0], counts[1], expectedCounts[0], expectedCounts[1])) {
+            Arrays.setAll(values, cohort -> values[cohort] / repeatDispersion);
         }
         for (int scope = layout.getFleetScope(); scope >= layout.getFirstPooledScope(); scope--) {
             fitLevel(scope);
         }
-        for (int site = layout.getCohortCount(); site < layout.getFirstPooledScope(); site++) {
-            // In a window of seconds, the prior of the site's level would outweigh even a hundredfold rise of its
-            // controls.
-            double count = sumMembers(counts[0], site);
-            double expectedCount = sumMembers(expectedCounts[0], site);
+        for (int scope = layout.getFleetScope(); scope >= layout.getCohortCount(); scope--) {
+            // In a window of seconds, the prior of a level would outweigh even a hundredfold rise of the controls.
+            double count = sumMembers(counts[0], scope);
+            double expectedCount = sumMembers(expectedCounts[0], scope);
             if (expectedCount > 0) {
-                scaleExpectedCounts(site, Math.max(1, (count - 2 * Math.sqrt(count)) / expectedCount));
+                scaleExpectedCounts(scope, Math.max(1, (count - 2 * Math.sqrt(count)) / expectedCount));
             }
         }
     }
@@ -178,6 +197,19 @@ final class RateComparison {
                 .distinct()
                 .mapToDouble(site -> sumArms(site, scope).computeEvidence(ratio, SITE_PRIOR_EVENT_COUNT))
                 .sum();
+    }
+
+    /**
+     * Returns the log likelihood ratio of {@code ratio} to {@code nullRatio} at one site, against its controls alone. It omits
+     * the canary that adds most, which may have a disturbance.
+     */
+    double computeTrimmedEvidence(int site, double ratio, double nullRatio) {
+        return Arrays.stream(layout.getMembers(site))
+                .filter(cohort -> isTestedCanary(cohort, site))
+                .mapToObj(omitted -> sumArms(site, cohort -> cohort != omitted && isTestedCanary(cohort, site)))
+                .mapToDouble(totals -> totals.computeEvidence(ratio, 0) - totals.computeEvidence(nullRatio, 0))
+                .min()
+                .orElse(0);
     }
 
     /** Returns the events that the canaries of {@code scope} would have had on the old model. */
@@ -267,11 +299,15 @@ final class RateComparison {
 
     /** Sums the controls of {@code area}, and those of its canaries that are in {@code scope}. */
     private ArmTotals sumArms(int area, int scope) {
+        return sumArms(area, cohort -> isTestedCanary(cohort, scope));
+    }
+
+    private ArmTotals sumArms(int area, IntPredicate canaryFilter) {
         ArmTotals totals = new ArmTotals();
         for (int cohort : layout.getMembers(area)) {
             double baselineEventCount = context.baselines.getEventCount(metric, cohort);
             totals.addCohort(false, counts[0][cohort], expectedCounts[0][cohort], baselineEventCount);
-            if (isTestedCanary(cohort, scope)) {
+            if (canaryFilter.test(cohort)) {
                 totals.addCohort(true, counts[1][cohort], expectedCounts[1][cohort], baselineEventCount);
             }
         }

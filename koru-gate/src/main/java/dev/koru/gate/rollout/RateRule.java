@@ -236,7 +236,8 @@ final class RateRule {
         boolean averagesDrift = stageIndex == 0
                 && scope == layout.getFleetScope()
                 && schedule.getCanaryCount() >= MIN_AVERAGED_CANARY_COUNT;
-        return RATIOS[!schedule.isNarrow() || layout.isCohort(scope) ? 2 : averagesDrift ? 0 : 1];
+        boolean hasFewControls = !schedule.isNarrow() || schedule.getStage().getFraction() > 0.5;
+        return RATIOS[hasFewControls || layout.isCohort(scope) ? 2 : averagesDrift ? 0 : 1];
     }
 
     long getStartMillis() {

@@ -5,8 +5,8 @@ package dev.koru.gate.rollout;
  * raises the whole stream cancels out, so unlike {@link Cusum} it needs no allowance for shocks.
  */
 final class ShareCusum {
-    private static final double NULL_RATIO = 2;
-    private static final double RATIO = 10;
+    static final double NULL_RATIO = 2;
+    static final double RATIO = 10;
     private static final double EVENT_SCORE = Math.log(RATIO / NULL_RATIO);
 
     private float score;

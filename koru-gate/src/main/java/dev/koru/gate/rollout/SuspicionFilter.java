@@ -3,6 +3,7 @@ package dev.koru.gate.rollout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Checks a suspicion against the stage's controls in its scope before it starts a probe. If they share the rise, it is
@@ -12,7 +13,7 @@ final class SuspicionFilter {
     private static final int MIN_CANARY_COUNT = 8;
 
     /** A suspicion waits for three times as long as its events took, unless that is longer than this. */
-    private static final long MAX_DELAY_MILLIS = 120_000;
+    private static final long MAX_DELAY_MILLIS = 1_800_000;
 
     private static final long LOOKBACK_MILLIS = Duration.ofHours(6).toMillis();
 
@@ -36,6 +37,13 @@ final class SuspicionFilter {
 
     boolean hasDeferrals() {
         return !deferrals.isEmpty();
+    }
+
+    IntStream streamDeferredCanaries() {
+        return deferrals.stream()
+                .flatMapToInt(
+                        deferral -> context.streamEligible(deferral.suspicion().scope()))
+                .filter(context.assignments::isCanary);
     }
 
     /** Takes new {@code suspicions} of any scope, and returns all that are to be probed now. */

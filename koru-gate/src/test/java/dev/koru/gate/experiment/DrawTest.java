@@ -61,6 +61,30 @@ class DrawTest {
         assertThat(meanPayoff).isCloseTo(1, within(0.04));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 6})
+    void drawsAThirdOfAFewCohortsWithFairPayoffs(int cohortCount) {
+        List<Draw> draws = Stream.generate(
+                        () -> Draw.fromRecord(Draw.drawThird(layout, Arrays.copyOf(cohorts, cohortCount), random)
+                                .toRecord()
+                                .build()))
+                .limit(DRAW_COUNT)
+                .toList();
+
+        assertThat(draws.stream()
+                        .mapToDouble(draw -> (double) draw.streamCanaryCohorts().count() / cohortCount)
+                        .average()
+                        .orElseThrow())
+                .isCloseTo(1.0 / 3, within(0.03));
+        assertThat(draws.stream()
+                        .mapToDouble(draw -> Math.exp(draw.computeLogPayoff(Arrays.stream(draw.getCohorts())
+                                .mapToDouble(cohort -> cohort == cohorts[0] ? 1 : 0)
+                                .toArray())))
+                        .average()
+                        .orElseThrow())
+                .isCloseTo(1, within(0.04));
+    }
+
     @Test
     void staysExactOnASampleOfItsRows() {
         int[] scores = IntStream.range(0, cohorts.length)

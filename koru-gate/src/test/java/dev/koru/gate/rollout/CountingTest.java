@@ -180,6 +180,16 @@ class CountingTest {
     }
 
     @Test
+    void startsNoSiteProbeForARiseThatItsControlsShare() {
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.5));
+        fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.siteId() == 2 ? 5 : 1);
+        fleet.runFor(Duration.ofMinutes(29));
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED))
+                .noneMatch(notice -> notice.getCohortIdsCount() > 1);
+    }
+
+    @Test
     void letsTheStageDecideALateOnsetBeforeAProbeStarts() {
         fleet.importHistory(age -> 1);
         fleet.start(createSpec(0.5));

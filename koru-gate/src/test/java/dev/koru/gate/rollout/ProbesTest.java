@@ -192,6 +192,31 @@ class ProbesTest {
     }
 
     @Test
+    void pagesAndProbesForLongerIfALargeRiseOutlastsTwoProbes() {
+        fleet.startWatch(createSpec());
+        fleet.setBehavior(
+                robot -> robot.takeoverFactor = robot.onCandidate || robot.secondsSinceAssignment < 3600 ? 4 : 1);
+
+        fleet.awaitNotice(Kind.KIND_ALARM, Duration.ofHours(2));
+        fleet.assertNoRollback();
+
+        assertThat(fleet.awaitRollback(Duration.ofHours(16)).getCohortIdsList()).isEmpty();
+    }
+
+    @Test
+    void rollsBackATripledMetricThatIsFrequentOnTheOldModel() {
+        SimulatedFleet busy = new SimulatedFleet(6, 1);
+        busy.hourlyTakeoverCount = 60;
+        busy.importHistory(age -> 1);
+        busy.startWatch(createSpec());
+
+        busy.setBehavior(multiplyTakeovers(3));
+
+        assertThat(busy.awaitRollback(Duration.ofMinutes(45)).getCohortIdsList())
+                .isEmpty();
+    }
+
+    @Test
     void startsNoProbeForACandidateThatImprovesAnotherMetric() {
         fleet.setBehavior(multiplyTakeovers(0.05));
         fleet.start(createSpec(0.2, 0.5));
