@@ -53,7 +53,12 @@ test("a notification leads to the harmed robots and the onset", { timeout: 300_0
     rollout: { stages: [{ percent: 50, require_approval: true }, { percent: 100 }] },
     live: { warm_up: "2s", timeout: "10m" },
   });
-  const [request, response] = await once(receiver, "request");
+  const notification = once(receiver, "request");
+  const healthyPage = await signIn(browser, cluster.followerUrl, cluster.adminToken);
+  await healthyPage.locator("#chart svg").waitFor({ timeout: 120_000 });
+  assert.doesNotMatch(await healthyPage.locator("#finding").innerText(), /onset|Worst cohorts/, "before the harm");
+  await healthyPage.close();
+  const [request, response] = await notification;
   const event = await json(request);
   response.end();
   assert.match(event.summary, new RegExp(`takeover is worse on the candidate in site ${SITE}: .* Since about `));

@@ -4,6 +4,7 @@ const TOKEN_KEY = "koru.token";
 const TIMEOUT_MILLIS = 10_000;
 /** A request also goes to the next controller after this time without an answer. */
 const FAILOVER_DELAY_MILLIS = 1000;
+const PREFETCH_LIFETIME_MILLIS = 1000;
 
 const RETRYABLE_CODES = ["not_leader", "no_majority", "unavailable", "outcome_unknown"];
 
@@ -12,6 +13,9 @@ let origins = [location.origin];
 
 /** @type {Map<string, number>} */
 const responseTimesByOrigin = new Map();
+
+/** @type {Map<string, Promise<any>>} */
+const prefetchedResponses = new Map();
 
 /** @param {string} origin */
 function isSilent(origin) {
@@ -41,6 +45,19 @@ export function clearToken() {
   sessionStorage.removeItem(TOKEN_KEY);
 }
 
+/**
+ * Starts a read for the next {@link fetchForView} of the same path and query, which saves a page one round trip.
+ * @param {string} path
+ * @param {AbortSignal} signal discards the response
+ */
+export function prefetchPath(path, signal) {
+  const response = callApi(path);
+  prefetchedResponses.set(path, response);
+  const discardResponse = () => prefetchedResponses.get(path) === response && prefetchedResponses.delete(path);
+  signal.addEventListener("abort", discardResponse);
+  response.then(() => setTimeout(discardResponse, PREFETCH_LIFETIME_MILLIS), discardResponse);
+}
+
 /** @typedef {{body: object, idempotencyKey: string}} Mutation */
 
 /**
@@ -53,7 +70,10 @@ export async function fetchForView(path, signal, parameters = {}) {
   const query = new URLSearchParams(
     Object.entries(parameters).flatMap(([name, value]) => (value ? [[name, String(value)]] : [])),
   );
-  const result = await callApi(query.size > 0 ? `${path}?${query}` : path);
+  const target = query.size > 0 ? `${path}?${query}` : path;
+  const response = prefetchedResponses.get(target) ?? callApi(target);
+  prefetchedResponses.delete(target);
+  const result = await response;
   signal.throwIfAborted();
   return result;
 }

@@ -15,6 +15,8 @@ import {
 import { pollOnChange } from "./poller.js";
 import { createLink } from "./routes.js";
 
+/** The share of the rollback threshold from which a test shows an onset, and its worst sites and cohorts. */
+const MIN_FINDING_EVIDENCE = 0.5;
 const WORST_ROBOT_COUNT = 5;
 const WORST_ROBOT_PERIOD_MILLIS = 10_000;
 
@@ -27,15 +29,15 @@ export class FindingView {
   #selectedKey = "";
   #rankedKey = "";
   #ranking = new AbortController();
-  #rolloutId;
+  #rolloutName;
   #signal;
 
   /**
-   * @param {string} rolloutId
+   * @param {string} rolloutName
    * @param {AbortSignal} signal
    */
-  constructor(rolloutId, signal) {
-    this.#rolloutId = rolloutId;
+  constructor(rolloutName, signal) {
+    this.#rolloutName = rolloutName;
     this.#signal = signal;
     this.#renderTest();
   }
@@ -59,7 +61,8 @@ export class FindingView {
   }
 
   #renderTest() {
-    const test = this.#tests.find((candidate) => getTestKey(candidate) === this.#selectedKey) ?? this.#tests.at(0);
+    const selected = this.#tests.find((candidate) => getTestKey(candidate) === this.#selectedKey) ?? this.#tests.at(0);
+    const test = selected && omitUnsupportedFindings(selected);
     getElement("finding").hidden = !test;
     if (test) {
       setContent("finding-title", `${formatConstant(test.metric)} in ${test.scope_name || "the fleet"}`);
@@ -89,7 +92,7 @@ export class FindingView {
     setContent("worst-robots");
     const refresh = async () => {
       /** @type {{items: WorstRobot[]}} */
-      const { items } = await fetchForView(`rollouts/${this.#rolloutId}/robots`, signal, {
+      const { items } = await fetchForView(`rollouts/${this.#rolloutName}/robots`, signal, {
         metric: test.metric,
         scope: test.scope,
         scope_name: test.scope_name,
@@ -109,6 +112,17 @@ export class FindingView {
     };
     pollOnChange("worst robots", () => String(Math.floor(Date.now() / WORST_ROBOT_PERIOD_MILLIS)), refresh, signal);
   }
+}
+
+/**
+ * Any series has a most likely onset and a worst cohort. Without evidence of harm they are noise with alarming ratios.
+ * @param {Evidence} test
+ * @returns {Evidence}
+ */
+function omitUnsupportedFindings(test) {
+  return test.rule || test.rollback_evidence >= MIN_FINDING_EVIDENCE
+    ? test
+    : { ...test, onset_at: null, rate_ratio_since_onset: null, worst_sites: [], worst_cohorts: [] };
 }
 
 /** @param {Evidence} test */

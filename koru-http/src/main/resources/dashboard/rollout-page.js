@@ -1,6 +1,6 @@
 /** @import {Cohort, Decision, FleetSummary, ModelInfo, RolloutStatus} from "api-types" */
 import { renderActions, setSiteNames } from "./actions.js";
-import { fetchForView } from "./api.js";
+import { fetchForView, hasToken, prefetchPath } from "./api.js";
 import { CohortMap } from "./cohort-map.js";
 import { setContent, showMissing, showPage } from "./dom.js";
 import { renderExplanation } from "./evidence-view.js";
@@ -49,6 +49,16 @@ export function pollRollouts(signal, name) {
     }
   };
   startPolling("rollouts", refresh, signal);
+  if (name && hasToken()) {
+    const path = `rollouts/${encodeURIComponent(name)}`;
+    [
+      `${path}/explanation`,
+      "cohorts",
+      `${path}/progress`,
+      "models",
+      `decisions?rollout=${encodeURIComponent(name)}`,
+    ].forEach((detailPath) => prefetchPath(detailPath, signal));
+  }
 }
 
 /**
@@ -57,8 +67,8 @@ export function pollRollouts(signal, name) {
  * @param {AbortSignal} signal
  */
 function pollDetails(getStatus, getFleetVersion, signal) {
-  const { id } = getStatus();
-  const finding = new FindingView(id, signal);
+  const { name } = getStatus();
+  const finding = new FindingView(name, signal);
   /** @type {ModelInfo[]} */
   let models = [];
   /** @type {Decision[]} */
@@ -69,13 +79,13 @@ function pollDetails(getStatus, getFleetVersion, signal) {
   cohortMap.setDecisions([]);
 
   const refreshEvidence = async () => {
-    const explanation = await fetchForView(`rollouts/${id}/explanation`, signal);
+    const explanation = await fetchForView(`rollouts/${name}/explanation`, signal);
     renderExplanation(explanation, (key) => finding.selectTest(key));
     finding.setExplanation(explanation);
   };
   const refreshDecisions = async () => {
     const { items } = await fetchForView("decisions", signal, {
-      rollout: id,
+      rollout: name,
       after_sequence: decisions.at(-1)?.sequence,
     });
     if (items.length > 0) {
@@ -101,7 +111,7 @@ function pollDetails(getStatus, getFleetVersion, signal) {
   pollOnChange("cohorts", getFleetVersion, refreshCohorts, signal);
   startPolling(
     "observed models",
-    async () => renderProgress(await fetchForView(`rollouts/${id}/progress`, signal), getStatus(), models),
+    async () => renderProgress(await fetchForView(`rollouts/${name}/progress`, signal), getStatus(), models),
     signal,
   );
 }
