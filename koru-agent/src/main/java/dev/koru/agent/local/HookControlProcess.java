@@ -87,7 +87,7 @@ public final class HookControlProcess extends LocalControlProcess {
         if (watchdog.isArmed()) {
             cancelHook();
         }
-        return watchdog.trigger();
+        return watchdog.startRevert();
     }
 
     @Override
@@ -212,7 +212,7 @@ public final class HookControlProcess extends LocalControlProcess {
         ModelAssignment.Permit permit = assignment.permit();
         boolean reverted = !isBusy() && Objects.equals(selectedDigest, assignment.fallbackDigest());
         if (permit == null && (reverted || !watchdog.isArmed())) {
-            watchdog.disarm();
+            watchdog.cancelRevert();
             return true;
         }
         long deadlineMillis = permit != null
@@ -220,7 +220,7 @@ public final class HookControlProcess extends LocalControlProcess {
                 : eventLoop.getTimeMillis()
                         + hookRunner.getHooks().resolveTimeout().toMillis();
         try {
-            watchdog.arm(
+            watchdog.scheduleRevert(
                     assignment.fallbackDigest(),
                     deadlineMillis + WATCHDOG_GRACE_MILLIS,
                     execution == null ? 0 : execution.getProcessGroupId());

@@ -26,9 +26,10 @@ final class HookWatchdog {
      *
      * @param hookProcessGroupId the running hook, which the watchdog kills first, or 0
      */
-    void arm(@Nullable String fallbackDigest, long deadlineMillis, long hookProcessGroupId) throws IOException {
+    void scheduleRevert(@Nullable String fallbackDigest, long deadlineMillis, long hookProcessGroupId)
+            throws IOException {
         if (!Objects.equals(fallbackDigest, armedFallbackDigest)) {
-            disarm();
+            cancelRevert();
             armedFallbackDigest = fallbackDigest;
         }
         Hooks hooks = hookRunner.getHooks();
@@ -48,11 +49,11 @@ final class HookWatchdog {
     }
 
     /** Makes an armed watchdog revert now, and completes when it has exited. */
-    CompletableFuture<?> trigger() {
+    CompletableFuture<?> startRevert() {
         return process.closeInput();
     }
 
-    void disarm() {
+    void cancelRevert() {
         process.kill();
     }
 }

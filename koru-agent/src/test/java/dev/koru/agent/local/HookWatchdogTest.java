@@ -36,16 +36,16 @@ class HookWatchdogTest {
         Hooks hooks = new Hooks(List.of(), List.of("sh", "-c", activateScript), List.of("touch", "stopped"), 2);
         HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, hooks, directory, modelDirectory));
         try {
-            watchdog.arm(digest, Long.MAX_VALUE, 0);
+            watchdog.scheduleRevert(digest, Long.MAX_VALUE, 0);
             Thread.sleep(500);
             assertThat(directory).isEmptyDirectory();
-            watchdog.arm(digest, 1, 0);
+            watchdog.scheduleRevert(digest, 1, 0);
             while (directory.toFile().list().length == 0) {
                 Thread.sleep(20);
             }
             assertThat(directory.toFile().list()).containsExactly(expectedFileName);
         } finally {
-            watchdog.disarm();
+            watchdog.cancelRevert();
         }
     }
 }

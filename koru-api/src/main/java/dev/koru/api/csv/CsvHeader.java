@@ -22,7 +22,7 @@ record CsvHeader(int lineIndex, char separator, List<String> columns) {
     private static final int MAX_PREAMBLE_LINES = 20;
 
     /** Finds the first line of {@code prefix} that names all of {@code requiredColumns}. */
-    static CsvHeader find(String prefix, List<String> requiredColumns) throws IOException {
+    static CsvHeader findHeader(String prefix, List<String> requiredColumns) throws IOException {
         List<String> lines = prefix.lines().limit(MAX_PREAMBLE_LINES).toList();
         List<String> fewestMissing = requiredColumns;
         for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {

@@ -66,7 +66,7 @@ final class CsvTable {
             throws IOException {
         try {
             BufferedReader reader = new BufferedReader(new UnicodeReader(input));
-            CsvHeader header = CsvHeader.find(peekPrefix(reader), requiredColumns);
+            CsvHeader header = CsvHeader.findHeader(peekPrefix(reader), requiredColumns);
             readRows(createParser(skipPreamble(reader, header), header.separator()), header, consumer);
         } catch (CharacterCodingException e) {
             throw ApiException.invalid("the file is not UTF-8 text; save it as 'CSV UTF-8'");

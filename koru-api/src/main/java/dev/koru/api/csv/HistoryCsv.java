@@ -89,8 +89,7 @@ public final class HistoryCsv {
                 row.getRoundedCount("working_seconds"),
                 EventColumns.readCounts(row),
                 counterNames.stream()
-                        .filter(name -> row.columns().contains(name)
-                                && !row.getText(name).isEmpty())
+                        .filter(name -> !row.getText(name).isEmpty())
                         .collect(Collectors.toUnmodifiableMap(Function.identity(), row::getCount)));
     }
 }

@@ -63,7 +63,8 @@ public final class FleetNames {
             cohortNames = client.fleet().listCohorts().stream()
                     .collect(Collectors.toMap(
                             Cohort::id,
-                            cohort -> String.join("/", cohort.site(), cohort.hardwareRevision(), cohort.task())));
+                            cohort ->
+                                    TextFormats.formatCohort(cohort.site(), cohort.hardwareRevision(), cohort.task())));
         }
         return cohortNames;
     }

@@ -41,6 +41,10 @@ public final class TextFormats {
         return count + " " + noun + (count == 1 ? "" : "s");
     }
 
+    public static String formatCohort(String site, String hardwareRevision, String task) {
+        return String.join("/", site, hardwareRevision, task);
+    }
+
     public static String formatDigest(@Nullable String digest) {
         return digest == null ? ABSENT : digest.substring(0, Math.min(digest.length(), SHORT_DIGEST_LENGTH));
     }

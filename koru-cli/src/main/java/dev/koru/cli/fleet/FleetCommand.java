@@ -3,7 +3,6 @@ package dev.koru.cli.fleet;
 import dev.koru.api.Validation;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.client.RequestBody;
 import dev.koru.api.csv.InventoryCsv;
 import dev.koru.api.endpoint.AccessEndpoints;
 import dev.koru.api.endpoint.FleetEndpoints;
@@ -11,8 +10,6 @@ import dev.koru.api.endpoint.NoParameters;
 import dev.koru.api.endpoint.ReportEndpoints;
 import dev.koru.api.fleet.Cohort;
 import dev.koru.api.fleet.FleetSummary;
-import dev.koru.api.fleet.ImportOptions;
-import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.Robot;
 import dev.koru.api.fleet.RobotQuery;
 import dev.koru.api.fleet.RobotRetirement;
@@ -20,7 +17,6 @@ import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.FleetNames;
 import dev.koru.cli.common.OutputOptions;
-import dev.koru.cli.common.PreviewOptions;
 import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.ReasonOption;
 import dev.koru.cli.common.TextFormats;
@@ -43,7 +39,7 @@ import picocli.CommandLine.Parameters;
         description = "Import and inspect the robot inventory.",
         subcommands = {
             FleetCommand.Validate.class,
-            FleetCommand.Import.class,
+            ImportCommand.class,
             FleetCommand.ImportHistory.class,
             FleetCommand.ListCohorts.class,
             FleetCommand.ListRobots.class,
@@ -51,10 +47,9 @@ import picocli.CommandLine.Parameters;
             FleetCommand.Revoke.class
         })
 public final class FleetCommand {
-    private static final String INVENTORY_DESCRIPTION =
-            "CSV file with the columns robot_id, site, hardware_revision, task.";
+    static final String INVENTORY_DESCRIPTION = "CSV file with the columns robot_id, site, hardware_revision, task.";
 
-    private static String formatSummary(FleetSummary fleet) {
+    static String formatSummary(FleetSummary fleet) {
         return TextFormats.formatCount(fleet.robotCount(), "robot") + ", "
                 + TextFormats.formatCount(fleet.siteCount(), "site") + ", "
                 + TextFormats.formatCount(fleet.cohortCount(), "cohort");
@@ -76,53 +71,6 @@ public final class FleetCommand {
                         FleetSummary.of(InventoryCsv.read(input)), fleet -> "Valid: " + formatSummary(fleet));
             }
             return ExitCodes.SUCCESS;
-        }
-    }
-
-    @Command(name = "import", description = "Add or move robots. The whole file takes effect, or none of it.")
-    static final class Import extends ApiCommand {
-        @Parameters(paramLabel = "FILE", description = INVENTORY_DESCRIPTION)
-        Path file;
-
-        @Option(names = "--replace", description = "Also retire the robots that the file does not list.")
-        boolean replace;
-
-        @Mixin
-        PreviewOptions preview;
-
-        @Override
-        protected void execute(KoruClient client) throws IOException {
-            ImportOptions options = new ImportOptions(replace, preview.isConfirmed());
-            RequestBody content = ProgressBar.trackFile(file, "Uploading", output);
-            if (preview.isDryRun()) {
-                output.printResult(
-                        client.upload(FleetEndpoints.PREVIEW_IMPORT, options, content), Import::formatPreview);
-            } else {
-                output.printResult(
-                        client.upload(FleetEndpoints.IMPORT_INVENTORY, options, content),
-                        fleet -> "Imported. The fleet has " + formatSummary(fleet));
-            }
-        }
-
-        private static String formatPreview(ImportPreview result) {
-            StringBuilder text =
-                    new StringBuilder("The import would add %d robots, move %d and retire %d, leaving %s.\n"
-                            .formatted(
-                                    result.addedRobotCount(),
-                                    result.movedRobotCount(),
-                                    result.retiredRobotCount(),
-                                    formatSummary(result.fleet())));
-            for (ImportPreview.NewCohorts cohorts : result.newCohorts()) {
-                text.append("%d new cohorts with %d robots, such as %s, would %s.\n"
-                        .formatted(
-                                cohorts.cohortCount(),
-                                cohorts.robotCount(),
-                                cohorts.exampleCohort(),
-                                cohorts.model() == null ? "keep their installed model" : "run " + cohorts.model()));
-            }
-            return text
-                    + PreviewOptions.formatChanges(result.modelChanges())
-                    + (result.needsConfirmation() ? "It needs --confirm." : "");
         }
     }
 

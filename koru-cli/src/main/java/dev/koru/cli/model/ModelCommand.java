@@ -1,37 +1,21 @@
 package dev.koru.cli.model;
 
 import dev.koru.api.ActionRequest;
-import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
-import dev.koru.api.client.RequestBody;
 import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.LabelRequest;
 import dev.koru.api.model.ModelInfo;
-import dev.koru.api.model.ModelRegistration;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.PageOptions;
 import dev.koru.cli.common.PreviewOptions;
-import dev.koru.cli.common.ProgressBar;
 import dev.koru.cli.common.ReasonOption;
 import dev.koru.cli.common.SelectorOptions;
 import dev.koru.cli.common.TextFormats;
 import dev.koru.cli.common.TextTable;
-import dev.koru.protocol.ModelDigests;
-import dev.koru.security.Credentials;
-import dev.koru.security.Pem;
-import dev.koru.security.Signatures;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.PrivateKey;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +26,7 @@ import picocli.CommandLine.Parameters;
         name = "model",
         description = "Register, list, recall and delete models.",
         subcommands = {
-            ModelCommand.Register.class,
+            RegisterCommand.class,
             ModelCommand.ListModels.class,
             ModelCommand.Baseline.class,
             ModelCommand.Label.class,
@@ -50,99 +34,6 @@ import picocli.CommandLine.Parameters;
             ModelCommand.Delete.class
         })
 public final class ModelCommand {
-    @Command(name = "register", description = "Sign a model file and store it in the cluster.")
-    static final class Register extends ApiCommand {
-        @Parameters(
-                paramLabel = "PATH",
-                arity = "0..*",
-                description = "The model file, or the files and directories of a release.")
-        List<Path> paths = new ArrayList<>();
-
-        @Option(
-                names = "--hardware",
-                paramLabel = "REVISION=PATH",
-                description = "A file or directory of the release for one hardware revision. Repeatable.")
-        List<String> hardwarePaths = new ArrayList<>();
-
-        @Option(
-                names = "--label",
-                paramLabel = "KEY=VALUE",
-                description = "A label, such as a commit or ticket. Repeatable.")
-        List<String> labels = new ArrayList<>();
-
-        @Option(
-                names = "--name",
-                paramLabel = "NAME",
-                required = true,
-                description = "Name by which rollouts refer to the model.")
-        String name;
-
-        @Option(names = "--known-good", description = "Make it the known-good model of every cohort that has none.")
-        boolean knownGood;
-
-        @Option(names = "--confirm", description = "With --known-good, proceed even if robots report another model.")
-        boolean confirm;
-
-        @Option(
-                names = "--signing-key",
-                paramLabel = "FILE",
-                defaultValue = "${env:KORU_SIGNING_KEY_FILE}",
-                description = "PEM private key to sign with (or KORU_SIGNING_KEY_FILE; default: the operator key).")
-        @Nullable
-        Path signingKeyFile;
-
-        @Override
-        protected void execute(KoruClient client) throws IOException {
-            PrivateKey signingKey = signingKeyFile == null
-                    ? Credentials.loadOperator(connection.getClusterDirectory())
-                            .identity()
-                            .privateKey()
-                    : Pem.parsePrivateKey(Files.readString(signingKeyFile));
-            LabelRequest labelRequest = new LabelRequest(labels);
-            String digest;
-            RequestBody content;
-            int listingBytes = 0;
-            if (paths.size() == 1 && hardwarePaths.isEmpty() && !Files.isDirectory(paths.get(0))) {
-                digest = ReleaseContent.hashFile(paths.get(0), output);
-                content = ProgressBar.trackFile(paths.get(0), "Uploading", output);
-            } else {
-                ReleaseContent release = readRelease();
-                digest = ModelDigests.computeDigest(release.formatListing());
-                listingBytes = release.formatListing().length;
-                content = release.toBody();
-            }
-            String signature = Base64.getEncoder()
-                    .encodeToString(Signatures.signModel(digest, signingKey).toByteArray());
-            ModelInfo registered = client.upload(
-                    ModelEndpoints.REGISTER_MODEL,
-                    new ModelRegistration(
-                            name, digest, content.sizeBytes(), signature, knownGood, confirm, listingBytes),
-                    content);
-            if (!labels.isEmpty()) {
-                registered = client.withIdempotencyKey(UUID.randomUUID().toString())
-                        .call(ModelEndpoints.LABEL_MODEL.forName(name), labelRequest);
-            }
-            output.printResult(
-                    registered, model -> "Registered model " + model.name() + " with digest " + model.digest());
-        }
-
-        private ReleaseContent readRelease() throws IOException {
-            Validation.require(!paths.isEmpty() || !hardwarePaths.isEmpty(), "expected a PATH or --hardware");
-            ReleaseContent release = new ReleaseContent();
-            for (Path path : paths) {
-                release.addPath(path, "", output);
-            }
-            for (String entry : hardwarePaths) {
-                String[] parts = entry.split("=", 2);
-                Validation.require(
-                        parts.length == 2 && !parts[0].isEmpty() && !parts[1].isEmpty(),
-                        "--hardware must be REVISION=PATH, but is " + Validation.quote(entry));
-                release.addPath(Path.of(parts[1]), parts[0], output);
-            }
-            return release;
-        }
-    }
-
     @Command(name = "list", description = "List the registered models.")
     static final class ListModels extends ApiCommand {
         @Mixin

@@ -39,7 +39,9 @@ public final class RobotCommand {
     private static String formatRobots(List<LiveRobot> robots) {
         return new TextTable<LiveRobot>()
                 .addColumn("ROBOT", LiveRobot::robotId)
-                .addColumn("COHORT", robot -> String.join("/", robot.site(), robot.hardwareRevision(), robot.task()))
+                .addColumn(
+                        "COHORT",
+                        robot -> TextFormats.formatCohort(robot.site(), robot.hardwareRevision(), robot.task()))
                 .addColumn("STATE", LiveRobot::state)
                 .addColumn("MODEL", LiveRobot::model)
                 .addColumn("DESIRED", LiveRobot::desiredModel)
@@ -159,7 +161,8 @@ public final class RobotCommand {
             TextTable<WorstRobot> table = new TextTable<WorstRobot>()
                     .addColumn("ROBOT", WorstRobot::robotId)
                     .addColumn(
-                            "COHORT", robot -> String.join("/", robot.site(), robot.hardwareRevision(), robot.task()))
+                            "COHORT",
+                            robot -> TextFormats.formatCohort(robot.site(), robot.hardwareRevision(), robot.task()))
                     .addColumn("METRIC", WorstRobot::metric)
                     .addColumn("EVENTS", WorstRobot::eventCount);
             output.printResult(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RolloutReport(
         @JsonUnwrapped RolloutStatus status, @Nullable RolloutProgress progress) {
-    static RolloutReport fetch(KoruClient client, String rollout) {
+    static RolloutReport fetchReport(KoruClient client, String rollout) {
         RolloutStatus status = client.rollouts().getRolloutStatus(rollout);
         try {
             return new RolloutReport(

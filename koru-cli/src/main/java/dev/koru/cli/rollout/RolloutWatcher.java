@@ -50,12 +50,12 @@ final class RolloutWatcher {
     /** Prints each change and the final status, and returns the exit code. */
     int watchRollout(KoruClient client, String rollout, Goal goal, OutputOptions output) throws InterruptedException {
 
-        RolloutReport report = RolloutReport.fetch(client, rollout);
+        RolloutReport report = RolloutReport.fetchReport(client, rollout);
         printIfChanged(RolloutText.formatProgressLine(report), output);
         while (!goal.isReached(report) && hasTimeLeft()) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
             Optional<RolloutReport> fetched =
-                    tryFetch(() -> RolloutReport.fetch(client.withRetryTimeout(Duration.ZERO), rollout), output);
+                    tryFetch(() -> RolloutReport.fetchReport(client.withRetryTimeout(Duration.ZERO), rollout), output);
             fetched.ifPresent(current -> printIfChanged(RolloutText.formatProgressLine(current), output));
             report = fetched.orElse(report);
         }

@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 final class StatusCommand extends RolloutTargetCommand {
     @Override
     protected void execute(KoruClient client) {
-        output.printResult(RolloutReport.fetch(client, rollout), report -> RolloutText.formatReport(report, client));
+        output.printResult(
+                RolloutReport.fetchReport(client, rollout), report -> RolloutText.formatReport(report, client));
     }
 }
