@@ -15,6 +15,7 @@ const { values: options } = parseArgs({
   options: {
     robots: { type: "string", default: "42000" },
     "skip-browser": { type: "boolean" },
+    "skip-side-load": { type: "boolean" },
     "skip-inventory": { type: "boolean" },
   },
 });
@@ -45,7 +46,9 @@ async function measureQueries(client) {
   for (const path of [
     ...rolloutPaths,
     "fleet/live",
+    `fleet/live?site=${encodeURIComponent(robot.site)}`,
     "fleet/live/robots",
+    "fleet/live/robots?state=stuck",
     `fleet/timeline?robot_id=${robotId}`,
     "audit?actor=gate",
   ]) {
@@ -66,7 +69,7 @@ async function measureConnectedFleet(cluster, client) {
   }
   await setTimeout(ACTIVATION_MILLIS);
   await measureQueries(client);
-  const sideLoad = await measureSideLoad(cluster, client, ROLLOUT);
+  const sideLoad = options["skip-side-load"] ? "" : await measureSideLoad(cluster, client, ROLLOUT);
   assert.equal((await client.callApi(`rollouts/${ROLLOUT}`)).state, "running");
   const { nodes } = await client.callApi("cluster");
   return `${nodes.reduce((sum, node) => sum + node.connected_robot_count, 0)} connected robots\n${sideLoad}`;

@@ -85,8 +85,9 @@ export function createMeter(colorClass, fraction) {
  * @param {string} label
  * @param {string} value
  */
-export function createFigure(label, value, className = "") {
-  return createElement("div", "", createElement("dt", "muted", label), createElement("dd", className, value));
+export function createFigure(label, value, className = "", detail = "") {
+  const description = createElement("dd", className, value, createElement("small", "muted", detail));
+  return createElement("div", "", createElement("dt", "muted", label), description);
 }
 
 /**

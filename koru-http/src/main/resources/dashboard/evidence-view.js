@@ -40,15 +40,15 @@ export function renderExplanation(explanation, onSelect) {
   };
   setContent(
     "reasons",
-    ...explanation.reasons.map((reason) =>
-      createElement("li", explanation.verdict === "roll_back" ? "bad" : "muted", reason),
-    ),
     ...explanation.probes.map((probe) =>
       createElement(
         "li",
         "warning",
         `A probe of ${formatConstant(probe.evidence.metric)} began on ${formatTime(probe.started_at)}: ${probe.old_model_cohort_count} of its ${probe.cohort_count} cohorts run the old model now.`,
       ),
+    ),
+    ...explanation.reasons.map((reason) =>
+      createElement("li", explanation.verdict === "roll_back" ? "bad" : "muted", reason),
     ),
   );
   const rows = rankTests(explanation).map(createCells);
@@ -68,18 +68,18 @@ function createCells(test) {
   return [
     button,
     test.scope_name || test.scope,
-    formatArm(test.canary_value, test.canary_event_count, test.canary_exposure_seconds, test.canary_baseline),
-    formatArm(test.control_value, test.control_event_count, test.control_exposure_seconds, test.control_baseline),
+    createArmCell(test.canary_value, test.canary_event_count, test.canary_exposure_seconds, test.canary_baseline),
+    createArmCell(test.control_value, test.control_event_count, test.control_exposure_seconds, test.control_baseline),
     createIntervalPlot(test),
     createMeter("bad", test.rollback_evidence),
     test.advance_evidence === null ? "" : createMeter("good", test.advance_evidence),
   ];
 }
 
-/** @type {(value: number | null, eventCount: number, exposureSeconds: number, baseline: number | null) => string} */
-function formatArm(value, eventCount, exposureSeconds, baseline) {
+/** @type {(value: number | null, eventCount: number, exposureSeconds: number, baseline: number | null) => HTMLElement} */
+function createArmCell(value, eventCount, exposureSeconds, baseline) {
   const level = value === null ? `${formatValue(eventCount)} in ${formatSeconds(exposureSeconds)}` : formatValue(value);
-  return level + formatBaseline(baseline);
+  return createDetailedCell(level, formatBaseline(baseline));
 }
 
 /** @param {Evidence} test */
@@ -100,11 +100,12 @@ function createIntervalPlot({ rate_ratio: ratio, rate_ratio_lower, rate_ratio_up
     createSegment("range", computePosition(lower), computePosition(upper)),
     createSegment("marker muted", 0.5, 0.5),
   );
-  const interval = `(${formatRatio(lower)}–${rate_ratio_upper === null ? "∞" : formatRatio(upper)})`.replaceAll(
-    "×",
-    "",
-  );
-
+  const interval = `${formatRatio(lower)} to ${rate_ratio_upper === null ? "∞" : formatRatio(upper)}`;
   track.append(createSegment("marker", computePosition(ratio) - 0.015, computePosition(ratio) + 0.015));
-  return createElement("span", "", track, `${formatRatio(ratio)} ${interval}`);
+  return createDetailedCell(createElement("span", "", track, formatRatio(ratio)), interval);
+}
+
+/** @type {(content: Node | string, detail: string) => HTMLElement} */
+function createDetailedCell(content, detail) {
+  return createElement("div", "unwrapped", content, createElement("small", "muted", detail));
 }

@@ -130,17 +130,21 @@ function createFigures(test) {
   /** @type {(arm: string, value: number | null, rawCount: number | null, count: number, baseline: number | null) => HTMLElement} */
   const createArmFigure = (arm, value, rawCount, count, baseline) =>
     value !== null
-      ? createFigure(`${arm} value${formatBaseline(baseline)}`, formatValue(value))
+      ? createFigure(`${arm} value`, formatValue(value), "", formatBaseline(baseline))
       : createFigure(
-          `${arm} events, ${formatCount(count)} counted${formatBaseline(baseline)}`,
+          `${arm} events`,
           `${formatCount(rawCount ?? count)} reported`,
+          "",
+          [`${formatCount(count)} counted`, formatBaseline(baseline)].filter(Boolean).join(", "),
         );
   const ratio = test.rate_ratio_since_onset ?? test.rate_ratio;
   return [
     test.onset_at
       ? createFigure(
-          `Estimated onset, ${new Date(test.onset_at).toLocaleDateString(undefined, { dateStyle: "medium" })}`,
+          "Estimated onset",
           formatTimeOfDay(test.onset_at),
+          "",
+          new Date(test.onset_at).toLocaleDateString(undefined, { dateStyle: "medium" }),
         )
       : "",
     ratio === null

@@ -20,7 +20,7 @@ export function formatValue(value) {
 
 /** @param {number | null} baseline what an arm's own past predicts; ratios are relative to it */
 export function formatBaseline(baseline) {
-  return baseline === null ? "" : `, baseline ${formatValue(baseline)}`;
+  return baseline === null ? "" : `baseline ${formatValue(baseline)}`;
 }
 
 /** @param {string} constant such as `rolled_back` */
