@@ -74,9 +74,13 @@ export class FindingView {
       );
       setContent(
         "worst-sites",
-        createContributions("Worst sites", ["site", "cohort"].includes(test.scope) ? [] : test.worst_sites),
+        createContributions(
+          "Worst sites",
+          ["site", "cohort"].includes(test.scope) ? [] : test.worst_sites,
+          test.canary_value === null,
+        ),
       );
-      setContent("worst-cohorts", createContributions("Worst cohorts", test.worst_cohorts));
+      setContent("worst-cohorts", createContributions("Worst cohorts", test.worst_cohorts, test.canary_value === null));
       if (getTestKey(test) !== this.#rankedKey) {
         this.#pollWorstRobots(test);
       }
@@ -174,13 +178,13 @@ function createFigures(test) {
 /**
  * @param {string} heading
  * @param {Contribution[]} contributions
+ * @param {boolean} countsEvents the sums of a measured value mean nothing to an operator
  */
-function createContributions(heading, contributions) {
+function createContributions(heading, contributions, countsEvents) {
   const rows = contributions.map(({ name, cohort_id, event_count, expected_count, rate_ratio }) => [
     cohort_id === null ? createLink(name, "fleet", name) : createLink(name, "fleet", "", cohort_id),
-    formatCount(event_count),
-    formatValue(expected_count),
+    ...(countsEvents ? [formatCount(event_count), formatValue(expected_count)] : []),
     formatRatio(rate_ratio),
   ]);
-  return rows.length > 0 ? createTable([heading, "Counted", "Expected", "Ratio"], rows) : "";
+  return rows.length > 0 ? createTable([heading, ...(countsEvents ? ["Counted", "Expected"] : []), "Ratio"], rows) : "";
 }
