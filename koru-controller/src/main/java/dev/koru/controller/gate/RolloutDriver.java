@@ -97,11 +97,12 @@ final class RolloutDriver implements AutoCloseable {
             Rollouts.checkAdvance(gate.getRollout(), gate.getRollout().getRevision());
             long nowMillis = inputs.clock().getTimeMillis();
             operatorStepCount = gate.getRollout().getGateStepCount();
-            operatorStepDeadlineMillis = nowMillis + OPERATOR_STEP_TIMEOUT_MILLIS;
             Optional<GateStep> step = closed
                     ? Optional.empty()
                     : gate.callGate(open -> open.forceAdvance(
                             nowMillis, gate.getConditions(), inputs.random().nextLong()));
+            // A draw over 60,000 cohorts can take as long as the timeout.
+            operatorStepDeadlineMillis = inputs.clock().getTimeMillis() + OPERATOR_STEP_TIMEOUT_MILLIS;
             return createStepCommand(step.map(inputs.clock()::toWallTime)
                     .orElseThrow(() -> ApiException.conflict("the gate of rollout '"
                             + gate.getRollout().getName() + "' is not running; see 'koru rollout explain'")));

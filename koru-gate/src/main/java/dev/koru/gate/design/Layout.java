@@ -36,6 +36,7 @@ public final class Layout {
     private final GatePlan plan;
     private final List<Scope> scopes = new ArrayList<>();
     private final int[][] scopesByCohort;
+    private final int[] sitesByCohort;
     private final int[][] membersByScope;
     private final int[] metricsById;
     private final int[] metricIds;
@@ -69,6 +70,9 @@ public final class Layout {
                 scopes.add(scope);
             });
         }
+        sitesByCohort = Arrays.stream(scopesByCohort)
+                .mapToInt(cohortScopes -> cohortScopes[SITE_POSITION])
+                .toArray();
         membersByScope = members.toArray(int[][]::new);
         firstPooledScope = scopesByCohort[0][FIRST_POOLED_POSITION];
         pooledScopes = IntStream.concat(
@@ -126,7 +130,7 @@ public final class Layout {
     }
 
     public int getSite(int cohort) {
-        return scopesByCohort[cohort][SITE_POSITION];
+        return sitesByCohort[cohort];
     }
 
     public int[] getMembers(int scope) {
