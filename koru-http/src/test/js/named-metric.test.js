@@ -42,7 +42,7 @@ test("a rollback for a measured value shows both arms with their baselines", { t
   const [metric, , canary, control, ratio] = await row.locator("td").allInnerTexts();
   const computeChange = (cell) =>
     cell
-      .split(", baseline ")
+      .split(/\s*baseline /)
       .map(Number)
       .reduce((value, baseline) => value / baseline);
   assert.equal(metric, "cycle time");
