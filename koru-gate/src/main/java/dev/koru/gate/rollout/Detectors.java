@@ -360,7 +360,9 @@ final class Detectors {
                 metric,
                 sinceMillis,
                 (timeMillis, cohort, flags) -> counts[cohort] +=
-                        flags == (EventLog.COUNTED | EventLog.ON_CANDIDATE) && watched[cohort] ? 1 : 0);
+                        (flags & ~EventLog.TIMELY) == (EventLog.COUNTED | EventLog.ON_CANDIDATE) && watched[cohort]
+                                ? 1
+                                : 0);
         for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
             rates[cohort] = getDetector(cohort, metric).rate;
             rates[layout.getSite(cohort)] += rates[cohort];

@@ -9,8 +9,9 @@ final class EventLog {
     static final int COUNTED = 2;
     static final int IN_WASHOUT = 4;
     static final int REPEAT = 8;
+    static final int TIMELY = 16;
 
-    private static final int FLAG_BIT_COUNT = 4;
+    private static final int FLAG_BIT_COUNT = 5;
     private static final int COHORT_BIT_COUNT = 21;
     private static final int TIME_SHIFT = FLAG_BIT_COUNT + COHORT_BIT_COUNT;
     private static final int INITIAL_CAPACITY = 64;

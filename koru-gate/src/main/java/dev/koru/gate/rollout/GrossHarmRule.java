@@ -205,7 +205,7 @@ final class GrossHarmRule {
                 metric,
                 runStartMillis - 1000 * PRECEDING_SECONDS,
                 (timeMillis, cohort, flags) -> count[0] +=
-                        timeMillis < runStartMillis && (flags & EventLog.COUNTED) != 0 && layout.isMember(cohort, scope)
+                        timeMillis < runStartMillis && (flags & EventLog.TIMELY) != 0 && layout.isMember(cohort, scope)
                                 ? 1
                                 : 0);
         return count[0] - Math.sqrt(count[0])
@@ -225,7 +225,7 @@ final class GrossHarmRule {
                 metric,
                 context.getTimeMillis() - Math.round(1000 * detector.cusum.getDurationSeconds()),
                 (timeMillis, cohort, flags) -> counts[flags & EventLog.ON_CANDIDATE] +=
-                        (flags & EventLog.COUNTED) != 0 && layout.isMember(cohort, scope) ? 1 : 0);
+                        (flags & EventLog.TIMELY) != 0 && layout.isMember(cohort, scope) ? 1 : 0);
         double controlRate = sumUsualRates(scope, metric) - detector.runRate;
         // A few cohorts on the old model are no controls: at 100%, they are there because they were suspected.
         return controlRate >= detector.runRate / 10

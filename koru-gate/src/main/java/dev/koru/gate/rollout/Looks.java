@@ -35,6 +35,7 @@ final class Looks {
                 (onCandidate ? EventLog.ON_CANDIDATE : 0)
                         | (kind.isCounted() ? EventLog.COUNTED : 0)
                         | (kind == IncidentKind.REPEAT ? EventLog.REPEAT : 0)
+                        | (kind == IncidentKind.TIMELY ? EventLog.TIMELY : 0)
                         | (inWashout ? EventLog.IN_WASHOUT : 0));
         for (DrawLooks draw : draws) {
             if (draw != null) {

@@ -30,6 +30,21 @@ class ProbesTest {
     }
 
     @Test
+    void rollsBackGrossHarmThatFollowsAReplayOfLateEvents() {
+        fleet.startWatch(createSpec());
+        fleet.stalled = true;
+        fleet.setBehavior(robot -> robot.takeoverFactor = 15);
+        fleet.runFor(Duration.ofSeconds(15));
+        fleet.setBehavior(robot -> {});
+        fleet.runFor(Duration.ofSeconds(15));
+        fleet.stalled = false;
+        fleet.runFor(Duration.ofSeconds(3));
+        fleet.setBehavior(multiplyTakeovers(40, robot -> robot.cohort.siteId() < 8));
+        assertThat(fleet.awaitRollback(Duration.ofSeconds(5)).getEvidence().getRule())
+                .isEqualTo(Evidence.Rule.RULE_GROSS_HARM);
+    }
+
+    @Test
     void rollsBackGrossHarmAfterThePromotionAndDescribesIt() {
         fleet.startWatch(createSpec());
         long onsetMillis = fleet.nowMillis;
