@@ -143,4 +143,4 @@ def change_histories(check: PromiseCheck) -> None:
 
 
 if __name__ == "__main__":
-    run_seeded_check(change_histories, FLEET)
+    run_seeded_check(change_histories, fleet=FLEET)

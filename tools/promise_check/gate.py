@@ -100,4 +100,4 @@ def check_gate(check: PromiseCheck) -> None:
 
 
 if __name__ == "__main__":
-    run_seeded_check(check_gate, FLEET)
+    run_seeded_check(check_gate, fleet=FLEET)

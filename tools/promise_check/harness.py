@@ -142,6 +142,13 @@ class PromiseCheck(Cluster):
             self.violations += checks.check_reports(robot, rows, late_intervals)
             self.violations += checks.check_timely_reports(robot, rows, drain_times[robot])
             self.violations += checks.check_gaps(robot, robot_totals[robot.name])
+        self.check_rollbacks()
+        print(f"Reports sent: {sum(len(robot.report_times) for robot in self.robots)}; exported: {len(rows)}")
+        confirmed_count = sum(len(robot.confirmations.confirmed_indexes) for robot in self.robots)
+        print(f"Confirmed: {confirmed_count}; late: {totals['late_report_count']}; gaps: {totals['gap_report_count']}")
+
+    def check_rollbacks(self) -> None:
+        for robot in self.robots:
             self.violations += [
                 f"P4: {robot.name} could activate {permit['digest']} without an intact known-good model"
                 for permit in robot.permits_without_fallback
@@ -155,9 +162,6 @@ class PromiseCheck(Cluster):
             if digest not in self.delayed_digests
         )
         print(f"Slowest revert after the response to a rollback: {delay:.2f} s")
-        print(f"Reports sent: {sum(len(robot.report_times) for robot in self.robots)}; exported: {len(rows)}")
-        confirmed_count = sum(len(robot.confirmations.confirmed_indexes) for robot in self.robots)
-        print(f"Confirmed: {confirmed_count}; late: {totals['late_report_count']}; gaps: {totals['gap_report_count']}")
 
     def check_replicas(self) -> None:
         """Each partition loses its leader once, so the export also reads the segment files of a former follower."""
@@ -198,7 +202,7 @@ def run_check(launcher: Path, script: Callable[[PromiseCheck], None], fleet: Fle
     return 1 if check.violations else 0
 
 
-def run_seeded_check(script: Callable[[PromiseCheck], None], fleet: Fleet = SMALL_FLEET) -> None:
-    """Run `script` with the seed in the first command-line argument, and exit."""
+def run_seeded_check(*scripts: Callable[[PromiseCheck], None], fleet: Fleet = SMALL_FLEET) -> None:
+    """Run each script on a new cluster, with the seed in the first command-line argument, and exit."""
     random.seed(sys.argv[1] if len(sys.argv) > 1 else "1")
-    sys.exit(run_check(LAUNCHER, script, fleet))
+    sys.exit(max(run_check(LAUNCHER, script, fleet) for script in scripts))

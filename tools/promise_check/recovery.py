@@ -102,10 +102,16 @@ def lose_decisions(check: PromiseCheck) -> None:
         lose_rollback(check, f"release-{number}", promoted, recover)
     lose_promotion(check, "restored", random.choice([restore_backup, recover_from_old_log]))
     check.check_robots([])
-    # A rebuild erases the reports, so it follows their check.
+
+
+def lose_servers(check: PromiseCheck) -> None:
+    """A rebuild erases the reports, so they are not checked."""
+    check.await_fleet()
+    check.writes.stop()
     lose_rollback(check, "rebuilt-rollback", True, rebuild_cluster)
     lose_promotion(check, "rebuilt-promotion", rebuild_cluster)
+    check.check_rollbacks()
 
 
 if __name__ == "__main__":
-    run_seeded_check(lose_decisions)
+    run_seeded_check(lose_decisions, lose_servers)
