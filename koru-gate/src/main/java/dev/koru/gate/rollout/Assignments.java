@@ -131,6 +131,21 @@ final class Assignments {
         return times.length == 0 ? Long.MAX_VALUE : observations.getTimeMillis() - times[times.length - 1];
     }
 
+    /** Returns the time for which {@code cohort} has been assigned the candidate since {@code sinceMillis}. */
+    long sumCandidateMillis(int cohort, long sinceMillis) {
+        long[] times = states[cohort].switchMillis;
+        boolean onCandidate = states[cohort].onCandidate;
+        long endMillis = observations.getTimeMillis();
+        long sum = 0;
+        for (int index = times.length - 1; endMillis > sinceMillis; index--) {
+            long startMillis = index < 0 ? sinceMillis : Math.max(sinceMillis, times[index]);
+            sum += onCandidate ? endMillis - startMillis : 0;
+            onCandidate = !onCandidate;
+            endMillis = startMillis;
+        }
+        return sum;
+    }
+
     int countRemainingSwitches(int cohort) {
         return layout.getSpec().getSwitchLimit()
                 - (int) streamRecentSwitches(states[cohort]).count();

@@ -44,7 +44,7 @@ final class RolloutContext {
         stage = new StageState(observations, records);
         eventLog = new EventLog(layout, counts.getTimeMillis());
         recountLog = new EventLog(layout, counts.getTimeMillis());
-        workLog = new WorkLog(observations);
+        workLog = new WorkLog(observations, assignments);
         alarms = new Alarms(observations);
     }
 

@@ -30,38 +30,53 @@ final class WorkLog {
     final class Interval {
         private final Sample before;
         private final @Nullable Sample after;
+        private final long startMillis;
+        private final long afterMillis;
         private final double weight;
 
         private Interval(long startMillis, Sample before, @Nullable Sample after) {
             this.before = before;
             this.after = after;
-            long afterMillis = after == null ? observations.getTimeMillis() : after.timeMillis;
+            this.startMillis = Math.max(startMillis, before.timeMillis);
+            afterMillis = after == null ? observations.getTimeMillis() : after.timeMillis;
             weight = (double) Math.max(0, startMillis - before.timeMillis)
                     / (double) Math.max(1, afterMillis - before.timeMillis);
         }
 
         double getWorkingSeconds(int cohort) {
-            return getIncrease(2 * cohort);
+            return getIncrease(2 * cohort, weight);
         }
 
         /** Returns the working time on the candidate, or on all other models. */
         double getModelSeconds(int cohort, boolean candidate) {
-            double candidateSeconds = getIncrease(2 * cohort + 1);
+            double candidateSeconds = getIncrease(2 * cohort + 1, computeCandidateWeight(cohort));
             return candidate ? candidateSeconds : Math.max(0, getWorkingSeconds(cohort) - candidateSeconds);
         }
 
-        private double getIncrease(int index) {
+        /** A linear weight would move time between the models if the cohort switched between the two samples. */
+        private double computeCandidateWeight(int cohort) {
+            long sinceBeforeMillis = assignments.sumCandidateMillis(cohort, before.timeMillis);
+            long betweenMillis = sinceBeforeMillis - assignments.sumCandidateMillis(cohort, afterMillis);
+            return betweenMillis > 0
+                    ? (double) (sinceBeforeMillis - assignments.sumCandidateMillis(cohort, startMillis))
+                            / (double) betweenMillis
+                    : weight;
+        }
+
+        private double getIncrease(int index, double afterWeight) {
             float current = readSeconds(index);
             double next = after == null ? current : after.seconds[index];
-            return Math.max(0, current - before.seconds[index] - weight * (next - before.seconds[index]));
+            return Math.max(0, current - before.seconds[index] - afterWeight * (next - before.seconds[index]));
         }
     }
 
     private final Observations observations;
+    private final Assignments assignments;
     private final List<Sample> samples = new ArrayList<>();
     private final double[] firstSeconds;
 
-    WorkLog(Observations observations) {
+    WorkLog(Observations observations, Assignments assignments) {
+        this.assignments = assignments;
         this.observations = observations;
         firstSeconds = new double[2 * observations.getLayout().getCohortCount()];
         Arrays.fill(firstSeconds, Double.NaN);
