@@ -311,7 +311,7 @@ public final class Gate implements AutoCloseable {
 
     private void reportOutages(Decision decision) {
         int fleet = context.layout.getFleetScope();
-        if (monitors.availability.isFleetLost()) {
+        if (monitors.silenceRule.isFleetLost()) {
             decision.reportAlarm(
                     Alarm.ofSuspicion(fleet, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
                     "Most cohorts on the candidate have been silent for 10 minutes, and no controls show whether it is the cause.");

@@ -90,7 +90,7 @@ final class Holds {
         addCohortHold(
                 Kind.KIND_COHORT_LOST,
                 "Canary cohorts are silent while the rest of their sites report",
-                monitors.availability.listUnexplainedLosses());
+                monitors.silenceRule.listUnexplainedLosses());
         checkMetricsArrive();
         checkCandidateRuns();
         checkEvidence(monitors.denseLooks);

@@ -11,7 +11,7 @@ final class Monitors implements CountListener {
     final Detectors detectors;
     final CohortRule cohortRule;
     final RateRule rateRule;
-    final AvailabilityRules availability;
+    final SilenceRule silenceRule;
     final DenseLooks denseLooks;
     final Looks looks;
     final BaselineLearner learner;
@@ -20,6 +20,7 @@ final class Monitors implements CountListener {
     private final long candidateModelId;
     private final GrossHarmRule grossHarm;
     private final SiteRule siteRule;
+    private final CrashRule crashRule;
     private final DenseDetectors denseDetectors;
     private final BurstWeights burstWeights;
     private long windowNumber;
@@ -33,7 +34,8 @@ final class Monitors implements CountListener {
         siteRule = new SiteRule(context);
         rateRule = new RateRule(context);
         detectors = new Detectors(context, grossHarm, cohortRule, siteRule);
-        availability = new AvailabilityRules(context);
+        crashRule = new CrashRule(context);
+        silenceRule = new SilenceRule(context);
         denseLooks = new DenseLooks(context);
         looks = new Looks(context);
         learner = new BaselineLearner(context);
@@ -44,7 +46,8 @@ final class Monitors implements CountListener {
         windowNumber = context.getTimeMillis() / Detectors.WINDOW_MILLIS;
         context.assignments.setListener(cohort -> {
             detectors.updateCohort(cohort);
-            availability.markChanged(cohort);
+            crashRule.markChanged(cohort);
+            silenceRule.markChanged(cohort);
             denseDetectors.markChanged(cohort);
         });
     }
@@ -94,7 +97,8 @@ final class Monitors implements CountListener {
         context.workLog.startCohort(cohort);
         context.assignments.extendWashout(cohort);
         detectors.checkWorkingCount(cohort);
-        availability.markChanged(cohort);
+        crashRule.markChanged(cohort);
+        silenceRule.markChanged(cohort);
         denseDetectors.markChanged(cohort);
         markCriticalEvents(cohort);
     }
@@ -108,7 +112,8 @@ final class Monitors implements CountListener {
         cohortRule.runTests();
         rateRule.runTests();
         siteRule.runTests();
-        availability.runChecks();
+        crashRule.runChecks();
+        silenceRule.runChecks();
         detectors.confirmFastAlarms();
         denseDetectors.finishDueInterval();
         boolean windowEnded = context.getTimeMillis() / Detectors.WINDOW_MILLIS > windowNumber;

@@ -1,9 +1,7 @@
 package dev.koru.gate.rollout;
 
 import dev.koru.gate.count.CohortCounts;
-import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.count.RobotGauge;
-import dev.koru.gate.design.Layout;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
@@ -15,13 +13,8 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/**
- * Acts on cohorts that crashed off the candidate or went silent on it. They add no further events, so no test of rates
- * might ever decide. The rules apply in every stage, in the watch and in probes.
- */
-final class AvailabilityRules {
-    private static final long CHECK_INTERVAL_MILLIS = 1000;
-
+/** Acts on cohorts that went silent on the candidate. */
+final class SilenceRule extends AvailabilityRule {
     /** Longer than robots take to reconnect, or to regain their model, after an outage. */
     private static final long CONFIRMATION_MILLIS = 20_000;
 
@@ -34,9 +27,6 @@ final class AvailabilityRules {
     /** A loss that follows such a retry within this time continues the previous one. */
     private static final long RELAPSE_MILLIS = 180_000;
 
-    /** A loss that begins this soon after a switch is attributed to it. A later one may be the end of a shift. */
-    private static final long MAX_ATTRIBUTION_DELAY_MILLIS = 1_800_000;
-
     // Among this many canaries, an outage of an access point rarely begins this soon after the switch.
     private static final int MAX_PROMPT_CANARY_COUNT = 30;
     private static final long MAX_PROMPT_DELAY_MILLIS = 120_000;
@@ -44,9 +34,7 @@ final class AvailabilityRules {
     /** An outage does not end when leases expire, so a loss that has relapsed this often follows the candidate. */
     private static final int MIN_RELAPSE_COUNT = 2;
 
-    private static final int MIN_SITE_COUNT = 3;
     private static final double MIN_CONTROL_SHARE = 0.08;
-    private static final int MIN_FAILED_ROBOT_COUNT = 3;
     private static final double MAX_CHANCE_PROBABILITY = 1e-6;
 
     /** The loss of most of the fleet is itself rare, so its test has few chances to err. */
@@ -55,13 +43,8 @@ final class AvailabilityRules {
     /** Among thousands of cohorts, some access point is nearly always down. */
     private static final double MAX_LOST_SHARE = 0.002;
 
-    private final RolloutContext context;
-    private final Layout layout;
-    private final Assignments assignments;
-
-    // The cohorts on the candidate that are lost or have failed, with the time since which they have been.
+    // The cohorts on the candidate that are lost, with the time since which they have been.
     private final Map<Integer, Long> lostSinceMillis = new TreeMap<>();
-    private final Map<Integer, Long> failedSinceMillis = new TreeMap<>();
     // The cohorts of lostSinceMillis that are silent now and those that report again, with the time since which they
     // have.
     private final Map<Integer, Long> silentSinceMillis = new TreeMap<>();
@@ -72,44 +55,25 @@ final class AvailabilityRules {
     /** By cohort, the start of its first lasting loss that followed a switch. */
     private final Map<Integer, Long> firstLossMillis = new HashMap<>();
 
-    private final BitSet changedCohorts = new BitSet();
     private final BitSet judgedLosses = new BitSet();
     private final BitSet suspectedScopes = new BitSet();
     private int[] checkedLostCohorts = new int[0];
-    private long nextCheckMillis;
     private long nextRejudgementMillis;
 
-    AvailabilityRules(RolloutContext context) {
-        this.context = context;
-        layout = context.layout;
-        assignments = context.assignments;
+    SilenceRule(RolloutContext context) {
+        super(context);
     }
 
-    void markChanged(int cohort) {
-        changedCohorts.set(cohort);
+    @Override
+    void trackCohort(int cohort) {
+        trackLoss(cohort, isMostlySilent(cohort));
     }
 
-    void runChecks() {
-        if (context.getTimeMillis() < nextCheckMillis) {
-            return;
-        }
-        nextCheckMillis = context.getTimeMillis() + CHECK_INTERVAL_MILLIS;
-        for (int cohort = changedCohorts.nextSetBit(0); cohort >= 0; cohort = changedCohorts.nextSetBit(cohort + 1)) {
-            ModelCounts candidate = context.observations.getCandidate(cohort);
-            trackLoss(cohort, isMostlySilent(cohort, candidate.getRobotCount(RobotGauge.SILENT)));
-            trackCohort(
-                    failedSinceMillis,
-                    cohort,
-                    assignments.isOnCandidate(cohort)
-                            && hasMostlyFailed(cohort, candidate.getRobotCount(RobotGauge.FAILED)));
-        }
-        changedCohorts.clear();
+    @Override
+    void checkCohorts() {
         if (!recoveredSinceMillis.isEmpty()) {
             Arrays.stream(streamLasting(recoveredSinceMillis, RELAPSE_MILLIS).toArray())
                     .forEach(this::endLoss);
-        }
-        if (!failedSinceMillis.isEmpty()) {
-            checkFailures();
         }
         if (!lostSinceMillis.isEmpty()) {
             checkPooledLosses();
@@ -138,13 +102,7 @@ final class AvailabilityRules {
         return suspectedScopes.get(layout.getFleetScope())
                 && layout.streamCohorts()
                                 .filter(assignments::isEligible)
-                                .map(cohort -> isMostlySilent(
-                                                cohort,
-                                                context.observations
-                                                        .getCandidate(cohort)
-                                                        .getRobotCount(RobotGauge.SILENT))
-                                        ? 1
-                                        : -1)
+                                .map(cohort -> isMostlySilent(cohort) ? 1 : -1)
                                 .sum()
                         > 0;
     }
@@ -181,67 +139,11 @@ final class AvailabilityRules {
         return streamLasting(lostSinceMillis, durationMillis).filter(silentSinceMillis::containsKey);
     }
 
-    private void trackCohort(Map<Integer, Long> sinceMillis, int cohort, boolean affected) {
-        if (affected) {
-            sinceMillis.putIfAbsent(cohort, context.getTimeMillis());
-        } else if (!sinceMillis.isEmpty()) {
-            sinceMillis.remove(cohort);
-        }
-    }
-
-    private boolean isMostlySilent(int cohort, int silentCount) {
+    private boolean isMostlySilent(int cohort) {
+        int silentCount = context.observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT);
         return silentCount > 0
                 && silentCount > context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING)
                 && 2 * silentCount > context.observations.getUsualWorkingCount(cohort);
-    }
-
-    private boolean hasMostlyFailed(int cohort, int failedCount) {
-        // One or two robots can have faulty hardware, unless they fail just after they switched.
-        return failedCount > 0
-                && 2 * failedCount > context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING)
-                && (failedCount >= MIN_FAILED_ROBOT_COUNT
-                        || (failedCount >= layout.getRobotCount(cohort)
-                                && assignments.getMillisSinceSwitch(cohort) < MAX_ATTRIBUTION_DELAY_MILLIS));
-    }
-
-    private IntStream streamLasting(Map<Integer, Long> sinceMillis, long durationMillis) {
-        return sinceMillis.entrySet().stream()
-                .filter(entry -> context.getTimeMillis() - entry.getValue() >= durationMillis)
-                .mapToInt(Map.Entry::getKey);
-    }
-
-    private void checkFailures() {
-        int metric = layout.findMetric(BuiltInMetrics.CRASH);
-        int[] failedCohorts = streamLasting(failedSinceMillis, 2 * CHECK_INTERVAL_MILLIS)
-                .filter(cohort -> !haveControlsCrashed(cohort))
-                .toArray();
-        for (int scope : layout.listPooledScopes()) {
-            if (spansSites(failedCohorts, scope) && isMajority(failedCohorts, scope)) {
-                context.alarms.raiseAlarm(Alarm.ofRule(
-                        Evidence.Rule.RULE_CRASH,
-                        scope,
-                        metric,
-                        "Most robots of most cohorts crashed on the candidate, or could not load it."));
-                return;
-            }
-        }
-        for (int cohort : failedCohorts) {
-            context.alarms.raiseAlarm(Alarm.ofRule(
-                    Evidence.Rule.RULE_CRASH,
-                    cohort,
-                    metric,
-                    "Most of the cohort's robots crashed on the candidate, or could not load it."));
-        }
-    }
-
-    private boolean haveControlsCrashed(int cohort) {
-        return streamControls(layout.getSite(cohort))
-                .anyMatch(control -> 2
-                                * (context.observations.getCohort(control).getRobotCount(RobotGauge.CRASHED)
-                                        - context.observations
-                                                .getCandidate(control)
-                                                .getRobotCount(RobotGauge.CRASHED))
-                        > layout.getRobotCount(control));
     }
 
     private void checkPooledLosses() {
@@ -390,24 +292,5 @@ final class AvailabilityRules {
 
     private boolean isSiteReachable(int cohort) {
         return Arrays.stream(layout.getMembers(layout.getSite(cohort))).anyMatch(this::isReachable);
-    }
-
-    private IntStream streamControls(int scope) {
-        return Arrays.stream(layout.getMembers(scope)).filter(cohort -> !assignments.isOnCandidate(cohort));
-    }
-
-    private IntStream streamMembers(int[] cohorts, int scope) {
-        return Arrays.stream(cohorts).filter(cohort -> layout.isMember(cohort, scope));
-    }
-
-    private boolean spansSites(int[] cohorts, int scope) {
-        return streamMembers(cohorts, scope).map(layout::getSite).distinct().count() >= MIN_SITE_COUNT;
-    }
-
-    private boolean isMajority(int[] cohorts, int scope) {
-        return 2 * streamMembers(cohorts, scope).count()
-                > Arrays.stream(layout.getMembers(scope))
-                        .filter(assignments::isOnCandidate)
-                        .count();
     }
 }
