@@ -57,6 +57,7 @@ final class Detectors {
     private final int metricCount;
     private final Detector[] detectors;
     private final SlowDetectors slow;
+    private final RepeatDetector repeats;
     private final ObstructionFilter obstructions;
 
     /** They were selected for their high rates, so the gross harm rule ignores them. */
@@ -82,6 +83,7 @@ final class Detectors {
                 .mapToObj(index -> new Detector())
                 .toArray(Detector[]::new);
         slow = new SlowDetectors(layout, context.baselines);
+        repeats = new RepeatDetector(context);
         obstructions = new ObstructionFilter(context);
         toleratedRatios = layout.getSpec().getMetricsList().stream()
                 .mapToDouble(Tolerances::getToleratedRatio)
@@ -96,6 +98,9 @@ final class Detectors {
     void addEvent(int cohort, int metric, IncidentKind kind) {
         if (kind == IncidentKind.TIMELY && !locallyProbedCohorts.get(cohort)) {
             grossHarm.addCandidateEvent(cohort, metric);
+        }
+        if (watched[cohort] && kind != IncidentKind.RECOUNT) {
+            repeats.addEvent(metric);
         }
         if (!watched[cohort] || !obstructions.acceptEvent(cohort, metric, kind)) {
             return;
@@ -196,6 +201,7 @@ final class Detectors {
             readWorkingTime(cohort);
             for (int metric = 0; metric < metricCount && windowSeconds[cohort] > 0; metric++) {
                 float expectedCount = (float) (getRobotRate(metric, cohort) * windowSeconds[cohort]);
+                repeats.addExpectedEvents(cohort, metric, expectedCount);
                 for (int scope : layout.getScopes(cohort)) {
                     slow.addExpectedEvents(scope, metric, expectedCount);
                 }
@@ -203,6 +209,7 @@ final class Detectors {
             windowSeconds[cohort] = 0;
         }
         slow.finishWindow(context.getTimeMillis(), this::raiseSuspicion);
+        repeats.finishWindow();
     }
 
     /** Forgets the evidence of every scope of which {@code probedCohorts} are half or more. */
@@ -225,6 +232,9 @@ final class Detectors {
         getDetector(scope, metric).fast.resetScore();
         getDetector(scope, metric).share.resetScore();
         slow.resetScore(scope, metric);
+        if (layout.isPooled(scope)) {
+            repeats.resetScore(metric);
+        }
     }
 
     private Detector getDetector(int scope, int metric) {

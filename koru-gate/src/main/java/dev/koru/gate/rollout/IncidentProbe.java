@@ -10,6 +10,7 @@ import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.proto.OffsetRecord;
+import dev.koru.gate.proto.OffsetRecordOrBuilder;
 import dev.koru.gate.proto.ProbeRecord;
 import java.time.Duration;
 import java.util.Arrays;
@@ -48,6 +49,12 @@ final class IncidentProbe extends Probe {
     private static final long OFFSET_LIFETIME_MILLIS = Duration.ofHours(6).toMillis();
     private static final long MAX_OFFSET_LIFETIME_MILLIS = Duration.ofDays(7).toMillis();
     private static final long RECURRENCE_WINDOW_MILLIS = Duration.ofHours(4).toMillis();
+    private static final long SLOW_RECURRENCE_WINDOW_MILLIS = Duration.ofDays(1).toMillis();
+
+    // If only the old arm restarts, the candidate may be this much worse, and the period is this many times as long.
+    private static final double RESTART_BENEFIT = 1.5;
+    private static final int AGED_PERIOD_FACTOR = 4;
+
     private static final long MIN_LONG_WASHOUT_MILLIS = Duration.ofMinutes(15).toMillis();
 
     // A pooled rise of this ratio pages if its probes clear. If it outlasts the offset, the washout grows up to this.
@@ -84,17 +91,25 @@ final class IncidentProbe extends Probe {
                 .addAllExpectedCounts(zeros);
         // Harm that needs a while to build up, such as a leak, vanishes with each switch and returns after the probe.
         long gapMillis = context.getTimeMillis() - getOffset().getProvisionalMillis();
-        if (getOffset().hasProvisionalMillis() && gapMillis < RECURRENCE_WINDOW_MILLIS) {
+        if (hasAcceptedLargeRise()) {
+            state.setLongWashoutMillis(Math.round(Math.min(
+                    (double) MAX_LONG_WASHOUT_MILLIS, (double) MIN_LONG_WASHOUT_MILLIS * BACKOFF * getBackoff())));
+            drawSample(decision.getRandom());
+        } else if (getOffset().hasProvisionalMillis() && gapMillis < RECURRENCE_WINDOW_MILLIS) {
             // After a rise on both models, only harm that outlasts a switch remains possible. A sample can show that.
             boolean shared = getOffset().getSharedRise();
             state.setLongWashoutMillis(Math.max(shared ? 0 : gapMillis, MIN_LONG_WASHOUT_MILLIS));
             if (shared) {
                 drawSample(decision.getRandom());
             }
-        } else if (hasAcceptedLargeRise()) {
-            state.setLongWashoutMillis(Math.round(Math.min(
-                    (double) MAX_LONG_WASHOUT_MILLIS, (double) MIN_LONG_WASHOUT_MILLIS * BACKOFF * getBackoff())));
-            drawSample(decision.getRandom());
+        } else if (context.layout.isPooled(state.getScope())
+                && getOffset().hasProvisionalMillis()
+                && !getOffset().getSharedRise()
+                && gapMillis < SLOW_RECURRENCE_WINDOW_MILLIS) {
+            // The last probe's switches ended the rise on both arms. A washout of that many hours would cost too much.
+            state.setKeepsModelAge(true);
+            startPeriod(decision);
+            return;
         }
         streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         state.setNextDrawMillis(context.getTimeMillis() + FIRST_PERIOD_MILLIS);
@@ -103,9 +118,13 @@ final class IncidentProbe extends Probe {
 
     /** Returns whether the last probe of a pooled scope cleared it at a level that little but a model would explain. */
     boolean hasAcceptedLargeRise() {
+        return isLargeRise(getOffset());
+    }
+
+    private boolean isLargeRise(OffsetRecordOrBuilder offset) {
         return context.layout.isPooled(state.getScope())
-                && getOffset().getFactorsCount() > 0
-                && getOffset().getFactors(state.getMetric()) >= LARGE_RISE_RATIO;
+                && offset.getFactorsCount() > 0
+                && offset.getFactors(state.getMetric()) >= LARGE_RISE_RATIO;
     }
 
     /** Limits the switches to a random sample that is twice as large as the candidate arm would be. */
@@ -130,9 +149,10 @@ final class IncidentProbe extends Probe {
         int scope = state.getScope();
         long washoutMillis = context.assignments.getProbeWashoutMillis();
         double blockSize = state.getSampleSize() > 0 ? 2 : computeBlockSize(cohorts.length);
-        state.setPeriodMillis(Math.max(
-                computePeriodMillis(),
-                Math.max(blockSize > 2 ? washoutMillis / 3 : washoutMillis, state.getLongWashoutMillis() / 3)));
+        state.setPeriodMillis((isCandidateArmAged() ? AGED_PERIOD_FACTOR : 1)
+                * Math.max(
+                        computePeriodMillis(),
+                        Math.max(blockSize > 2 ? washoutMillis / 3 : washoutMillis, state.getLongWashoutMillis() / 3)));
         Draw draw = blockSize <= 2 && getHarmProgress() > MIN_SUSPECT_PROGRESS
                 ? Draw.drawThird(context.layout, cohorts, random)
                 : Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
@@ -183,7 +203,7 @@ final class IncidentProbe extends Probe {
                 row -> origin.getIncrease(Field.DEBOUNCED, metric, row) + countRecounts(origin, metric, row),
                 row -> referenceLevel * period.getDebouncedRate(metric, row) * origin.getWorkingSeconds(row));
         double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(metric));
-        sample.cancelRatio(toleratedRatio, random);
+        sample.cancelRatio(toleratedRatio * (isCandidateArmAged() ? RESTART_BENEFIT : 1), random);
         sample.equalizeWork(period.compareExposure(metric, origin, origin::getWorkingSeconds), random);
         double[] bets = getBets();
         double observedCount = state.getObservedCounts(metric);
@@ -242,6 +262,10 @@ final class IncidentProbe extends Probe {
         return state.getCandidateObservedCount() * Math.log(bet) - Math.max(baselineCost, armCost);
     }
 
+    private boolean isCandidateArmAged() {
+        return state.getKeepsModelAge() && state.getFinishedPeriodCount() == 0;
+    }
+
     private double[] getBets() {
         return context.layout.isPooled(state.getScope()) ? POOLED_BETS : LOCAL_BETS;
     }
@@ -259,10 +283,12 @@ final class IncidentProbe extends Probe {
                         state.getObservedCounts(metric) - (metric == state.getMetric() ? state.getRecountCount() : 0);
                 offset.addFactors((float) Math.max(1, (count + 1) / (state.getExpectedCounts(metric) + 1)));
             }
+            boolean probesSoon = offset.getClearCount() == 0 && isLargeRise(offset);
             offset.setExpiryMillis(context.getTimeMillis()
                             + Math.round(Math.min(
                                     (double) MAX_OFFSET_LIFETIME_MILLIS,
-                                    (double) OFFSET_LIFETIME_MILLIS * getBackoff())))
+                                    (double) (probesSoon ? MIN_LONG_WASHOUT_MILLIS : OFFSET_LIFETIME_MILLIS)
+                                            * getBackoff())))
                     .setClearCount(offset.getClearCount() + 1);
         }
         context.offsets.setOffset(state.getScope(), offset.build());
@@ -355,10 +381,15 @@ final class IncidentProbe extends Probe {
     private void addTotals(Origin origin, int metric) {
         Period period = experiment.getPeriod();
         double referenceLevel = computeReferenceLevel(origin, metric);
+        // A probe of the fleet must see what the RepeatDetector saw.
+        boolean withRepeats = state.getScope() == context.layout.getFleetScope();
         for (int row = 0; row < period.getDraw().getDrawnCount(); row++) {
             double recountCount = countRecounts(origin, metric, row);
-            double observedCount = origin.getIncrease(Field.COUNTED, metric, row) + recountCount;
-            double expectedCount = referenceLevel * period.getCountedRate(metric, row) * origin.getWorkingSeconds(row);
+            double observedCount =
+                    origin.getIncrease(withRepeats ? Field.DEBOUNCED : Field.COUNTED, metric, row) + recountCount;
+            double expectedCount = referenceLevel
+                    * (withRepeats ? period.getDebouncedRate(metric, row) : period.getCountedRate(metric, row))
+                    * origin.getWorkingSeconds(row);
             state.setObservedCounts(metric, state.getObservedCounts(metric) + observedCount)
                     .setExpectedCounts(metric, state.getExpectedCounts(metric) + expectedCount)
                     .setRecountCount(state.getRecountCount() + recountCount);

@@ -77,6 +77,11 @@ final class SlowDetectors {
         recentFleetLevels = fleetLevels.clone();
     }
 
+    /** Returns what one window adds to the score of a scope that has no reference but its baseline. */
+    static double scoreWindow(double count, double expectedCount) {
+        return Math.min(MAX_WINDOW_SCORE, count * EVENT_SCORE - (RATIO - 1) * MARGIN * expectedCount);
+    }
+
     void addEvent(int scope, int metric) {
         windowCounts[getIndex(scope, metric)]++;
     }
@@ -199,8 +204,7 @@ final class SlowDetectors {
             }
         }
         double activity = Math.max(MIN_ACTIVITY, Math.min(MAX_ACTIVITY, shrinkLevel(otherCount, otherExpectedCount)));
-        double cost = (RATIO - 1) * MARGIN * activity * computeExpectedCount(scope, metric);
-        return windowCounts[getIndex(scope, metric)] * EVENT_SCORE - cost;
+        return scoreWindow(windowCounts[getIndex(scope, metric)], activity * computeExpectedCount(scope, metric));
     }
 
     /** Includes a rise in the rest of the fleet if that is the larger part. The fleet's own detectors judge it. */

@@ -215,7 +215,7 @@ class ProbesTest {
         fleet.awaitNotice(Kind.KIND_ALARM, Duration.ofHours(2));
         fleet.assertNoRollback();
 
-        assertThat(fleet.awaitRollback(Duration.ofHours(16)).getCohortIdsList()).isEmpty();
+        assertThat(fleet.awaitRollback(Duration.ofHours(8)).getCohortIdsList()).isEmpty();
     }
 
     @Test
@@ -229,6 +229,27 @@ class ProbesTest {
 
         assertThat(busy.awaitRollback(Duration.ofMinutes(45)).getCohortIdsList())
                 .isEmpty();
+    }
+
+    @Test
+    void rollsBackHarmToOneRobotOfEachCohort() {
+        SimulatedFleet quiet = new SimulatedFleet(12, 1);
+        quiet.hourlyTakeoverCount = 1;
+        quiet.importHistory(age -> 1);
+        quiet.startWatch(createSpec());
+
+        quiet.setBehavior(multiplyTakeovers(40, robot -> robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT == 0));
+
+        assertThat(quiet.awaitRollback(Duration.ofHours(1)).getCohortIdsList()).isEmpty();
+    }
+
+    @Test
+    void rollsBackHarmThatTakesHoursToBuildUpAfterEachSwitch() {
+        fleet.startWatch(createSpec());
+
+        fleet.setBehavior(multiplyTakeovers(4, robot -> robot.secondsSinceAssignment > 5 * 3600));
+
+        assertThat(fleet.awaitRollback(Duration.ofHours(11)).getCohortIdsList()).isEmpty();
     }
 
     @Test
