@@ -71,3 +71,38 @@ I expected too few events at 50 robots, but most held stages had thousands. Thei
 On the compressed 3-site trace, the planned limit of about 1.3 was too tight for real drift. A second test at 1.5, pairs of similar
 cohorts and drawing idle cohorts too cut its holds from 56 of 100 to 0 of 60; they were not measured separately. The uncompressed trace has
 about 1,300 takeovers a week, and 29 of 100 still take longer than that. A lower level would pass x1.5 there, so it stays.
+
+## Second pass
+
+Each row adds to the one above. Geometric means of the time to the decision, 200 trials at 42,000 robots with the same seed:
+
+| Change | x10 | x3 |
+|---|---|---|
+| None | 6.5 s | 61.6 s |
+| The rule also uses events that the distinct filter drops, up to their usual share | 6.1 | 60.5 |
+| That limit is rounded up | 5.9 | 58.6 |
+| A threshold of 0.625 / level | 5.4 | 55.5 |
+| A prior of 4 events on a site's level instead of 2 | 5.4 | 53.6 |
+
+I expected 20% from the first row. The looks already used those events, and had decided half of the trials. At 2,000 robots, where looks cannot decide,
+the four together took the medians from 128 to 104 s for x10, and from 52 to 27 minutes for x3 (400 trials).
+
+With ten times the budget, the looks and the rule together rolled back 15 of 900 good models in stage 1, where their shares allow 32; the rule had 12 of its 20.
+At the real budget and 2,000 robots, stages 1 and 2 went from 3 to 7 false rollbacks of 3,000. The lower threshold let a x3 shock in a lone canary
+fail `RateRuleTest`, so the probability of a disturbance rose from 0.7% to 1.1%, which restores the threshold for one site. The figures above precede that.
+
+Where the rule does not run, the looks now get its share, which was unused.
+
+| Wrong answer | Fix |
+|---|---|
+| x2000 at one site was a fleet alarm, and rolled back all 20 sites | An alarm moves to the class, site or cohort whose likelihood is 5 nats higher, if the rest has under 5 |
+| Incidents that repeat on their robot for minutes: 1 of 24 | Counts are divided by the history's repeats beyond the usual 15% |
+| A first stage of 95% bet on x1.5 against six controls: 1 of 24 | Above 50% it bets on x10 and x30 only |
+| One task x8 on both models: 3 of 24, by the cohort rule | The controls of the cohort's classes must agree: 1 of 24 |
+| Access points that fail daily for up to 40 minutes: 18 of 24, by the silence rule | The loss must be prompt, repeated or relapsing; otherwise it starts a probe: 0 of 24 |
+| A pause of 2 s in work after each switch: 17 of 20 | The working share's looks allow for 10 s: 0 of 20 |
+
+Obstructions of up to eight robots still roll back about 2 of 24, as before. They look like harm to most of a small cohort, and waiting for their end would double its delay.
+
+On the uncompressed 3-site trace, probes of rises that the site's controls shared took cohorts out of the swap in its busiest hours. Such rises now start no probe,
+and small fleets average their certification bets over 32 thinnings. Together these cut the holds from 11 to 4 of 48. At 50 robots, x1.5 was promoted in 1 of 300 trials, against 2.

@@ -101,3 +101,35 @@ On cba5529, the rate rule rolled back 4 of 480 good models at 2,000 robots, and 
 during a rise on both models. The rule compared the robots that had not switched yet with those that had. After a switch of 1 s, the former are mostly robots whose
 incident had cut their link. It now needs a quarter of the working time on the candidate: 0 of 480 on a new seed. The faulty test had also made fleet x3 after 100% look fast (7 s instead of 3.2 min).
 One false rollback of 320 in the field conditions remains unexplained: the rate rule, in a swap of `shift-end` at 2,000 robots, with seed 940000.
+
+## Third pass: harm that probes cleared
+
+Fleet-wide harm at 2,000 robots; escapes before and after. The trials are few, and the seeds differ in part.
+
+| Harm | Cause | Fix | Escapes |
+|---|---|---|---|
+| x50 on 5% of the robots; x20 on 10% | The distinct filter | `RepeatDetector`, and a fleet probe that counts the same events | 6 and 3 of 8; 1 and 0 of 9 |
+| x5 that outlasts a switch by an hour; by 20 minutes | The second probe waited 15 minutes, and the offset then hid the rise | A page, and washouts of 2 to 8 h for a sample | 8 and 6 of 8; 0 and 1 of 9 |
+| x5 after 4 h on the model; after 12 h | The first period restarted every robot | After a rise that ended with a probe, the next one starts with a draw, and tolerates x1.5 for the restart | 6 and 8 of 8; 1 and 7 of 9 |
+
+The longer washout first waited for the offset's 6 h, and decided after 9.5 h. It now follows after 15 minutes, and decides after 3.7 h.
+
+Two changes shorten local probes. They were not measured separately.
+
+- Half of a tier's budget goes to a series of 10 probes, and half to one of as many as there are sites. The first probes then need up to 2.6 nats less, and late ones 0.7 more.
+- With some evidence of harm, a third of the cohorts run the candidate. At x10, that gives 8.5 nats an hour where half give 8.6, by calculation.
+
+### Switches
+
+Nine lives at 42,000 robots had 15.1 switches per robot, measured before the fixes in the table above.
+
+| Probes | A week | Switches per robot |
+|---|---|---|
+| Classes | 17 | 5.9 |
+| Cohorts | 1,160 | 3.4 |
+| Dense metrics | 77 | 1.8 |
+| Sites | 165 | 1.7 |
+| The fleet | 1.5 | 1.3 |
+
+Most class alarms have a ratio of 2 to 2.7: a lasting x1.5 during a busy shift, or part of a fleet-wide x2. Probing those on a sample would save about 3.5 switches, by these logs.
+It would leave real harm of that size running for the probe's minutes, and still miss the target of 10, so it was not built.
