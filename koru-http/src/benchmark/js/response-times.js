@@ -43,10 +43,11 @@ async function measureQueries(client) {
     await repeatCall(5, () => client.timeCommand(verb, "rollout", verb, ROLLOUT));
   }
   const rolloutPaths = ["", "/explanation", "/progress", "/robots"].map((suffix) => `rollouts/${ROLLOUT}${suffix}`);
+  const [{ site }] = (await client.callApi("cohorts")).items;
   for (const path of [
     ...rolloutPaths,
     "fleet/live",
-    `fleet/live?site=${encodeURIComponent(robot.site)}`,
+    `fleet/live?site=${encodeURIComponent(site)}`,
     "fleet/live/robots",
     "fleet/live/robots?state=stuck",
     `fleet/timeline?robot_id=${robotId}`,
