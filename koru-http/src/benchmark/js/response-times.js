@@ -36,9 +36,11 @@ async function measureQueries(client) {
     [`/robot/${robotId}`]: ["robot-status"],
     "/audit": ["audit-entries"],
   };
-  for (const [fragment, panelIds] of options["skip-browser"] ? [] : Object.entries(panelsByPage)) {
-    await repeatCall(3, () => client.timePage(fragment, panelIds));
-  }
+  await repeatCall(options["skip-browser"] ? 0 : 5, async () => {
+    for (const [fragment, panelIds] of Object.entries(panelsByPage)) {
+      await client.timePage(fragment, panelIds);
+    }
+  });
   for (const verb of ["status", "explain"]) {
     await repeatCall(5, () => client.timeCommand(verb, "rollout", verb, ROLLOUT));
   }
@@ -46,6 +48,8 @@ async function measureQueries(client) {
   const [{ site }] = (await client.callApi("cohorts")).items;
   for (const path of [
     ...rolloutPaths,
+    `decisions?rollout=${ROLLOUT}`,
+    "cohorts",
     "fleet/live",
     `fleet/live?site=${encodeURIComponent(site)}`,
     "fleet/live/robots",
