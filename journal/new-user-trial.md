@@ -68,3 +68,17 @@ restore. None needed a change. Earlier runs in this trial had these results:
 |---|---|
 | The units' commands as unprivileged users | Both work. The server exits with 143 on SIGTERM, which its unit now lists as success |
 | 244 variants of an inventory, a spec, a history and two replay files | None was misread. `86400.0` and the offset `+0000` were refused, and are now accepted. Exponents stay refused, because they can hide rounding |
+
+## Third trial
+
+A model that had written none of the code followed the manual with 17 agents, limited tokens, webhooks and Chromium. It also ran
+379 variants of nine kinds of input file. No file was misread, but the variant that changes only the locale led to the worst finding.
+
+| Finding | Change |
+|---|---|
+| Without a UTF-8 locale, as in most containers, Java 17 corrupted arguments and output. `--site München` matched nothing, and a label was saved with replacement characters | The launchers select `C.UTF-8`. JVM options alone would not do: arguments are decoded by the C library's locale |
+| An operator could recall the fleet's model and make any other the baseline, without the gate | That needs an override token |
+| A healthy rollout showed an onset, x2.6 since then, and cohorts at x300 with one event each | The dashboard shows these only from half of the rollback threshold |
+| A retired robot's timeline had no decisions, because they were looked up by its current cohort | Each change stores its cohort. Inferring it from the model and the time would misattribute self-reverts |
+| `rollback --cohort "$a,$b"` with both unset rolled back everything, and an empty `require_approval:` meant false | Both are refused |
+| `agent status` and raw exports had model ids without names, and `start --wait` did not say why it failed | Added |

@@ -51,6 +51,12 @@ table, three alternating runs on the idle machine gave these times. We did not m
 The first load at 60,000 cohorts did not improve. The page no longer fetches the cohort list again after each decision of
 the displayed rollout, which it did exactly when a rollback was in progress.
 
+With the onset chart and the fleet view, the page has 22 files, and it missed its target on a busy machine (1.14 s). A trace
+showed about 100 ms of work on the browser's main thread. The files took 300 ms over six HTTP/1.1 connections, and each of two
+rounds of data 200 to 400 ms. A page that names its rollout now makes both rounds at once. The next run, on cores that other jobs
+also used, gave 1.17 s, so we cannot claim a gain. Bundling the modules needs a build step with Node.js, and HTTP/2 a new
+connection limiter; neither was tried. The first release loaded in 0.33 s on the idle machine.
+
 ## Mass enrollment
 
 A sweep of the commands at 1,000,000 robots found nothing slower than the imports. Enrolling a whole fleet over 16 connections

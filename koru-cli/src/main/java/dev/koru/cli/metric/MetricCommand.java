@@ -85,7 +85,9 @@ public final class MetricCommand {
                     .addColumn("KIND", item -> item.definition().kind())
                     .addColumn("UNIT", item -> item.definition().unit())
                     .addColumn("WORSE", item -> item.definition().worse())
-                    .addColumn("TOLERATED", item -> item.definition().toleratedChange())
+                    .addColumn(
+                            "TOLERATED",
+                            item -> Objects.toString(item.definition().toleratedChange(), "default"))
                     .addColumn("LIMIT", item -> item.definition().limit())
                     .addColumn("LAST RECEIVED", item -> item.builtIn() ? "built in" : item.lastReceivedAt());
             output.printResult(
