@@ -1,9 +1,11 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.RankSample;
@@ -30,7 +32,7 @@ final class DenseLooks {
     private static final int LOOK_COUNT = 15;
 
     /** A robot that already reports the candidate may need this long to resume its work. */
-    private static final double SWITCH_PAUSE_MILLIS = 10_000;
+    private static final double SWITCH_PAUSE_SECONDS = 12;
 
     private static final double MAX_LOST_CONTROL_SHARE = 0.1;
 
@@ -106,9 +108,19 @@ final class DenseLooks {
 
     /** Returns the working share, relative to the usual one, of a robot that only paused after its switch; 1 for other metrics. */
     private double computePauseFactor(Origin origin, int metric) {
-        return context.layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE
-                ? 1 - SWITCH_PAUSE_MILLIS / (double) (context.getTimeMillis() - origin.getTimeMillis())
-                : 1;
+        if (context.layout.getMetricId(metric) != BuiltInMetrics.WORKING_SHARE) {
+            return 1;
+        }
+        // Sums arrive in batches, so they can cover less than the elapsed time.
+        Draw draw = context.stage.getExperiment().getPeriod().getDraw();
+        double reportedSeconds = IntStream.range(0, draw.getDrawnCount())
+                .filter(draw::isCanary)
+                .mapToDouble(row -> origin.getIncrease(Field.DENOMINATOR, metric, row))
+                .sum();
+        double robotCount = draw.streamCanaryCohorts()
+                .map(cohort -> context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING))
+                .sum();
+        return reportedSeconds > 0 ? 1 - SWITCH_PAUSE_SECONDS * robotCount / reportedSeconds : 1;
     }
 
     private boolean hasLooks() {

@@ -63,7 +63,13 @@ final class RateComparison {
     private static final double ATTRIBUTION_MARGIN = 5;
 
     /** Busy and faulty robots give this repeat factor without any repeated incident. */
-    private static final double USUAL_REPEAT_FACTOR = 1.15;
+    private static final double USUAL_REPEAT_FACTOR = 1.2;
+
+    /** Repeats come in runs, so they add more to the variance than to the mean. */
+    private static final double DISPERSION_PER_REPEAT = 3;
+
+    /** A class that seems further below the fleet has a wrong baseline in some of its controls. */
+    private static final double MIN_CLASS_LEVEL = 0.7;
 
     private final RolloutContext context;
     private final Layout layout;
@@ -89,7 +95,8 @@ final class RateComparison {
         disturbanceProbability = Math.min(
                 MAX_DISTURBANCE_PROBABILITY,
                 MIN_DISTURBANCE_PROBABILITY * Math.max(1, seconds / NOMINAL_WINDOW_SECONDS));
-        repeatDispersion = Math.max(1, context.baselines.getRepeatFactor(metric) / USUAL_REPEAT_FACTOR);
+        repeatDispersion = 1
+                + DISPERSION_PER_REPEAT * Math.max(0, context.baselines.getRepeatFactor(metric) - USUAL_REPEAT_FACTOR);
         counts = new double[2][layout.getCohortCount()];
         double[][] distinctCounts = new double[2][layout.getCohortCount()];
         double[] debounceSeconds = layout.streamCohorts()
@@ -206,8 +213,18 @@ final class RateComparison {
     double computeTrimmedEvidence(int site, double ratio, double nullRatio) {
         return Arrays.stream(layout.getMembers(site))
                 .filter(cohort -> isTestedCanary(cohort, site))
-                .mapToObj(omitted -> sumArms(site, cohort -> cohort != omitted && isTestedCanary(cohort, site)))
-                .mapToDouble(totals -> totals.computeEvidence(ratio, 0) - totals.computeEvidence(nullRatio, 0))
+                .mapToDouble(omitted -> {
+                    IntPredicate kept = cohort -> cohort != omitted && isTestedCanary(cohort, site);
+                    ArmTotals totals = sumArms(site, kept);
+                    // Small cohorts have no distinct filter, so two faulty robots could supply all events.
+                    return Math.min(
+                            totals.computeEvidence(ratio, 0) - totals.computeEvidence(nullRatio, 0),
+                            EVIDENCE_PER_ROBOT
+                                    * Arrays.stream(layout.getMembers(site))
+                                            .filter(kept)
+                                            .mapToDouble(this::countAffectedRobots)
+                                            .sum());
+                })
                 .min()
                 .orElse(0);
     }
@@ -273,9 +290,7 @@ final class RateComparison {
         for (int cohort : layout.getMembers(site)) {
             if (isTestedCanary(cohort, scope)) {
                 canaryCount++;
-                affectedCount += Math.min(
-                        counts[1][cohort],
-                        context.observations.getCohort(cohort).countAffectedRobots(layout.getMetricId(metric)));
+                affectedCount += countAffectedRobots(cohort);
                 robotCount += context.observations.getUsualWorkingCount(cohort);
             }
         }
@@ -295,6 +310,12 @@ final class RateComparison {
         }
         return -Math.log((1 - disturbanceProbability) * Math.exp(-evidence)
                 + disturbanceProbability * Math.exp(-excessEvidence));
+    }
+
+    private double countAffectedRobots(int cohort) {
+        return Math.min(
+                counts[1][cohort],
+                context.observations.getCohort(cohort).countAffectedRobots(layout.getMetricId(metric)));
     }
 
     /** Sums the controls of {@code area}, and those of its canaries that are in {@code scope}. */
@@ -334,7 +355,7 @@ final class RateComparison {
         double priorCount = scope == layout.getFleetScope() ? Baselines.PRIOR_EVENT_COUNT : CLASS_PRIOR_EVENT_COUNT;
         double level =
                 (sumMembers(counts[0], scope) + priorCount) / (sumMembers(expectedCounts[0], scope) + priorCount);
-        scaleExpectedCounts(scope, level);
+        scaleExpectedCounts(scope, scope == layout.getFleetScope() ? level : Math.max(MIN_CLASS_LEVEL, level));
     }
 
     private void scaleExpectedCounts(int scope, double level) {

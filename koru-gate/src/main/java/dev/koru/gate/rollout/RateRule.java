@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
  */
 final class RateRule {
     private static final int MIN_AVERAGED_CANARY_COUNT = 15;
+    private static final double MAX_SMALL_FRACTION = 0.25;
 
     // The rate ratios on which the rule bets, and their prior probabilities.
     private static final double[] RATIOS = {1.5, 3, 10, 30};
@@ -234,10 +235,16 @@ final class RateRule {
     double getMinRatio(int scope) {
         StageSchedule schedule = context.stage.getSchedule();
         boolean averagesDrift = stageIndex == 0
+                && isSmallShare()
                 && scope == layout.getFleetScope()
                 && schedule.getCanaryCount() >= MIN_AVERAGED_CANARY_COUNT;
         boolean hasFewControls = !schedule.isNarrow() || schedule.getStage().getFraction() > 0.5;
         return RATIOS[hasFewControls || layout.isCohort(scope) ? 2 : averagesDrift ? 0 : 1];
+    }
+
+    /** In a wider stage, one event carries little evidence, and the exact tests find small ratios about as fast. */
+    private boolean isSmallShare() {
+        return context.stage.getSchedule().getStage().getFraction() <= MAX_SMALL_FRACTION;
     }
 
     long getStartMillis() {
@@ -319,7 +326,7 @@ final class RateRule {
                         bet -> RATIO_WEIGHTS[bet] * Math.exp(comparison.computeHarmEvidence(test.scope, RATIOS[bet])))
                 .sum();
         if (likelihoodRatio * onsetProbability * context.budget.getRateLevel(stageIndex, test.scope, test.metric)
-                >= OVERSHOOT_FACTOR) {
+                >= (isSmallShare() ? OVERSHOOT_FACTOR : 1)) {
             raiseAlarm(comparison.narrowScope(test.scope), test.metric);
         }
     }

@@ -155,11 +155,16 @@ final class SilenceRule extends AvailabilityRule {
             return;
         }
         checkedLostCohorts = lostCohorts;
+        // A small class may have no lost control, although single cohorts lose their links throughout the fleet.
+        double outageShare = computeLostShare(streamControls(layout.getFleetScope())
+                        .filter(control -> isReachable(control) || isSiteReachable(control)))
+                .orElse(0);
         for (int scope : layout.listPooledScopes()) {
             if (spansSites(lostCohorts, scope) && isMajority(lostCohorts, scope)) {
                 // A bound on the chance that most canaries are lost if each is as likely to be as a control.
-                double probability = Math.pow(4 * computeLostControlShare(scope).orElse(1), (double)
-                        streamMembers(lostCohorts, scope).count());
+                double probability = Math.pow(
+                        4 * Math.max(outageShare, computeLostControlShare(scope).orElse(1)),
+                        (double) streamMembers(lostCohorts, scope).count());
                 if ((probability <= MAX_CHANCE_PROBABILITY && hasMatchedControls(lostCohorts, scope))
                         || computeSurvivalProbability(lostCohorts, scope)
                                 <= (scope == layout.getFleetScope()
@@ -278,8 +283,11 @@ final class SilenceRule extends AvailabilityRule {
     }
 
     private OptionalDouble computeLostControlShare(int scope) {
-        return streamControls(scope)
-                .filter(control -> isReachable(control)
+        return computeLostShare(streamControls(scope));
+    }
+
+    private OptionalDouble computeLostShare(IntStream controls) {
+        return controls.filter(control -> isReachable(control)
                         || context.observations.getCohort(control).getRobotCount(RobotGauge.SILENT) > 0)
                 .map(control -> isReachable(control) ? 0 : 1)
                 .average();
