@@ -60,7 +60,7 @@ compare_peers() {
   add_job "$1" compare "${@:5}" --good-trials "$(scale_count "$2")" --trials "$(scale_count "$3")" --trials-per-fleet "$4"
 }
 
-compare_peers peers-drawn 1000 160 8 drawn-fleet.yaml drawn/harm.yaml --peer-stages 10m,10m,30m,30m
+compare_peers peers-drawn 1000 128 8 drawn-fleet.yaml drawn/harm.yaml --peer-stages 10m,10m,30m,30m
 compare_peers peers-stage-1 2000 60 10 stage-1-held.yaml delay/*-x{3,10}.yaml --set fleet.drawn=true \
   --set history.duration=1d --set nuisance.lasting_changes.per_week=2 --set 'evaluation.stage_holds=[1h]'
 
@@ -93,12 +93,12 @@ if [[ -n $trace_directory ]]; then
       "evaluation.trace=${file%.cohorts}" evaluation.watch_duration=7d
   done
 fi
-evaluate_scenarios thirty-two-metrics thirty-two-metrics.yaml 300 4 "${day[@]}"
+evaluate_scenarios thirty-two-metrics thirty-two-metrics.yaml 100 4 "${day[@]}"
 evaluate_scenarios life-5000 drawn/good-life.yaml 300 1 fleet.robots=5000
 evaluate_scenarios field-harm 'field-harm/*.yaml' 4 4
 evaluate_scenarios harm 'harm/!(late-*).yaml' 20 20 history.duration=1d
 
-for part in {1..480}; do
+for part in {1..300}; do
   evaluate_scenarios "life-42000.$part" drawn/good-life.yaml 1 1
 done
 

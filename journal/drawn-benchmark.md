@@ -32,6 +32,8 @@ The sites used to run 30 s ahead of the gate. Probes switch robots in any second
   My first fix dropped the switch time from every delay; a cut of 4 s with switches of 30 s gave it away.
 - A model that is 2% slower counted as harmful, so its rollbacks did not count as false.
 - The peers' test tuned on one fleet and measured on another, and passed only by its seed. It now uses 20 fleets for each.
+- A stage that drew its canaries again counted as passed, so a model that shut its robots down was reported as promoted.
+- The scenario of 1,000,000 robots timed out after 30 minutes, which is the soak of its third stage. Every trial was held.
 
 `FastPathAgreementTest` sends the same fleets through per-second summaries. It takes gaps, backlogs and dense values from each robot's state, not from the fast path.
 It does not cover stalls or crashes.
@@ -46,3 +48,6 @@ own cache took 180 ns, and an event touches about 25 cache lines. No line of the
 | Dense sums read by offset, site counts only for an alarm, and all robot signals and due sites prefetched in batches | Three trials of 12 h: 29.8, 15.8 and 24.5 s before; 20.4, 13.0 and 10.6 s after. These changes were not timed separately |
 | All jobs in one JVM | Compilation took 28 to 44% of a one-minute job |
 | JDK 25 with compact object headers | None that the noise would show |
+
+A later profile was as flat: 22% for the fleet's events, 16% for dense sums, 36% for the counters and detectors, and 23% for the gate's decisions, with no line above 4.3%.
+On a busy machine a week costs about 200 CPU seconds, so the 300 lives that a bound of 1% needs take 17 core-hours.

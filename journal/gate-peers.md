@@ -45,3 +45,24 @@ with the [site pool](gate-site-pool.md) has 344 s. The peers do not get the cont
 Those rules are why the SPRT is fast, and they roll back every good model in a x3 surge at the start of the stage. Only the Mann-Whitney judge survives that,
 and it takes 2.9 times as long as the gate. The rows for two onsets and harsher models came from a scratch build that skipped the gate's trials, had three tuning rates
 and ran 300 trials per harsher model; `gate evaluate` gave the gate's delays.
+
+## Whole rollouts and drawn harm
+
+The comparison above has three faults that a sceptic would find. No peer kept to 1% on drawn fleets (1.4% to 3.1%), the harm was always in takeovers
+and in stage 1, and no peer was designed for a late onset. `gate compare` now runs the peers through all stages, on every incident metric and in four kinds of scope.
+
+| Change | Reason and result |
+|---|---|
+| A new fleet for each good trial | 800 trials had shared 80 fleets, so tuning fitted those fleets. Tuned to 0.7%, the SPRT now has 15 false rollbacks in 2,000 |
+| Peers get each cohort's true long-run rate | It makes a fleet almost free, because no history is simulated. A week of history would estimate the rate to about 3% |
+| Tuning minimizes the logarithm of excess incidents | That is the compared figure. A miss runs on for 48 h |
+| Page's CUSUM, and a peer that may mix all rules | The SPRT assumes harm from the start of a stage. On drawn harm the mix selects mostly CUSUMs |
+| A rule may stop after stage 1 | One threshold for 25 and for 1,250 canaries would have slowed the peers |
+| Times in primitive arrays | Lists of records took half of a trial's time |
+
+A watch for the peers was not built. Tuning it to 1% needs a thousand weeks of the whole fleet, at about 17 CPU seconds each before any rule runs.
+The report lists harm that starts in the watch separately.
+
+Wrong guess: the gate would have half the excess incidents of any peer on drawn harm. On commit 55baaac, with 96 harms and 12 h at 100%, it missed 11 and the best peer 43.
+On the harms that both caught, however, the gate had 1.47 times the peer's excess: 0.76 for the fleet, 1.1 for a task, 1.5 for a hardware revision and 3.0 for a site.
+The winning rules were plain CUSUMs against the controls of the same sites, in every stage. That ratio favors the peer, because it omits the harms that the peer misses.

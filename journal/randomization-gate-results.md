@@ -1,8 +1,7 @@
 # The first tables of the randomization gate
 
 These figures are from commit eb21692e, with seed 820000 and about 150 core-hours. That run found one fault (`field-good/better-controls`), whose rows were
-repeated with the fix, 629f6ae5. The gate has changed since. [The current results](../docs/gate-results.md) had about 7 core-hours, so they have fewer trials, and
-they do not repeat the peers, the harsher noise or the field conditions at 42,000 robots.
+repeated with the fix, 629f6ae5. The gate has changed since, and [the current results](../docs/gate-results.md) have fewer trials.
 
 Fleets have 42,000 robots unless stated. Times are medians; for a row that ran in parts, the median of the parts' medians.
 Except in the first table, trials may share a fleet and its history.
@@ -130,3 +129,16 @@ It had no watch. [Its own tables](sequential-gate-results.md) have the rest.
 | 100 good models each at 5,000, 500 and 50 robots, even fleet | 23, 99 and 100 held |
 | 200 drawn harms | 93 rolled back (7 falsely), 64 promoted, 43 held |
 | Stage 1, time to the decision: fleet x10; fleet x3; cohort x10; fleet x10 at 2,000 robots | 6 s; 50 s; 9.5 min; 114 s |
+
+## The second tables
+
+Commits cba5529 and b0ed88c, with seeds 930000 to 960000 and about 7 core-hours. The first of them found false rollbacks by the rate rule, which the second fixes.
+
+| Case | Result |
+|---|---|
+| False rollbacks in whole lives at 2,000; 500; 50 robots | 0 of 480; 0 of 480; 1 of 640 |
+| Their switches per robot; old-model time | 19, 27, 45; 0.78%, 1.20%, 4.77% |
+| False rollbacks up to the promotion at 42,000 robots | 0 of 320 |
+| Escapes of drawn harm at 42,000; 2,000 robots | 2 of 127; 4 of 600 |
+| Stage 1: fleet x10; x3; x10 after 10 minutes; one cohort x10; fleet x10 at 2,000 robots | 7 s; 67 s; 14 s; 9.1 min; 123 s |
+| After 100%, reverted: fleet x10; with late reports; x2; site x10; site x3; cohort x10 | 2 s; 51 s; 4.7 min; 18 min; 79 min; 2.4 h |
