@@ -2,6 +2,7 @@ package dev.koru.gate.experiment;
 
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.proto.ArmSums;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.OptionalDouble;
@@ -46,6 +47,11 @@ public final class DenseArms {
                     .setBaselineValue(scale * sums.getExpectedNumerator() / sums.getDenominator());
         }
         return arm.build();
+    }
+
+    /** Returns how many events the sums are worth: values for a mean, reported seconds for the working share, and otherwise expected events. */
+    public static double countEvents(MetricDefinition metric, double denominator, double expectedNumerator) {
+        return isMean(metric) || metric.getId() == BuiltInMetrics.WORKING_SHARE ? denominator : expectedNumerator;
     }
 
     static boolean isMean(MetricDefinition metric) {

@@ -30,6 +30,7 @@ public final class Observations {
     private final CohortCounts[] cohorts;
     private final int[] sumOffsets;
     private final long candidateModelId;
+    private final DenseBaselines[] denseBaselines;
 
     public Observations(Layout layout, FleetCounts counts) {
         this.layout = layout;
@@ -41,6 +42,9 @@ public final class Observations {
                 .mapToInt(cohort -> cohort.getSums().getOffset())
                 .toArray();
         candidateModelId = layout.getSpec().getCandidateModelId();
+        denseBaselines = Arrays.stream(layout.listDenseMetrics())
+                .mapToObj(metric -> new DenseBaselines(this, metric))
+                .toArray(DenseBaselines[]::new);
     }
 
     public Layout getLayout() {
@@ -57,6 +61,10 @@ public final class Observations {
 
     public MetricSums getSums(int cohort) {
         return counts.getSums(sumOffsets[cohort]);
+    }
+
+    public DenseBaselines getDenseBaselines(int metric) {
+        return denseBaselines[metric - layout.getIncidentMetricCount()];
     }
 
     public ModelCounts getCandidate(int cohort) {

@@ -17,7 +17,7 @@ public final class Period {
     private static final int WORKING_COUNT = 0;
     private static final int FIRST_METRIC_COLUMN = 1;
 
-    // The columns of one metric. A dense metric has its recent numerator as its rate.
+    // The columns of one metric. A dense metric has its baseline times its recent denominator as its rate.
     private static final int RATE = 0;
     private static final int RECENT_DENOMINATOR = 1;
     private static final int BASELINE_EVENT_COUNT = 2;
@@ -53,7 +53,10 @@ public final class Period {
                 int metricId = layout.getMetricId(metric);
                 getColumn(metric, RECENT_DENOMINATOR)[row] = (float) sums.getRecentDenominator(metricId);
                 getColumn(metric, RATE)[row] = (float)
-                        (layout.isDense(metric) ? sums.getRecentNumerator(metricId) : rates.getRate(metric, cohort));
+                        (layout.isDense(metric)
+                                ? observations.getDenseBaselines(metric).getRecentValue(cohort)
+                                        * sums.getRecentDenominator(metricId)
+                                : rates.getRate(metric, cohort));
                 if (!layout.isDense(metric)) {
                     getColumn(metric, BASELINE_EVENT_COUNT)[row] = baselines.getEventCount(metric, cohort);
                     getColumn(metric, DEBOUNCED_PERCENT)[row] =

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class RankSample {
     private static final double MIN_EXPECTED_EVENT_COUNT = 5;
+    private static final double MIN_POOLED_EVENT_COUNT = 100;
     private static final double SCORE_SCALE = 4;
 
     /** The standard deviation of a score, which has a logistic distribution. */
@@ -52,9 +53,7 @@ public final class RankSample {
         for (int row = 0; row < rowCount; row++) {
             double baselineDenominator = period.getRecentDenominator(metric, row);
             if (baselineDenominator > 0) {
-                // A share that was 0 must still be able to rise.
-                double baselineNumerator =
-                        period.getRecentNumerator(metric, row) + (Tolerances.isShare(definition) ? 1 : 0);
+                double baselineNumerator = period.getRecentNumerator(metric, row);
                 numerators[row] = origin.getIncrease(Field.NUMERATOR, metric, row);
                 denominators[row] = origin.getIncrease(Field.DENOMINATOR, metric, row);
                 expectedNumerators[row] = denominators[row] * baselineNumerator / baselineDenominator;
@@ -66,15 +65,22 @@ public final class RankSample {
                 .toArray();
     }
 
-    /** Returns whether the median cohort has enough events for a division by the tolerated ratio to cancel it. */
+    /** Returns whether the median cohort has enough events, or values of a share, for its rank to mean much. */
     public boolean hasEnoughEvents() {
         long richCount = Arrays.stream(memberRows)
-                .filter(row -> (definition.getKind() == MetricDefinition.Kind.KIND_VALUES
-                                ? denominators[row]
-                                : expectedNumerators[row])
+                .filter(row -> (Tolerances.isShare(definition) ? denominators[row] : countEvents(row))
                         >= MIN_EXPECTED_EVENT_COUNT)
                 .count();
         return 2 * richCount > memberRows.length;
+    }
+
+    /** Returns whether the drawn members have enough events together, although each may have few. */
+    public boolean hasEnoughPooledEvents() {
+        return Arrays.stream(memberRows)
+                        .filter(row -> row < draw.getDrawnCount())
+                        .mapToDouble(this::countEvents)
+                        .sum()
+                >= MIN_POOLED_EVENT_COUNT;
     }
 
     public int countCohorts(boolean canary) {
@@ -132,6 +138,10 @@ public final class RankSample {
                 .toList();
     }
 
+    private double countEvents(int row) {
+        return DenseArms.countEvents(definition, denominators[row], expectedNumerators[row]);
+    }
+
     private IntStream streamArm(boolean canary) {
         return Arrays.stream(memberRows).filter(row -> row < draw.getDrawnCount() && draw.isCanary(row) == canary);
     }
@@ -165,13 +175,14 @@ public final class RankSample {
         int[] sites = Arrays.stream(draw.getCohorts())
                 .map(cohort -> layout.getSite(cohort) - layout.getCohortCount())
                 .toArray();
+        // Division cannot cancel a ratio in counts that are mostly 0, so the arm that would have more is thinned.
+        boolean thinned = Tolerances.isShare(definition)
+                || (definition.getKind() == MetricDefinition.Kind.KIND_COMPLETIONS && !hasEnoughEvents());
         for (int row : memberRows) {
-            if (draw.isCanary(row)) {
-                // Division cannot cancel a ratio in counts that are mostly 0.
-                adjusted[row] = Tolerances.isShare(definition)
-                        ? CountSample.thinCount(numerators[row], 1 / ratio, random)
-                        : numerators[row] / ratio;
-            }
+            double rowRatio = draw.isCanary(row) ? ratio : 1;
+            adjusted[row] = thinned
+                    ? CountSample.thinCount(numerators[row], Math.min(1, ratio) / rowRatio, random)
+                    : numerators[row] / rowRatio;
             siteNumerators[sites[row]] += adjusted[row];
             siteExpected[sites[row]] += expectedNumerators[row];
         }

@@ -3,10 +3,16 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.count.MetricSums;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.DenseArms;
+import dev.koru.gate.experiment.DenseBaselines;
 import dev.koru.gate.rollout.Assignments.Arm;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Raises a suspicion when one dense metric of the cohorts on the candidate falls away from their last minutes, in a pooled
@@ -21,10 +27,17 @@ final class DenseDetector {
 
     private static final double ALLOWANCE_DEVIATIONS = 1.5;
     private static final double THRESHOLD_DEVIATIONS = 8;
-    private static final int MIN_STEADY_SITE_COUNT = 20;
 
-    /** A class at fewer sites is left to {@link DenseLevelDetector}. */
-    private static final int MIN_CLASS_SITE_COUNT = 4;
+    /** Per interval, the decay of the sums that show which sites share a change. */
+    private static final float DECAY = 0.7f;
+
+    /** A change in the fleet of this severity that starts no probe is judged again once most dips in demand have ended. */
+    private static final double MIN_DEFERRED_SEVERITY = 0.5;
+
+    static final long DEFERRAL_MILLIS = 2_400_000;
+
+    /** Robots may need this long after their assignment to switch and to resume their work. */
+    private static final long SWITCH_PAUSE_MILLIS = 30_000;
 
     private static final class State {
         int sampleCount;
@@ -47,21 +60,29 @@ final class DenseDetector {
         double intervalExpected;
         double earlierObserved;
         double earlierExpected;
+        double runEventCount;
         int cohortCount;
 
-        void addCohort(double observed, double expected) {
+        void addCohort(double observed, double expected, double eventCount) {
+            runEventCount += eventCount;
             intervalObserved += observed;
             intervalExpected += expected;
             cohortCount++;
         }
 
+        DenseChange getRunChange() {
+            return new DenseChange(
+                    earlierObserved + intervalObserved, earlierExpected + intervalExpected, runEventCount);
+        }
+
         double getRunRatio() {
-            return (earlierObserved + intervalObserved) / (earlierExpected + intervalExpected);
+            return getRunChange().getRatio();
         }
 
         void startInterval(boolean runContinues) {
             earlierObserved = runContinues ? earlierObserved + intervalObserved : 0;
             earlierExpected = runContinues ? earlierExpected + intervalExpected : 0;
+            runEventCount = runContinues ? runEventCount : 0;
             intervalObserved = 0;
             intervalExpected = 0;
             cohortCount = 0;
@@ -72,17 +93,23 @@ final class DenseDetector {
     private final Layout layout;
     private final int metric;
     private final int metricId;
-    private final double priorCount;
+    private final DenseBaselines denseBaselines;
     private final MetricDefinition definition;
     private final State[] states;
 
     /** By cohort, the indexes in {@link #states} of its hardware revision and its task. */
     private final int[] classIndexes;
 
-    // By cohort, at the start of the interval. The baseline is NaN if the cohort was not wholly on the candidate.
+    // By cohort, at the start of the interval. The baseline is 0 if the cohort was not wholly on the candidate.
     private final double[] numerators;
     private final double[] denominators;
     private final double[] baselines;
+
+    // By cohort, the decaying sums of the last intervals.
+    private final float[] decayingObserved;
+    private final float[] decayingExpected;
+
+    private @Nullable DenseSnapshot deferredSnapshot;
 
     DenseDetector(RolloutContext context, int metric) {
         this.context = context;
@@ -90,7 +117,7 @@ final class DenseDetector {
         layout = context.layout;
         definition = layout.getMetric(metric);
         metricId = definition.getId();
-        priorCount = Tolerances.isShare(definition) ? 1 : 0;
+        denseBaselines = context.observations.getDenseBaselines(metric);
         states = IntStream.range(layout.getFirstPooledScope(), layout.getScopeCount())
                 .mapToObj(scope -> new State())
                 .toArray(State[]::new);
@@ -102,16 +129,36 @@ final class DenseDetector {
         numerators = new double[layout.getCohortCount()];
         denominators = new double[numerators.length];
         baselines = new double[numerators.length];
-        Arrays.fill(baselines, Double.NaN);
+        decayingObserved = new float[numerators.length];
+        decayingExpected = new float[numerators.length];
     }
 
     /** Scores the interval that ends now. {@code arms} has the model of each cohort, or {@link Arm#NONE} to skip it. */
     void finishInterval(Arm[] arms) {
         for (int cohort = 0; cohort < arms.length; cohort++) {
-            addCohort(cohort, arms[cohort]);
+            boolean pausing = metricId == BuiltInMetrics.WORKING_SHARE
+                    && context.assignments.getMillisSinceSwitch(cohort) < SWITCH_PAUSE_MILLIS;
+            addCohort(cohort, pausing ? Arm.NONE : arms[cohort]);
         }
-        for (int scope : layout.listPooledScopes()) {
-            updateScore(scope, states[scope - layout.getFirstPooledScope()], arms);
+        // The fleet comes first. Its probe is smaller than that of a class, and has more members.
+        boolean fleetSuspected = false;
+        for (int scope = layout.getFleetScope(); scope >= layout.getFirstPooledScope(); scope--) {
+            State state = states[scope - layout.getFirstPooledScope()];
+            if (updateScore(state) && isWorthProbing(scope, state, arms)) {
+                if (!fleetSuspected) {
+                    context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, state.candidate.getRunRatio(), 1));
+                }
+                fleetSuspected |= scope == layout.getFleetScope();
+                state.score = 0;
+            }
+        }
+        if (fleetSuspected) {
+            deferredSnapshot = null;
+        } else if (deferredSnapshot == null) {
+            deferredSnapshot = isWorthDeferring() ? new DenseSnapshot(context, metric) : null;
+        } else if (deferredSnapshot.getAgeMillis() >= DEFERRAL_MILLIS) {
+            judgeDeferredChange(deferredSnapshot, arms);
+            deferredSnapshot = null;
         }
         for (State state : states) {
             state.candidate.startInterval(state.score > 0);
@@ -123,23 +170,26 @@ final class DenseDetector {
         MetricSums sums = context.observations.getSums(cohort);
         double numerator = sums.getNumerator(metricId);
         double denominator = sums.getDenominator(metricId);
-        double recentDenominator = sums.getRecentDenominator(metricId);
+        double addedDenominator = denominator - denominators[cohort];
         double observed = numerator - numerators[cohort];
-        double expected = (denominator - denominators[cohort]) * baselines[cohort];
+        double expected = addedDenominator * baselines[cohort];
         numerators[cohort] = numerator;
         denominators[cohort] = denominator;
-        boolean watched = arm != Arm.NONE && recentDenominator > 0;
-        baselines[cohort] = watched ? (sums.getRecentNumerator(metricId) + priorCount) / recentDenominator : Double.NaN;
-        if (watched && expected > 0) {
-            states[classIndexes[2 * cohort]].getSums(arm).addCohort(observed, expected);
-            states[classIndexes[2 * cohort + 1]].getSums(arm).addCohort(observed, expected);
-            states[states.length - 1].getSums(arm).addCohort(observed, expected);
+        baselines[cohort] = arm == Arm.NONE ? 0 : denseBaselines.getRecentValue(cohort);
+        decayingObserved[cohort] = DECAY * decayingObserved[cohort] + (float) (expected > 0 ? observed : 0);
+        decayingExpected[cohort] = DECAY * decayingExpected[cohort] + (float) expected;
+        if (arm != Arm.NONE && expected > 0) {
+            double eventCount = DenseArms.countEvents(definition, addedDenominator, expected);
+            states[classIndexes[2 * cohort]].getSums(arm).addCohort(observed, expected, eventCount);
+            states[classIndexes[2 * cohort + 1]].getSums(arm).addCohort(observed, expected, eventCount);
+            states[states.length - 1].getSums(arm).addCohort(observed, expected, eventCount);
         }
     }
 
-    private void updateScore(int scope, State state, Arm[] arms) {
+    /** Returns whether the score is above its threshold. */
+    private boolean updateScore(State state) {
         if (state.candidate.cohortCount == 0) {
-            return;
+            return false;
         }
         int sign = Tolerances.getHarmSign(definition);
         double worsening = sign * (state.candidate.intervalObserved / state.candidate.intervalExpected - 1);
@@ -149,10 +199,7 @@ final class DenseDetector {
         state.score = state.sampleCount < MIN_SAMPLE_COUNT ? 0 : Math.max(0, state.score + worsening - allowance);
         state.sampleCount = Math.min(NOISE_SAMPLE_COUNT, state.sampleCount + 1);
         state.noise += (Math.abs(worsening) * Math.sqrt(state.candidate.cohortCount) - state.noise) / state.sampleCount;
-        if (state.score > THRESHOLD_DEVIATIONS * deviation && isWorthProbing(scope, state, arms)) {
-            context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, state.candidate.getRunRatio(), 1));
-            state.score = 0;
-        }
+        return state.score > THRESHOLD_DEVIATIONS * deviation;
     }
 
     private boolean isWorthProbing(int scope, State state, Arm[] arms) {
@@ -163,27 +210,41 @@ final class DenseDetector {
                 && 2 * sign * (state.control.getRunRatio() - 1) > sign * (ratio - 1)) {
             return false;
         }
-        // The demand at a few sites often dips, and a probe of a class or a small fleet switches most of its cohorts.
-        long siteCount = Arrays.stream(layout.getMembers(scope))
-                .filter(cohort -> arms[cohort] == Arm.CANDIDATE && baselines[cohort] > 0)
-                .map(layout::getSite)
-                .distinct()
-                .count();
-        if (siteCount < MIN_STEADY_SITE_COUNT) {
-            return isGrossChange(definition, ratio)
-                    && (scope == layout.getFleetScope() || siteCount >= MIN_CLASS_SITE_COUNT);
+        if (!state.candidate.getRunChange().isBeyondCountingNoise()) {
+            return false;
         }
-        return (scope == layout.getFleetScope() && state.candidate.cohortCount >= 2 * DenseProbe.COHORT_COUNT)
-                || isBeyondWideLimit(definition, ratio);
+        boolean fleet = scope == layout.getFleetScope();
+        Collection<DenseChange> sites =
+                sumSites(scope, arms, cohort -> new DenseChange(decayingObserved[cohort], decayingExpected[cohort], 0));
+        // In a large fleet a probe switches few of the cohorts, so any change is worth one.
+        boolean cheap = fleet
+                && sites.size() >= DenseDemandFilter.MIN_STEADY_SITE_COUNT
+                && state.candidate.cohortCount >= 2 * DenseProbe.COHORT_COUNT;
+        return (cheap || DenseDemandFilter.isBeyondLocalDemand(definition, ratio, fleet, sites))
+                && DenseProbeBudget.allowsProbe(context, Alarm.ofSuspicion(scope, metric, ratio, 1), false);
     }
 
-    /** Returns whether {@code ratio} is worse than the first stage's limit. */
-    static boolean isBeyondWideLimit(MetricDefinition metric, double ratio) {
-        return Tolerances.getHarmSign(metric) * (ratio - Tolerances.getLimitRatio(metric, true)) > 0;
+    private boolean isWorthDeferring() {
+        DenseChange change = states[states.length - 1].candidate.getRunChange();
+        return context.stage.getSchedule().isLast()
+                && DenseChange.computeSeverity(definition, change.getRatio()) > MIN_DEFERRED_SEVERITY
+                && change.isBeyondCountingNoise();
     }
 
-    /** Returns whether {@code ratio} is twice as far from 1 as the first stage's limit, on a logarithmic scale. */
-    static boolean isGrossChange(MetricDefinition metric, double ratio) {
-        return Tolerances.getHarmSign(metric) * (ratio - Math.pow(Tolerances.getLimitRatio(metric, true), 2)) > 0;
+    private void judgeDeferredChange(DenseSnapshot snapshot, Arm[] arms) {
+        Collection<DenseChange> sites = sumSites(layout.getFleetScope(), arms, snapshot::computeChange);
+        DenseChange change = sites.stream().reduce(DenseChange.NONE, DenseChange::add);
+        Alarm suspicion = Alarm.ofSuspicion(layout.getFleetScope(), metric, change.getRatio(), 1);
+        if (change.isBeyondCountingNoise()
+                && DenseDemandFilter.isBeyondLocalDemand(definition, change.getRatio(), true, sites)
+                && DenseProbeBudget.allowsProbe(context, suspicion, true)) {
+            context.alarms.raiseAlarm(suspicion);
+        }
+    }
+
+    private Collection<DenseChange> sumSites(int scope, Arm[] arms, IntFunction<DenseChange> changes) {
+        IntStream cohorts = Arrays.stream(layout.getMembers(scope))
+                .filter(cohort -> arms[cohort] == Arm.CANDIDATE && baselines[cohort] > 0);
+        return DenseChange.sumSites(layout, cohorts, changes).values();
     }
 }

@@ -4,10 +4,12 @@ import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.rollout.Assignments.Arm;
 import dev.koru.protocol.BuiltInMetrics;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
-/** Feeds the {@link DenseDetector} and the {@link DenseLevelDetector} of each dense metric. */
+/** Feeds the {@link DenseDetector}, the {@link DenseLevelDetector} and the {@link DenseSwitchCheck}s of each dense metric. */
 final class DenseDetectors {
     private static final long INTERVAL_MILLIS = 10_000;
     private static final double MAX_PUBLICATION_DELAY_SECONDS = 4;
@@ -21,6 +23,8 @@ final class DenseDetectors {
 
     private final BitSet changedCohorts = new BitSet();
     private final double[] reportedSeconds;
+    private final List<DenseSwitchCheck> switchChecks = new ArrayList<>();
+    private int stageIndex = -1;
     private double intervalStartSeconds;
     private long nextIntervalMillis;
     private long nextWindowMillis;
@@ -30,9 +34,7 @@ final class DenseDetectors {
         detectors = Arrays.stream(context.layout.listDenseMetrics())
                 .mapToObj(metric -> new DenseDetector(context, metric))
                 .toArray(DenseDetector[]::new);
-        // Robots that idle for days at one site are ordinary.
         levelDetectors = Arrays.stream(context.layout.listDenseMetrics())
-                .filter(metric -> context.layout.getMetricId(metric) != BuiltInMetrics.WORKING_SHARE)
                 .mapToObj(metric -> new DenseLevelDetector(context, metric))
                 .toArray(DenseLevelDetector[]::new);
         arms = new Arm[context.layout.getCohortCount()];
@@ -51,10 +53,15 @@ final class DenseDetectors {
             return;
         }
         nextIntervalMillis = (context.getTimeMillis() / INTERVAL_MILLIS + 1) * INTERVAL_MILLIS;
+        if (stageIndex != context.stage.getIndex()) {
+            stageIndex = context.stage.getIndex();
+            startSwitchChecks();
+        }
         for (int cohort = changedCohorts.nextSetBit(0); cohort >= 0; cohort = changedCohorts.nextSetBit(cohort + 1)) {
             arms[cohort] = findSettledArm(cohort);
             changedCohorts.set(cohort, context.assignments.isInWashout(cohort));
         }
+        switchChecks.removeIf(check -> check.runIfDue(arms));
         Arm[] timelyArms = excludeBacklogs();
         for (DenseDetector detector : detectors) {
             detector.finishInterval(timelyArms);
@@ -65,6 +72,18 @@ final class DenseDetectors {
                 detector.finishWindow(arms);
             }
         }
+    }
+
+    private void startSwitchChecks() {
+        // A gate that starts in the middle of a stage has missed its switches. A narrow stage needs its few canaries
+        // for its own tests.
+        if (context.stage.getElapsedMillis() > 2 * INTERVAL_MILLIS
+                || context.stage.getSchedule().isNarrow()) {
+            return;
+        }
+        Arm[] previousArms = arms.clone();
+        Arrays.stream(context.layout.listDenseMetrics())
+                .forEach(metric -> switchChecks.add(new DenseSwitchCheck(context, metric, previousArms)));
     }
 
     /** Returns the arms without the cohorts that have just reported a backlog, which would outweigh the interval's own data. */

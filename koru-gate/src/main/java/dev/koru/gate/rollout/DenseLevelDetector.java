@@ -3,7 +3,9 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.count.MetricSums;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
+import dev.koru.gate.experiment.DenseArms;
 import dev.koru.gate.rollout.Assignments.Arm;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.MetricDefinition;
 
 /**
@@ -21,6 +23,9 @@ final class DenseLevelDetector {
     /** Each alarm multiplies its scope's threshold by this, because the history may be out of date. */
     private static final double BACKOFF = 3;
 
+    /** A scope's window continues until it has this many events, so that a rare metric is no noisier than others. */
+    private static final double MIN_WINDOW_EVENT_COUNT = 25;
+
     private final RolloutContext context;
     private final Layout layout;
     private final int metric;
@@ -34,6 +39,9 @@ final class DenseLevelDetector {
     // By scope.
     private final double[] scores;
     private final int[] alarmCounts;
+    private final double[] windowObserved;
+    private final double[] windowExpected;
+    private final double[] windowEventCounts;
 
     DenseLevelDetector(RolloutContext context, int metric) {
         this.context = context;
@@ -45,6 +53,9 @@ final class DenseLevelDetector {
         watched = new boolean[numerators.length];
         scores = new double[layout.getScopeCount()];
         alarmCounts = new int[scores.length];
+        windowObserved = new double[scores.length];
+        windowExpected = new double[scores.length];
+        windowEventCounts = new double[scores.length];
     }
 
     /** Scores the window that ends now. {@code arms} has the model of each cohort. */
@@ -55,11 +66,23 @@ final class DenseLevelDetector {
             addCohort(cohort, arms[cohort] == Arm.CANDIDATE, observed, expected);
         }
         boolean alarmRaised = false;
-        for (int scope = layout.getFleetScope(); scope >= 0; scope--) {
+        // Robots that idle for days at one site or in one task are ordinary.
+        int narrowestScope = definition.getId() == BuiltInMetrics.WORKING_SHARE ? layout.getFleetScope() : 0;
+        for (int scope = layout.getFleetScope(); scope >= narrowestScope; scope--) {
             if (!(expected[scope] > 0)) {
                 continue;
             }
-            double ratio = observed[scope] / expected[scope] / computeOuterRatio(scope, observed, expected);
+            windowObserved[scope] += observed[scope];
+            windowExpected[scope] += expected[scope] * computeOuterRatio(scope, observed, expected);
+            // A rise in a share that was nearly 0 has events, although none are expected.
+            if (Math.max(windowEventCounts[scope], Tolerances.isShare(definition) ? windowObserved[scope] : 0)
+                    < MIN_WINDOW_EVENT_COUNT) {
+                continue;
+            }
+            double ratio = windowObserved[scope] / windowExpected[scope];
+            windowObserved[scope] = 0;
+            windowExpected[scope] = 0;
+            windowEventCounts[scope] = 0;
             double gain = (ratio - 1) / (Tolerances.getLimitRatio(definition, true) - 1) - 1;
             scores[scope] = Math.max(0, scores[scope] + Math.min(MAX_WINDOW_SCORE, gain));
             // One alarm per window, the widest first, bounds the switches that a wrong history can cause.
@@ -77,14 +100,14 @@ final class DenseLevelDetector {
         double numerator = sums.getNumerator(definition.getId());
         double denominator = sums.getDenominator(definition.getId());
         if (watched[cohort] && onCandidate && denominator > denominators[cohort]) {
-            double usualValue =
-                    layout.getPlan().getCohorts(cohort).getUsualValues(metric - layout.getIncidentMetricCount());
-            if (usualValue == 0) {
-                usualValue = (numerator + (Tolerances.isShare(definition) ? 1 : 0)) / denominator;
-            }
+            double addedDenominator = denominator - denominators[cohort];
+            double expectedNumerator =
+                    context.observations.getDenseBaselines(metric).getUsualValue(cohort) * addedDenominator;
+            double eventCount = DenseArms.countEvents(definition, addedDenominator, expectedNumerator);
             for (int scope : layout.getScopes(cohort)) {
                 observed[scope] += numerator - numerators[cohort];
-                expected[scope] += usualValue * (denominator - denominators[cohort]);
+                expected[scope] += expectedNumerator;
+                windowEventCounts[scope] += eventCount;
             }
         }
         numerators[cohort] = numerator;

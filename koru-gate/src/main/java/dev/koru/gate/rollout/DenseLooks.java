@@ -42,6 +42,9 @@ final class DenseLooks {
     /** After this long, drift outweighs what further counting adds. */
     private static final long CERTIFICATION_TIMEOUT_MILLIS = 300_000;
 
+    /** Until the canaries have this many events, counting adds more than drift does, however long it takes. */
+    private static final double RARE_EVENT_COUNT = 50;
+
     /** An early probe needs a change of this many standard deviations of a Poisson count. */
     private static final double MIN_SUSPICIOUS_DEVIATION = 4;
 
@@ -137,7 +140,7 @@ final class DenseLooks {
 
     private void testHarm(
             Experiment experiment, RankSample sample, int metric, double pauseFactor, RandomGenerator random) {
-        if (!sample.hasEnoughEvents() || hasLostControls(experiment.getPeriod().getDraw())) {
+        if (!canJudge(sample) || hasLostControls(experiment.getPeriod().getDraw())) {
             return;
         }
         Draw draw = experiment.getPeriod().getDraw();
@@ -164,6 +167,10 @@ final class DenseLooks {
         }
     }
 
+    private static boolean canJudge(RankSample sample) {
+        return sample.hasEnoughEvents() || sample.hasEnoughPooledEvents();
+    }
+
     /** Another rollout takes controls but no canaries, so the cohorts that remain reveal the draw. */
     private boolean hasLostControls(Draw draw) {
         return IntStream.range(0, draw.getDrawnCount())
@@ -187,7 +194,7 @@ final class DenseLooks {
                 >= Math.min(
                         CERTIFICATION_TIMEOUT_MILLIS,
                         context.stage.getSchedule().getSoakMillis() / 2);
-        if (!sample.hasEnoughEvents()) {
+        if (!canJudge(sample)) {
             if (timedOut) {
                 passedMetrics.add(metric);
             }
@@ -208,8 +215,8 @@ final class DenseLooks {
                         ? experiment.getPeriod().getDraw().computeUpperTail(sample.computeScores(limit, -1, random))
                                 <= ErrorBudget.CERTIFICATION_LEVEL / LOOK_COUNT
                         : severity < 1);
-        double deviation = Math.abs(ratio - tolerated)
-                * Math.sqrt(countIndependentEvents(experiment.getPeriod(), sample, definition));
+        double eventCount = countIndependentEvents(experiment.getPeriod(), sample, definition);
+        double deviation = Math.abs(ratio - tolerated) * Math.sqrt(eventCount);
         // With few cohorts, even the most extreme draw is too likely to prove harm.
         boolean provable = certifiable
                 && canaryCount * Math.log1p((double) sample.countCohorts(false) / canaryCount)
@@ -217,7 +224,7 @@ final class DenseLooks {
         boolean suspected = (!provable
                         && severity > 1
                         && deviation >= MIN_SUSPICIOUS_DEVIATION
-                        && (!passed || elapsedMillis < CERTIFICATION_TIMEOUT_MILLIS))
+                        && (!passed || elapsedMillis < CERTIFICATION_TIMEOUT_MILLIS || eventCount < RARE_EVENT_COUNT))
                 || (certifiable
                         && timedOut
                         && !certified

@@ -13,6 +13,7 @@ import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.proto.ArmSums;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.ProbeRecord;
+import dev.koru.protocol.wire.MetricDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,11 +32,25 @@ final class DenseProbe extends Probe {
     /** A probe adds sites until it has this many cohorts. */
     static final int COHORT_COUNT = 100;
 
+    /** This many suffice to prove a change beyond the first stage's limit in one period. */
+    private static final int MIN_COHORT_COUNT = 48;
+
     private static final long MIN_PERIOD_MILLIS = 10_000;
     private static final long MAX_PERIOD_MILLIS = 80_000;
 
+    /** After this long, a period ends if its cohorts have enough events together. */
+    private static final long POOLING_TIMEOUT_MILLIS = 600_000;
+
     /** A period ends after this long even if it has too few events. */
-    private static final long EVENT_TIMEOUT_MILLIS = 600_000;
+    private static final long EVENT_TIMEOUT_MILLIS = 3_600_000;
+
+    /** A probe clears only after this many events of the suspected metric. */
+    private static final double MIN_CLEARING_EVENT_COUNT = 10;
+
+    private static final double MAX_CLEARING_SEVERITY = 2;
+
+    /** From this severity, the shortest period decides. */
+    private static final double OBVIOUS_SEVERITY = 2.5;
 
     private static final int MAX_PERIOD_COUNT = 12;
 
@@ -49,8 +64,18 @@ final class DenseProbe extends Probe {
         super(context, number, state);
     }
 
-    /** Returns those of {@code cohorts} that are at random whole sites of {@code scope}, whether or not they are its members. */
-    static int[] selectCohorts(Layout layout, int scope, int[] cohorts, RandomGenerator random) {
+    /** Returns how many members of its scope a probe needs for a suspicion of {@code severity}. */
+    static int countCohorts(Layout layout, double severity) {
+        return severity > 1
+                ? Math.max(MIN_COHORT_COUNT, Math.min(COHORT_COUNT, layout.getCohortCount() / 3))
+                : COHORT_COUNT;
+    }
+
+    /** Returns those of {@code cohorts} that are at random whole sites of the suspected scope, whether or not they are its members. */
+    static int[] selectCohorts(Layout layout, Alarm suspicion, int[] cohorts, RandomGenerator random) {
+        int requiredCount = countCohorts(
+                layout, DenseChange.computeSeverity(layout.getMetric(suspicion.metric()), suspicion.getRatio()));
+        long memberCount = 0;
         Map<Integer, List<Integer>> sites = Arrays.stream(cohorts)
                 .boxed()
                 .collect(Collectors.groupingBy(layout::getSite, TreeMap::new, Collectors.toList()));
@@ -58,9 +83,12 @@ final class DenseProbe extends Probe {
         for (int site : Draw.shuffleValues(
                 sites.keySet().stream().mapToInt(Integer::intValue).toArray(), random)) {
             List<Integer> siteCohorts = sites.getOrDefault(site, List.of());
-            if (selected.size() < COHORT_COUNT
-                    && siteCohorts.stream().anyMatch(cohort -> layout.isMember(cohort, scope))) {
+            long siteMemberCount = siteCohorts.stream()
+                    .filter(cohort -> layout.isMember(cohort, suspicion.scope()))
+                    .count();
+            if (selected.size() < COHORT_COUNT && memberCount < requiredCount && siteMemberCount > 0) {
                 selected.addAll(siteCohorts);
+                memberCount += siteMemberCount;
             }
         }
         return selected.stream().mapToInt(Integer::intValue).sorted().toArray();
@@ -95,7 +123,13 @@ final class DenseProbe extends Probe {
         long periodMillis = state.getScheduled() || !context.layout.isPooled(state.getScope())
                 ? MAX_PERIOD_MILLIS
                 : state.getPeriodMillis() * (gaining ? 1 : 2);
-        state.setPeriodMillis(Math.max(MIN_PERIOD_MILLIS, Math.min(MAX_PERIOD_MILLIS, periodMillis)));
+        // Longer periods save switches, which matters where a probe has much of the fleet.
+        boolean costly = cohorts.length >= MIN_CERTIFIED_COHORT_COUNT
+                && cohorts.length < COHORT_COUNT
+                && !context.stage.getSchedule().isNarrow()
+                && computeSeverity(state.getSuspectedRatio()) < OBVIOUS_SEVERITY;
+        state.setPeriodMillis(Math.max(
+                costly ? MAX_PERIOD_MILLIS / 2 : MIN_PERIOD_MILLIS, Math.min(MAX_PERIOD_MILLIS, periodMillis)));
         Draw draw = Draw.drawShare(context.layout, cohorts, 0.5, random);
         if (cohorts.length < MIN_CERTIFIED_COHORT_COUNT) {
             // Neighbors in the order of sites show how large a change is ordinary.
@@ -119,9 +153,11 @@ final class DenseProbe extends Probe {
         if (origin == null || context.getTimeMillis() - origin.getTimeMillis() < state.getPeriodMillis()) {
             return false;
         }
+        RankSample sample = readSample(state.getMetric());
         if (state.getPeriodMillis() < EVENT_TIMEOUT_MILLIS
-                && !readSample(state.getMetric()).hasEnoughEvents()) {
-            state.setPeriodMillis(state.getPeriodMillis() * 3 / 2);
+                && !sample.hasEnoughEvents()
+                && (state.getPeriodMillis() < POOLING_TIMEOUT_MILLIS || !sample.hasEnoughPooledEvents())) {
+            state.setPeriodMillis(Math.min(EVENT_TIMEOUT_MILLIS, state.getPeriodMillis() * 3 / 2));
             return false;
         }
         return true;
@@ -139,11 +175,7 @@ final class DenseProbe extends Probe {
         // To clear the suspicion of a large change, it suffices to exclude the wider limit.
         boolean wideLimit = context.stage.getIndex() == 0 || isBeyondWideLimit(state.getSuspectedRatio());
         List<BetRecord> pending = state.getCertificationsList().stream()
-                .map(test -> scoreTest(
-                        test,
-                        Tolerances.getLimitRatio(context.layout.getMetric(test.getMetric()), wideLimit),
-                        -1,
-                        random))
+                .map(test -> scoreTest(test, getClearingRatio(test.getMetric(), wideLimit), -1, random))
                 .filter(test -> Wealth.computeProgress(test, ErrorBudget.CERTIFICATION_LEVEL) < 1)
                 .toList();
         state.clearCertifications().addAllCertifications(pending);
@@ -156,10 +188,38 @@ final class DenseProbe extends Probe {
         // Beyond the limit, a probe continues only while it gains evidence or its estimate is bad. A few cohorts can
         // lose an early bet.
         int extraPeriodCount = state.getFinishedPeriodCount() + 2 - periodLimit;
-        return pending.isEmpty()
-                || (extraPeriodCount > 0
-                        && getHarmProgress() < MIN_PROGRESS_PER_PERIOD * extraPeriodCount
-                        && !isEstimateBeyondLimit());
+        return hasEvidence()
+                && (pending.isEmpty()
+                        || (extraPeriodCount > 0
+                                && getHarmProgress() < MIN_PROGRESS_PER_PERIOD * extraPeriodCount
+                                && !isEstimateBeyondLimit()));
+    }
+
+    /** A probe without evidence gives up early, because its cohorts can be in no other probe. */
+    @Override
+    boolean hasTimedOut() {
+        return super.hasTimedOut() || (getElapsedMillis() >= 3 * EVENT_TIMEOUT_MILLIS && !hasEvidence());
+    }
+
+    /** Returns the ratio that a certification must exclude. After the early stages, that is half of a gross change. */
+    private double getClearingRatio(int metric, boolean wideLimit) {
+        double limit = Tolerances.getLimitRatio(context.layout.getMetric(metric), wideLimit);
+        return context.stage.getSchedule().isNarrow()
+                ? limit
+                : Math.pow(
+                        limit,
+                        Math.max(1, Math.min(MAX_CLEARING_SEVERITY, computeSeverity(state.getSuspectedRatio()) / 2)));
+    }
+
+    private boolean hasEvidence() {
+        BetRecord test = state.getHarmTests(0);
+        ArmSums sums = DenseArms.addSums(test.getCanary(), test.getControl());
+        MetricDefinition definition = context.layout.getMetric(state.getMetric());
+        // A share that is nearly always 0 has few expected events, but its values show that it has not risen.
+        return (Tolerances.isShare(definition)
+                        ? sums.getDenominator()
+                        : DenseArms.countEvents(definition, sums.getDenominator(), sums.getExpectedNumerator()))
+                >= MIN_CLEARING_EVENT_COUNT;
     }
 
     /** Returns whether the suspected metric looks worse than the first stage's limit, or only one arm has been observed. */
@@ -176,14 +236,15 @@ final class DenseProbe extends Probe {
     }
 
     private boolean isBeyondWideLimit(double ratio) {
-        return DenseDetector.isBeyondWideLimit(context.layout.getMetric(state.getMetric()), ratio);
+        return computeSeverity(ratio) > 1;
+    }
+
+    private double computeSeverity(double ratio) {
+        return DenseChange.computeSeverity(context.layout.getMetric(state.getMetric()), ratio);
     }
 
     private BetRecord scoreTest(BetRecord test, double ratio, int sign, RandomGenerator random) {
         RankSample sample = readSample(test.getMetric());
-        if (!sample.hasEnoughEvents()) {
-            return test;
-        }
         return Wealth.addPayoffs(test, sample.computePayoffs(ratio, sign, random)).toBuilder()
                 .setCanary(DenseArms.addSums(test.getCanary(), sample.sumArm(true)))
                 .setControl(DenseArms.addSums(test.getControl(), sample.sumArm(false)))

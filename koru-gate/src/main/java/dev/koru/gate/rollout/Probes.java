@@ -8,7 +8,6 @@ import dev.koru.gate.proto.ProbeBudgetRecord;
 import dev.koru.gate.proto.ProbeRecord;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
-import dev.koru.protocol.wire.MetricDefinition;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,11 +22,6 @@ import java.util.TreeMap;
 final class Probes {
     private static final String BUDGET_KEY = "probe-budget";
     private static final long SCHEDULED_INTERVAL_MILLIS = Duration.ofHours(20).toMillis();
-
-    /** Each dense probe that clears postpones the next one by this times the square of the number of clears, if it switches the whole fleet. */
-    private static final long DENSE_BACKOFF_MILLIS = Duration.ofHours(24).toMillis();
-
-    private static final double URGENCY_FACTOR = 8;
 
     /** A suspicion of this ratio takes the candidate off a frozen site, although it cannot return until the freeze ends. */
     private static final double FREEZE_OVERRIDING_RATIO = 8;
@@ -154,7 +148,7 @@ final class Probes {
                             dense && !layout.isCohort(suspicion.scope())
                                     ? DenseProbe.selectCohorts(
                                             layout,
-                                            suspicion.scope(),
+                                            suspicion,
                                             layout.streamCohorts()
                                                     .filter(cohort -> isAvailable(cohort) && !decision.isFrozen(cohort))
                                                     .toArray(),
@@ -225,21 +219,10 @@ final class Probes {
                 .anyMatch(probe -> probe instanceof DenseProbe && layout.isPooled(probe.state.getScope()))) {
             return false;
         }
-        if (!budget.hasLastDenseProbeMillis()
-                || budget.getLastDenseProbeMillis() < context.stage.getRecord().getStartMillis()) {
-            return true;
-        }
-        MetricDefinition metric = layout.getMetric(suspicion.metric());
-        int memberCount = layout.getMembers(suspicion.scope()).length;
-        // A gross change in most of the fleet is rare, so it needs no long backoff.
-        boolean urgent = DenseDetector.isGrossChange(metric, suspicion.getRatio())
-                && memberCount >= Math.min(DenseProbe.COHORT_COUNT, layout.getCohortCount());
-        double backoffMillis =
-                (double) DENSE_BACKOFF_MILLIS * Math.pow(budget.getDenseClearCount(), 2) * getDenseProbeShare();
         // A stage's own looks repeat the suspicion that a probe has just cleared.
         return suspicion.experiment() == null
-                && context.getTimeMillis() - budget.getLastDenseProbeMillis()
-                        >= Math.round(urgent ? backoffMillis * getDenseProbeShare() / URGENCY_FACTOR : backoffMillis);
+                || !budget.hasLastDenseProbeMillis()
+                || budget.getLastDenseProbeMillis() < context.stage.getRecord().getStartMillis();
     }
 
     /** Returns the share of the fleet that a dense probe switches at most. */
@@ -270,9 +253,10 @@ final class Probes {
                                 && context.observations.getWorkingCount(cohort) > 0)
                         .toArray();
                 if (cohorts.length >= DenseProbe.MIN_CERTIFIED_COHORT_COUNT) {
+                    Alarm suspicion = Alarm.ofSuspicion(layout.getFleetScope(), metric, 1, 1);
                     startProbe(
-                            Alarm.ofSuspicion(layout.getFleetScope(), metric, 1, 1),
-                            DenseProbe.selectCohorts(layout, layout.getFleetScope(), cohorts, decision.getRandom()),
+                            suspicion,
+                            DenseProbe.selectCohorts(layout, suspicion, cohorts, decision.getRandom()),
                             true,
                             decision);
                 }
@@ -353,7 +337,7 @@ final class Probes {
                             "The rate stays at several times its baseline on both models. The candidate can still be the cause, if its harm outlasts a switch or takes hours to build up.");
                 }
             } else if (!probe.state.getScheduled() && layout.isPooled(probe.state.getScope())) {
-                saveBudget(budget.toBuilder().setDenseClearCount(budget.getDenseClearCount() + 1));
+                DenseProbeBudget.addClear(context, probe.state);
             }
             decision.addNotice(
                     cleared ? GateStep.Notice.Kind.KIND_PROBE_CLEARED : GateStep.Notice.Kind.KIND_PROBE_UNDECIDED,

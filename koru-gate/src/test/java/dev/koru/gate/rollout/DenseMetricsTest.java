@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
+import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,6 +62,20 @@ class DenseMetricsTest {
     }
 
     @Test
+    void startsNoProbeForThePauseOfALaterStagesCanaries() {
+        fleet.setBehavior(robot -> robot.working &= !robot.onCandidate || robot.secondsSinceAssignment > 20);
+        fleet.start(createSpec(0.05, 0.5));
+        fleet.runFor(Duration.ofMinutes(5));
+        fleet.steps.clear();
+
+        fleet.steps.add(fleet.gate.forceAdvance());
+        fleet.runFor(Duration.ofMinutes(2));
+
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED))
+                .noneMatch(notice -> notice.getEvidence().getMetricName().equals("working_share"));
+    }
+
+    @Test
     void rollsBackASlowerCycleTimeDespiteOutliers() {
         fleet.setBehavior(robot -> robot.cycleTime = robot.onCandidate ? 12 : 10);
         fleet.start(createSpec(0.2, 0.5).addMetrics(CYCLE_TIME));
@@ -99,6 +114,92 @@ class DenseMetricsTest {
                 .isEqualTo("throughput");
     }
 
+    @Test
+    void rollsBackAModelOnWhichRobotsStopWorkingAfterProbesHaveCleared() {
+        SimulatedFleet small = new SimulatedFleet(4, 10);
+        small.startWatch(createSpec());
+        for (double demand : new double[] {0.55, 0.25}) {
+            small.setBehavior(robot -> robot.hourlyPickCount *= demand);
+            small.runFor(Duration.ofMinutes(20));
+            small.setBehavior(robot -> {});
+            small.runFor(Duration.ofMinutes(20));
+        }
+        assertThat(small.listNotices(GateStep.Notice.Kind.KIND_PROBE_CLEARED))
+                .filteredOn(notice -> notice.getEvidence().getScope().getKind() == Scope.Kind.KIND_FLEET)
+                .hasSize(2);
+
+        small.setBehavior(robot -> robot.working &= !robot.onCandidate);
+
+        assertThat(small.awaitRollback(Duration.ofMinutes(3)).getEvidence().getMetricName())
+                .isEqualTo("working_share");
+    }
+
+    @Test
+    void rollsBackAModelOnWhichRobotsStopWorkingOneByOne() {
+        SimulatedFleet small = new SimulatedFleet(2, 11);
+        small.startWatch(createSpec());
+        long onsetMillis = small.nowMillis;
+
+        small.setBehavior(robot -> robot.working &=
+                !robot.onCandidate || small.nowMillis - onsetMillis < 60_000L * (robot.robotId * 37 % 144));
+
+        assertThat(small.awaitRollback(Duration.ofHours(8)).getEvidence().getMetricName())
+                .isEqualTo("working_share");
+    }
+
+    @Test
+    void rollsBackASlowerCycleTimeAfterThePromotionInAFleetOfFewSites() {
+        SimulatedFleet small = new SimulatedFleet(8, 12);
+        small.setBehavior(robot -> robot.cycleTime = 10);
+        small.startWatch(createSpec().addMetrics(CYCLE_TIME));
+
+        small.setBehavior(robot -> robot.cycleTime = robot.onCandidate ? 13 : 10);
+
+        assertThat(small.awaitRollback(Duration.ofMinutes(5)).getEvidence().getMetricName())
+                .isEqualTo("cycle_time");
+    }
+
+    @Test
+    void startsNoProbeWhenDemandStopsAtOneOfTwoSites() {
+        SimulatedFleet small = new SimulatedFleet(2, 13);
+        small.startWatch(createSpec());
+        small.runFor(Duration.ofMinutes(10));
+
+        small.setBehavior(robot -> robot.hourlyPickCount *= robot.cohort.id() < 6 ? 0.02 : 1);
+        small.runFor(Duration.ofMinutes(10));
+
+        assertThat(small.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED))
+                .noneMatch(notice -> notice.getEvidence().getMetricName().equals("throughput"));
+    }
+
+    @Test
+    void rollsBackADoubledMeanThatHasOneValuePerRobotHour() {
+        SimulatedFleet small = new SimulatedFleet(10, 14);
+        small.setBehavior(robot -> robot.cycleTime =
+                (small.nowMillis / 1000 + 997L * robot.robotId) % 3600 > 0 ? Double.NaN : robot.onCandidate ? 20 : 10);
+        small.runFor(Duration.ofHours(1));
+
+        small.start(createSpec(0.2, 0.5).addMetrics(CYCLE_TIME));
+
+        assertThat(small.awaitRollback(Duration.ofHours(4)).getEvidence().getMetricName())
+                .isEqualTo("cycle_time");
+    }
+
+    @Test
+    void endsAProbeUndecidedIfTheSuspectedMetricStopsArriving() {
+        SimulatedFleet small = new SimulatedFleet(1, 15);
+        small.setBehavior(robot -> robot.cycleTime = 10);
+        small.startWatch(createSpec().addMetrics(CYCLE_TIME));
+        small.steps.clear();
+        small.setBehavior(robot -> robot.cycleTime = 20);
+        small.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(2));
+
+        small.setBehavior(robot -> {});
+
+        small.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_UNDECIDED, Duration.ofHours(4));
+        assertThat(small.listNotices(GateStep.Notice.Kind.KIND_PROBE_CLEARED)).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, SimulatedFleet.COHORTS_PER_SITE})
     void rollsBackThroughputThatHalvesInOneCohortOrSiteAfterThePromotion(int cohortCount) {
@@ -110,6 +211,37 @@ class DenseMetricsTest {
         GateStep.Rollback rollback = small.awaitRollback(Duration.ofHours(12));
         assertThat(rollback.getEvidence().getMetricName()).isEqualTo("throughput");
         assertThat(rollback.getCohortIdsList()).isEqualTo(harmedIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SimulatedFleet.COHORTS_PER_SITE})
+    void rollsBackThroughputThatHalvesInOneCohortOrSiteAtItsSwitch(int cohortCount) {
+        SimulatedFleet small = new SimulatedFleet(4, 16);
+        List<Integer> harmedIds = IntStream.range(6, 6 + cohortCount).boxed().toList();
+        small.setBehavior(
+                robot -> robot.hourlyPickCount *= robot.onCandidate && harmedIds.contains(robot.cohort.id()) ? 0.5 : 1);
+        small.startWatch(createSpec());
+
+        assertThat(small.awaitRollback(Duration.ofHours(2)).getCohortIdsList()).isEqualTo(harmedIds);
+    }
+
+    @Test
+    void probesAChangeThatPersistsAfterADipHasUsedTheProbeBudget() {
+        SimulatedFleet small = new SimulatedFleet(2, 17);
+        small.startWatch(createSpec());
+        for (double demand : new double[] {0.55, 0.25}) {
+            small.setBehavior(robot -> robot.hourlyPickCount *= demand);
+            small.runFor(Duration.ofMinutes(20));
+            small.setBehavior(robot -> {});
+            small.runFor(Duration.ofMinutes(40));
+        }
+
+        small.setBehavior(multiplyPicks(0.45));
+
+        assertThat(small.runUntil(() -> !small.listRollbacks().isEmpty(), Duration.ofMinutes(30)))
+                .isFalse();
+        assertThat(small.awaitRollback(Duration.ofMinutes(30)).getEvidence().getMetricName())
+                .isEqualTo("throughput");
     }
 
     private static Consumer<RobotSecond> multiplyPicks(double factor) {
