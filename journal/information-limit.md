@@ -18,10 +18,10 @@ Poisson paths at 0.135 events per second, with steps of 1 s and a switch of 1 s.
 | Oracle, with the whole 1% | 3 s; 3.6 | 22 s; 5.9 |
 | Oracle, with the 0.18% of this stage, scope and metric | 4 s; 4.9 | 32 s; 8.6 |
 | The gate before the [second pass](rate-rule.md#second-pass) | 7 s; 9.0 | 65 s; 16.7 |
-| After it | 7 s; 7.2 | 55 s; 14.7 |
+| After it, at 68e71cc0 | 7 s; 8.1 | 56 s; 14.7 |
 
 Half of a peer's excess is therefore about what the oracle reaches with the whole budget on the one harm that occurs. No test of
-all metrics, scopes and stages can do that. The gate's remaining factor of 1.5 to 1.7 pays for the unknown ratio and onset (about 1 nat),
+all metrics, scopes and stages can do that. The gate's remaining factor of 1.7 pays for the unknown ratio and onset (about 1 nat),
 for unknown site levels and disturbances, and for a threshold that is a bound instead of a calibration.
 
 ## Ideas that the limit rules out
@@ -47,5 +47,5 @@ exact, and it would need about 12 nats in stage 3 instead of about 25.
 - Fleet x10 with late reports: the probe starts after about 3 s and the rollback follows at 21 s. The scenario's switches take up to 30 s, so the
   last robot cannot be back within the target of 30 s. The median was 38 s (36 trials).
 - A promoted model that takes every link down: no decision reaches the robots. From the tenth minute, every robot that reconnects gets the old
-  model. A rollback needs a cohort on the old model that still reports; one now suffices at 42,000 robots. Only a lease that lasts through the watch
+  model. A rollback needs a cohort on the old model that still reports; one now suffices at 42,000 robots, which cut the trials without one from 25 to 10 of 36. Only a lease that lasts through the watch
   would revert them, and that would switch a whole site at each outage of its network.

@@ -96,11 +96,16 @@ Where the rule does not run, the looks now get its share, which was unused.
 | Wrong answer | Fix |
 |---|---|
 | x2000 at one site was a fleet alarm, and rolled back all 20 sites | An alarm moves to the class, site or cohort whose likelihood is 5 nats higher, if the rest has under 5 |
-| Incidents that repeat on their robot for minutes: 1 of 24 | Counts are divided by the history's repeats beyond the usual 15% |
+| Incidents that repeat on their robot for minutes: 1 of 24 | Counts are divided by a dispersion that follows the history's repeats: 0 of 24 on that seed, but still 1 of 24 on another |
 | A first stage of 95% bet on x1.5 against six controls: 1 of 24 | Above 50% it bets on x10 and x30 only |
+| A first stage of 50% bet on x1.5 against poor baselines: 1 of 24 | That bet and the lower threshold need a stage of at most 25%: 0 of 24 |
+| One inflated baseline lowered the level of its whole class: 1 of 24 | A class is at least 0.7 of the fleet's level: 0 of 24 |
 | One task x8 on both models: 3 of 24, by the cohort rule | The controls of the cohort's classes must agree: 1 of 24 |
 | Access points that fail daily for up to 40 minutes: 18 of 24, by the silence rule | The loss must be prompt, repeated or relapsing; otherwise it starts a probe: 0 of 24 |
-| A pause of 2 s in work after each switch: 17 of 20 | The working share's looks allow for 10 s: 0 of 20 |
+| A pause of 2 s in work after each switch: 17 of 20 | The working share's looks allow for 12 s of the reported time: 0 of 20 |
+
+The last fixes were checked on the seeds that had shown the faults. On new seeds, 68e71cc0 rolled back 0 of 800 good models before the promotion at 2,000 robots,
+2 of 256 at 42,000, and 2 of 1,200 in stage 1 alone. The rate rule and the cohort rule had two each.
 
 Obstructions of up to eight robots still roll back about 2 of 24, as before. They look like harm to most of a small cohort, and waiting for their end would double its delay.
 

@@ -14,10 +14,11 @@ the site rule's, in 24 rollouts under each of three harsh conditions: a first st
 |---|---|---|
 | x6 against x1, with a prior on the site's level | 461; 666 s | 9 of 72 |
 | x10 against x2, and only the controls give the level | 496; 1,460 s | 1 of 72 |
-| And a suspicion waits while the rule is close (chosen) | 708; 884 s | Not repeated |
+| And a suspicion waits while the rule is close | 708; 884 s | Not repeated; 2 of 24 with cohorts of two robots |
+| And each affected robot gives at most 0.8 nats (chosen) | 730; 918 s | 0 of those 24 |
 
 I had set the first threshold for 60,000 events in a stage. A frequent metric has ten times as many, and its baselines are off by more than its
-Poisson noise. With few controls, the prior made a shock look like harm.
+Poisson noise. With few controls, the prior made a shock look like harm. Cohorts of two robots have no distinct filter, so two faulty robots sufficed.
 
 The last false rollback had another cause. Working time at the start of a window was interpolated between two samples. If a cohort had
 switched between them, it got time on a model that it had not run: one control had 0 events where 47 were expected. The interpolation now follows

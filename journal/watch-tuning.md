@@ -114,7 +114,8 @@ Fleet-wide harm at 2,000 robots; escapes before and after. The trials are few, a
 
 The longer washout first waited for the offset's 6 h, and decided after 9.5 h. It now follows after 15 minutes, and decides after 3.7 h.
 
-Two changes shorten local probes. They were not measured separately.
+Two changes shorten local probes. For one cohort x10 after 100%, the median rollback went from 136 to 120 minutes, and the excess from 110 to 72 incidents
+(36 trials, the same seed). They were not measured separately from each other or from the other changes of this pass.
 
 - Half of a tier's budget goes to a series of 10 probes, and half to one of as many as there are sites. The first probes then need up to 2.6 nats less, and late ones 0.7 more.
 - With some evidence of harm, a third of the cohorts run the candidate. At x10, that gives 8.5 nats an hour where half give 8.6, by calculation.
