@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -182,7 +183,13 @@ public final class ControllerClient {
         private void addChunk(ResponseChunk chunk) {
             ByteString content = receivedChunks.concat(chunk.getData());
             receivedChunks = chunk.getLast() ? ByteString.EMPTY : content;
-            if (chunk.getLast()) {
+            Optional<ClusterView> received = replicas.values().stream()
+                    .map(replica -> replica.replicaView)
+                    .filter(other -> chunk.hasViewStamp() && other.stamp().equals(chunk.getViewStamp()))
+                    .findFirst();
+            if (chunk.getLast() && received.isPresent()) {
+                replicaView = received.get();
+            } else if (chunk.getLast()) {
                 try {
                     onMessage(ControllerResponse.parseFrom(content));
                 } catch (InvalidProtocolBufferException e) {

@@ -47,11 +47,15 @@ final class PublishedView {
             return List.of(response);
         }
         ByteString content = response.toByteString();
+        ResponseChunk.Builder header = ResponseChunk.newBuilder();
+        if (response.hasViewUpdate()) {
+            header.setViewStamp(response.getViewUpdate().getStamp());
+        }
         List<ControllerResponse> chunks = new ArrayList<>();
         for (int offset = 0; offset < content.size(); offset += CHUNK_BYTES) {
             int endOffset = Math.min(content.size(), offset + CHUNK_BYTES);
             chunks.add(ControllerResponse.newBuilder()
-                    .setChunk(ResponseChunk.newBuilder()
+                    .setChunk(header.clone()
                             .setData(content.substring(offset, endOffset))
                             .setLast(endOffset == content.size()))
                     .build());
