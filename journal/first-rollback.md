@@ -55,9 +55,9 @@ A profile on the shared host gave about 30 µs per write at a gateway, most of i
 much of it cache misses. For 21,600 robots that is 2.8 CPU seconds. The storm leaves about 23 cores, so the limit on one machine is about
 120 ms, against 253 measured. The median robot reverts after 83 ms. On separate machines the 99th percentile was 216 ms in one run.
 
-## What remains: the look
+## The look
 
-Looks happen at whole seconds, on the events that have arrived. In this scenario the deciding look has about 40 harmful events and is
+Looks happened at whole seconds, on the events that have arrived. In this scenario the deciding look has about 40 harmful events and is
 barely significant. The cluster lacks those of the last 70 ms or so, which is the likely reason why it often passes a look at which the
 reference gate alarms. Its own alarm then comes 0.4 to 1 s later. Of seven no-fault runs with both figures, in which the reference alarmed at a look,
 four missed it. In one more the cluster alarmed first.
@@ -66,4 +66,49 @@ four missed it. In one more the cluster alarmed first.
 |---|---|
 | Run each look 100 ms late | It improves `evidence_to_revert` and not `onset_to_revert` |
 | Repeat a look when late events arrive | It spends the error budget twice |
-| Flush the summary lane at each incident | Not built. It should halve the misses, and would multiply the replication rounds. It is the next experiment |
+| Run the rate rule's test for a sudden tenfold rise in wide stages too | Built and dropped. At 0.2 takeovers per robot-hour, so that whole seconds resolve the delay, 40 trials ended at the same times with and without it: gross harm decided 30 and looks 10. Against controls, x10 on half of the fleet yields about 0.4 nats per event, so every rule needs 50 or more events, or about a second |
+
+Two changes were kept, and not measured apart: windows whose ends spread over each second, and **urgent batches**. A gateway sends its
+summaries at an incident, the leader proposes them at once, and counts are published after 10 ms instead of 20. The trigger ignores the model.
+With canaries alone as triggers, the data at a look would tend to end on a canary's event. Named counters do not trigger, because a
+gateway cannot tell an incident from a completion. On separate machines in stage 1, where the fan-out is small, `evidence_to_revert` went from a median of
+129 ms (three rollouts) to 102 ms (twelve), and the cluster alarmed before the reference gate in three more.
+
+## Stage 1
+
+Three rollouts with x10 in a storm had taken 7.8, 18.7 and 15.7 s, against 7 s in virtual time. The pipeline was not the cause, since the
+last revert followed the reference gate's alarm by 0.13 s. Both gates had the same fault: they were created just after the stage began, so
+the rate rule tested only late onsets ([rate-rule.md](rate-rule.md)).
+
+Afterwards, 15 rollouts (`e0c82f69`, seed 5102) took 1.8, 2.4, 4.0, 4.2, 5.2, 5.5, 5.7, 5.7, 7.3, 8.0, 8.7, 10.6, 14.9, 19.8 and 23.3 s. The rate rule
+decided after 3 to 11 events. The three slowest had 11, 8 and 9 events in about two robot-hours each, half of the mean rate. Three rollouts
+therefore say little about this figure.
+
+## A replay hid the rise
+
+With `load/all-three-failures.yaml` (`e0c82f69`, seed 5101), `evidence_to_revert` was 2.9, 2.0 and 1.2 s. The orders came 1.3, 0.9 and 0.04 s after
+the evidence. The guess was the frozen leader, but the followers had acted at once. The alarms were late: the replay brought over 1,000
+events of the last minute, so the looks saw ratios of 3 to 7 instead of 10. The gross harm rule ignores late events, but counted them in
+the preceding rate, and so found the rise not sudden. That disabled it for 30 s after any large replay, also at 100%, where nothing else is fast. It now
+counts only timely events. Late events still dilute the short looks.
+
+## The last robots behind a frozen gateway
+
+In three of six rollbacks with a frozen node, on a machine that two fleets shared, the last robot reverted 1.7 to 2.1 s after 99.9% of them.
+
+| Guess | Test | Result |
+|---|---|---|
+| Robots that return from a dropout | 30 times the dropouts, 9,000 robots | No tail |
+| Gateways evict standbys near their socket limit | The logs of a saturated run with 42,000 robots | No eviction |
+| Standbys are missing after overload | A trace of each robot's connections on a saturated machine | Yes. Some had none for 40 s, because their dials timed out, probably in the simulator's own queue |
+
+A robot without a standby noticed a frozen gateway only at every second frame, and then waited up to 0.9 s more before it dialled. It now
+requests an answer to every frame and dials within half a timeout, which bounds its delay at about 1.4 s plus a handshake, instead of 3.1 s.
+The wait for a standby after a slow handshake is now at most 20 s instead of 94 s. These were not measured apart. Frames more often than once a
+second would add load exactly when no robot has a standby, after a mass reconnection.
+
+## Power loss
+
+With 42,000 robots on 16 cores, the first robots connected about 8 s after the servers' start, and the rest at 2,800 a second, with the servers at 11 cores.
+A restarted node with 2,700 robots had spent 7.5 CPU seconds in its compilers, 4 in its start and about 2 on connections. In the few samples of those,
+a third of the time was the parsing and verification of the robot's certificate in Java. Class data sharing and native verification were not tried.

@@ -25,9 +25,3 @@ The two changes were not measured apart. Evidence that misses a look by a moment
 - The failover test's fleet was widened from 16 to 50 cohorts on the assumption that the new gate needed them. That hid a real fault: with
   16, a probe cleared a thirtyfold rise.
 - The rule against switches without a decision twice took an unused grant for an accepted promotion.
-
-## Open
-
-On one machine, the storm's rollback became six times slower after the evidence ([figures](../docs/performance.md#report-storm)). The
-simulated robots' lag grew alike, which points to their side: orders, standby connections or the history recorder. No profile has
-been taken. On separate machines, 20 rollbacks by an operator, without a storm, took 0.4 to 1.4 s.
