@@ -82,6 +82,7 @@ slower='effects=[{metrics: [throughput, totes_moved], factor: 0.98}, {metrics: [
 day=(fleet.robots=2000 history.duration=1d evaluation.watch_duration=1d)
 evaluate_scenarios twelve-metrics twelve-metrics.yaml 300 4 "${day[@]}"
 evaluate_scenarios twelve-metrics-slower twelve-metrics.yaml 300 4 "${day[@]}" "$slower"
+evaluate_scenarios drawn-slower drawn-fleet.yaml 100 4 "${day[@]}" 'effects=[{metrics: [throughput], factor: 0.98}]'
 evaluate_scenarios small-field-good 'field-good/*.yaml' 20 2 fleet.robots=2000
 evaluate_scenarios small-field-harm 'field-harm/*.yaml' 20 2 fleet.robots=2000
 evaluate_scenarios field-good 'field-good/*.yaml' 8 8 evaluation.watch_duration=2h

@@ -98,7 +98,7 @@ final class CohortSampler {
             CustomMetric.Kind kind = metrics.getKind(metric);
             if (kind != CustomMetric.Kind.INCIDENTS && metric != MetricTable.PICK_FAILURE) {
                 double gain = kind == CustomMetric.Kind.COMPLETIONS && !excessWeights.isEmpty()
-                        ? computeTakenOverGain(firstCohort, endCohort, metric)
+                        ? computeTakenOverGain(dense, firstCohort, endCohort, metric)
                         : 0;
                 for (int cohort = firstCohort; cohort < endCohort; cohort++) {
                     sendCohortSums(dense, cohort, metric, kind, gain);
@@ -151,12 +151,15 @@ final class CohortSampler {
         return !excessWeights.isEmpty() && Math.abs(excessSeconds[metric].getIntegral(cohort)) > 1e-6;
     }
 
-    private double computeTakenOverGain(int firstCohort, int endCohort, int metric) {
+    /** Cohorts whose task has no such completions neither lose nor gain any. */
+    private double computeTakenOverGain(DenseMetrics dense, int firstCohort, int endCohort, int metric) {
         double lostSeconds = 0;
         double unaffectedSeconds = 0;
         for (int cohort = firstCohort; cohort < endCohort; cohort++) {
-            lostSeconds -= excessSeconds[metric].getIntegral(cohort);
-            unaffectedSeconds += isAffected(cohort, metric) ? 0 : workingSeconds.getIntegral(cohort);
+            if (dense.getRate(cohort, metric) > 0) {
+                lostSeconds -= excessSeconds[metric].getIntegral(cohort);
+                unaffectedSeconds += isAffected(cohort, metric) ? 0 : workingSeconds.getIntegral(cohort);
+            }
         }
         return Math.max(
                 0, Math.min(MAX_TAKEN_OVER_GAIN, TAKEN_OVER_SHARE * lostSeconds / Math.max(1, unaffectedSeconds)));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.koru.simulator.scenario.MetricTable;
 import dev.koru.simulator.scenario.ScenarioLoader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,13 +20,14 @@ class ReportFeedTest {
         final List<Long> arrivalSeconds = new ArrayList<>();
         final List<Long> occurrenceSeconds = new ArrayList<>();
         final List<String> states = new ArrayList<>();
-        final double[] completionCounts = new double[2];
+        final double[] completionCounts;
         final FleetModel model;
         final ReportFeed feed;
         long nowSeconds;
 
         RecordedFleet(String yaml) {
             model = FleetModel.create(ScenarioLoader.parse("{nuisance: {enabled: false}, " + yaml + "}"), 1);
+            completionCounts = new double[model.getLayout().getCohorts().size()];
             feed = new ReportFeed(model, model.getLayout().getSites(), 0, 10, this);
             feed.startStage(model.createStageScript(1, BitSet.valueOf(new long[] {1})));
             assignModel(true);
@@ -88,6 +90,21 @@ class ReportFeedTest {
 
     private static RecordedFleet recordOneRobot(String effect) {
         return new RecordedFleet(ONE_ROBOT + "effects: [{" + effect + "}]").runUntil(300);
+    }
+
+    @Test
+    void takesOverNoCompletionsFromATaskThatHasNone() {
+        String fleet = "fleet: {robots: 400, sites: 1, cohorts: 40, drawn: true}, rates: {per_robot_hour: 0}";
+        double[] expectedCounts = new RecordedFleet(fleet).runUntil(600).completionCounts;
+        RecordedFleet slowed = new RecordedFleet(fleet + ", effects: [{metrics: [throughput], factor: 0.5}]");
+        slowed.model
+                .getLayout()
+                .getCohorts()
+                .forEach(cohort -> slowed.feed.assignModel(cohort, expectedCounts[cohort.index()] == 0));
+
+        assertThat(expectedCounts).contains(0.0);
+        assertThat(Arrays.stream(slowed.runUntil(600).completionCounts).sum())
+                .isCloseTo(Arrays.stream(expectedCounts).sum(), withinPercentage(3));
     }
 
     @Test
