@@ -106,3 +106,8 @@ That left the clients of the first release, which send no clock. Of these option
 
 The agent cannot replace its socket there. An abstract socket has no permissions, and a fixed name in `/dev/shm` could be taken by
 any user. While the disk is writable, the agent therefore leaves a link to a random name in memory, and clients try it second.
+
+## A permit before its watchdog
+
+The test that freezes an agent under a client without a clock failed at a load average of 100: the candidate outlived its lease.
+The agent sent the permit and then started the watchdog process, and the freeze fell between the two. It now starts the watchdog first.

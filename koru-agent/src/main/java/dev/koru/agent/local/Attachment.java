@@ -183,12 +183,15 @@ final class Attachment {
                 keepIfUsable(findRetainedDigest()));
         if (!next.equals(sentAssignment)) {
             sentAssignment = next;
-            client.send(next);
-            options.leaseWatchdog()
-                    .accept(
-                            permit == null || clockOffsetMillis.isPresent()
-                                    ? OptionalLong.empty()
-                                    : OptionalLong.of(permit.leaseDeadlineMillis()));
+            // The agent can freeze between the two calls, so the watchdog starts before a permit and stops after its
+            // withdrawal.
+            if (permit != null && clockOffsetMillis.isEmpty()) {
+                options.leaseWatchdog().accept(OptionalLong.of(permit.leaseDeadlineMillis()));
+                client.send(next);
+            } else {
+                client.send(next);
+                options.leaseWatchdog().accept(OptionalLong.empty());
+            }
         }
     }
 }

@@ -34,10 +34,10 @@ class SocketControlProcessTest implements ControlProcess.Listener {
     private final List<String> events = new ArrayList<>();
     private Duration checkTime = Duration.ZERO;
     private OptionalLong guardedDeadlineMillis = OptionalLong.empty();
+    private boolean permitSentAtWatchdogChange;
     private final SocketControlProcess control = new SocketControlProcess(
             eventLoop,
-            new SocketControlProcess.Options(
-                    directory, Duration.ofMinutes(10), true, deadline -> guardedDeadlineMillis = deadline),
+            new SocketControlProcess.Options(directory, Duration.ofMinutes(10), true, this::recordGuardedDeadline),
             new HookRunner(eventLoop, Hooks.NONE, directory, directory),
             (digest, onResult) ->
                     eventLoop.schedule(checkTime, () -> onResult.accept(!damagedDigests.contains(digest))));
@@ -136,6 +136,19 @@ class SocketControlProcessTest implements ControlProcess.Listener {
         assertThat(guardedDeadlineMillis).isEmpty();
     }
 
+    @Test
+    void watchdogStartsBeforeAPermitIsSentAndStopsAfterItsWithdrawal() throws IOException {
+        runModel(1, OLD);
+
+        control.applyAssignment(new ModelAssignment(OLD, NEW, new ModelAssignment.Permit(NEW, 1000, 9000), null));
+        assertThat(guardedDeadlineMillis).isPresent();
+        assertThat(permitSentAtWatchdogChange).isFalse();
+
+        assignModels(OLD, null, null);
+        assertThat(guardedDeadlineMillis).isEmpty();
+        assertThat(permitSentAtWatchdogChange).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyALoadThatNeverEndsIsAFailure(boolean loaded) throws IOException {
@@ -182,6 +195,13 @@ class SocketControlProcessTest implements ControlProcess.Listener {
     @Override
     public void onModelDamaged(String digest) {
         events.add("damaged " + digest);
+    }
+
+    private void recordGuardedDeadline(OptionalLong deadlineMillis) {
+        if (deadlineMillis.isPresent() != guardedDeadlineMillis.isPresent()) {
+            permitSentAtWatchdogChange = assignment.permit() != null;
+        }
+        guardedDeadlineMillis = deadlineMillis;
     }
 
     private void attachClient(int version) throws IOException {
