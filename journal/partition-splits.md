@@ -34,3 +34,23 @@ reconnections. With 42,000 they waited for 2.4 s, also in the split without a ki
 1.8 s. Cold code sets the rest: 170 ms for the parent's split, 120 ms for serializing 2.5 MB, 510 ms for the child's
 parsing and 80 ms for its first configuration and counts, plus four collections of 50 to 90 ms. A handoff with only the child's
 robots would halve the parsing, but must keep every robot that may still send reports from the child's sites. It was not built.
+
+## Warming up the handoff
+
+A harness applied the handoff of 42,000 robots in a new JVM, on three busy cores. Thread CPU time in milliseconds, from three
+alternating runs:
+
+| Change, on top of those above it | Opening the handoff | First counts | First second of frames |
+|---|---|---|---|
+| None | 864, 622, 931 | 220, 184, 238 | 461, 296, 448 |
+| Keep each robot's parsed snapshot instead of building it again; look robots up by id | 789, 781, 841 | 195, 201, 194 | 446, 431, 404 |
+| **Three splits of 8,000 synthetic robots before the replica votes** | 297, 388, 1,039 | 56, 58, 76 | 287, 317, 571 |
+
+The first change is within the noise. The warm-up adds 2 s to the command, once per process, and no summary waits for it.
+The child also holds batches until its handoff arrives. It had refused them, so each gateway reconnected every 50 ms. That gain was not
+measured by itself.
+
+On virtual machines, all three took freshness p99 from 1.8 s to 1.1 s, and the longest wait from 2.4 s to 1.8 s, in one run each.
+What remains is the drain delay of 250 ms, about 300 ms on the parent, the child's parsing with collections of up to 190 ms, and
+the repetition after the kill. A shorter drain delay would meet the target, but a frame that misses it makes its robot reconnect.
+Ending the drain once every gateway has confirmed the new routing was not built.

@@ -199,3 +199,71 @@ no CPU figures.** The values below come from its progress log, which samples the
 
 The import took 15 s with the gateways running, and the robots connected in 30 s. The controller epoch did not change.
 In the first rollout the gate started a probe on 613 robots before the onset.
+
+## 250,000 robots with a summary period of 1 s
+
+This is `growth-250k.yaml` with seed 4301 and 54 workers. The workers also had the compiler options of `LocalWorkers`. The fleet has 14,881 cohorts. Once the 135,000 canaries of
+stage 3 run the candidate, every robot sends 10 reports/s for 30 s. Takeovers rise tenfold 20 s into that storm. This is
+one run of `9454f50`, without faults. It had no violation, and each of its 274,883,095 reports counted once.
+
+| | First rollout | Second | Third | Target at 1,000,000 |
+|---|---|---|---|---|
+| `evidence_to_revert`, ms | 1,398 | **1,538** | **1,757** | 1,500 |
+| `saved_to_revert`, ms | 1,201 | 1,469 | 1,716 | |
+| Its median; its p99 over the robots, ms | 57; 577 | 40; 528 | 46; 452 | |
+| `onset_to_revert`, ms | 3,524 | 3,618 | 3,268 | |
+| Lag of the simulated robots in the rollback, ms | 854 | 1,145 | 1,186 | |
+| Freshness p99 of the worst 5 s, ms: activation; storm; rollback | 451; 229; 1,287 | 567; 289; 871 | 515; 275; 595 | |
+| Server CPU per report in the storm, µs | **6.5** | **6.7** | **6.2** | 4.5 |
+
+The workers' machines were up to 99% busy in a rollback, and their lag counts against the revert times. Server CPU is the
+processes' time, without the tunnel. The gateways use about three quarters of it.
+
+The controllers had no election. **The four partitions had three**, while robots connected or reverted. Two of them
+coincide with a garbage collection pause of over 0.25 s on the leader.
+
+| Role | Machines × cores | Heap | Cores used in the storm | Largest RSS, GB |
+|---|---|---|---|---|
+| Controller | 3 × 4 | `-Xms6g -Xmx12g` | 0.7 to 0.9 | 4.9 |
+| Ingest, with 4 partitions | 4 × 5 | `-Xms6g -Xmx12g` | 3.2 to 3.9 | 6.7 |
+| Gateway, two per machine | 15 × 7 | `-Xms2g -Xmx3g` | 11.7 to 11.9 | 2.0 |
+| Simulator worker, two per machine | 27 × 5 | | | |
+
+## Pauses, and elections without a fault
+
+In a split of 42,000 robots, one of four ingest nodes ran without `-XX:+AlwaysPreTouch`. Its longest young collections spent 0.12 to
+0.18 s in the kernel and 0.07 to 0.12 s in user mode. The others spent at most 0.02 s in the kernel. So the first use of a page costs a virtual
+machine more than copying does. With pre-touched heaps, 100,000 robots had pauses of at most 83 ms on ingest nodes, and no election without a
+fault. That run was also smaller and had half the frames, so it does not show that the elections at 250,000 robots are gone. The option is not the default,
+because it would give every small node the RSS of its whole initial heap.
+
+## The default heap at 1,000,000 robots
+
+A node with all roles had 800 MB of live data without a rollout, and held each robot's name four times.
+
+| Change | Live data saved, from class histograms | Kept |
+|---|---|---|
+| `-XX:+UseStringDeduplication` | About 110 MB | Yes |
+| An open-addressing index of names on the gateway | About 50 MB | Yes |
+| One inventory instance for all roles of a node | Up to 130 MB, estimated | Not built. Replacing an instance makes a gateway compare 1,000,000 names, perhaps in a rollback |
+
+A gate for 60,000 cohorts and 8 metrics adds about 195 MB, for 824 MB in all. `RolloutHeapLimit` has those figures, and refuses a rollout beyond two
+thirds of the heap. Neither of two such rollouts had a full collection afterwards.
+
+Imports still have them when the concurrent collector is short of cores. Each role parsed the same update from three controllers, and now
+parses it once. In three alternating runs on three overloaded cores, the old version had full collections in one and the new version in
+two, so that change has no measured gain. Those came in the preview, for which the leader holds 1,000,000 parsed rows.
+
+## The start of a stage, again
+
+A harness with 60,000 cohorts and no history took 935 and 987 ms of CPU time for an operator's advance. A third of that undoes the step and redoes
+it after the commit, which the gate's own advance does not do. The rest is the draw (17%), the stage's origin and period (16%), refitting baselines
+(12%), the evidence for the log (12%) and the detectors (6%). Each is a pass over all cohorts that waits for memory.
+
+| Option | Verdict |
+|---|---|
+| Keep an operator's step pending instead of undoing it | A freeze window can still refuse it, and the gate would meanwhile test canaries that do not exist. Not built |
+| Let followers act on alarms while the leader's gate is busy | Needs a new signal between replicas, and adds their false alarms. Not built |
+| Draw on another thread | Needs a copy of the counts, which is itself such a pass. Not built |
+
+The profile did show a bug: the 1 s for which the gate yields to an operator's step began before the draw, and so could end before the step was proposed.

@@ -21,7 +21,7 @@ final class FleetView {
     static final FleetView EMPTY = new FleetView(ClusterView.EMPTY, List.of(), null);
 
     /**
-     * From this size, robots send half as many frames. That saves a third of the servers' CPU time and 40% of the packets, and
+     * From this size, robots send half as many frames. That saves a fifth of the gateways' CPU time and 40% of the packets, and
      * delays everything but first events by 0.5 s on average. See journal/summary-period.md.
      */
     static final int LARGE_FLEET_ROBOT_COUNT = 100_000;
