@@ -151,7 +151,9 @@ class MetricCommandsIT {
                         "detect a rise of collision_count",
                         "cycle_time, fleet: x",
                         "stops once the candidate has 3 of collision_count")
-                .doesNotContainIgnoringCase("takeover");
+                .containsOnlyOnce("takeover")
+                .contains("metrics must include [takeover]")
+                .doesNotContain("TAKEOVER");
     }
 
     @Test
