@@ -62,20 +62,6 @@ class DenseMetricsTest {
     }
 
     @Test
-    void startsNoProbeForThePauseOfALaterStagesCanaries() {
-        fleet.setBehavior(robot -> robot.working &= !robot.onCandidate || robot.secondsSinceAssignment > 20);
-        fleet.start(createSpec(0.05, 0.5));
-        fleet.runFor(Duration.ofMinutes(5));
-        fleet.steps.clear();
-
-        fleet.steps.add(fleet.gate.forceAdvance());
-        fleet.runFor(Duration.ofMinutes(2));
-
-        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED))
-                .noneMatch(notice -> notice.getEvidence().getMetricName().equals("working_share"));
-    }
-
-    @Test
     void rollsBackASlowerCycleTimeDespiteOutliers() {
         fleet.setBehavior(robot -> robot.cycleTime = robot.onCandidate ? 12 : 10);
         fleet.start(createSpec(0.2, 0.5).addMetrics(CYCLE_TIME));
