@@ -173,6 +173,11 @@ final class RobotState {
         if (!boot.equals(currentBoot)) {
             rows.set(slot, Field.SCORED_NEXT_SEQUENCE, 0);
         }
+        if (currentBoot != null && isResuming(boot, clockMillis)) {
+            // A stalled gateway link can deliver an ended boot's frames at any time, so only the overlap from now
+            // counts.
+            currentBoot.firstSeenMillis = clockMillis;
+        }
         boot.firstSeenMillis = Math.min(boot.firstSeenMillis, clockMillis);
         currentBoot = boot;
         rows.set(slot, Field.CONNECTION, RobotRows.CONNECTED);
@@ -200,6 +205,14 @@ final class RobotState {
                 .filter(boot -> boot.id != current.id && isConcurrent(boot, current))
                 .flatMap(boot -> Stream.ofNullable(boot.status))
                 .toList();
+    }
+
+    /** Returns whether a superseded boot reports again after a long silence, while no second agent is known. */
+    private boolean isResuming(BootState boot, long clockMillis) {
+        return !boot.equals(currentBoot)
+                && (boot.summarySequence > 0 || boot.firstSeenMillis != Long.MAX_VALUE)
+                && clockMillis - boot.lastSeenMillis > MAX_DELIVERY_MILLIS
+                && listConcurrentStatuses().isEmpty();
     }
 
     private boolean isConcurrent(BootState boot, BootState current) {

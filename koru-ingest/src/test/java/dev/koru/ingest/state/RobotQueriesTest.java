@@ -164,6 +164,22 @@ class RobotQueriesTest {
         assertThat(listRobotIds(unconfirmed)).isEqualTo(awaited ? List.of(0) : List.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "20, true"})
+    void awaitsABootThatResumesOnlyIfItKeepsReporting(int resumedSeconds, boolean awaited) {
+        RobotStatusQuery.Builder unconfirmed = RobotStatusQuery.newBuilder().setConnected(true);
+        unconfirmed.addUnconfirmedRollbacksBuilder().setModelId(20);
+        for (int second = 0; second <= 120; second++) {
+            partition.clockMillis += 1000;
+            if (second == 0 || (second >= 60 && second <= 60 + resumedSeconds)) {
+                partition.applySummaries(2, createStatusFrame(0, 1, 20).setBootId(3));
+            }
+            partition.applySummaries(1, createStatusFrame(0, 1, 10));
+        }
+
+        assertThat(listRobotIds(unconfirmed)).isEqualTo(awaited ? List.of(0) : List.of());
+    }
+
     /** The log's clock does not advance while all replicas are down, but a gateway measures that wait. */
     @Test
     void restartDuringAnOutageOfThePartitionIsNoSecondAgent() {
