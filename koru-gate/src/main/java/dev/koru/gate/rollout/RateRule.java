@@ -202,6 +202,8 @@ final class RateRule {
         WorkLog.Interval interval = context.workLog.getInterval(start.timeMillis());
         return context.getTimeMillis() - start.timeMillis() >= MIN_PROBE_TEST_MILLIS
                 && Arrays.stream(layout.getMembers(start.scope()))
+                                // The probe may be of a narrower scope, or omit frozen cohorts.
+                                .filter(cohort -> !context.assignments.isOnCandidate(cohort))
                                 .mapToDouble(cohort -> interval.getModelSeconds(cohort, true)
                                         - MIN_UNSWITCHED_SHARE * interval.getWorkingSeconds(cohort))
                                 .sum()

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -261,9 +263,17 @@ class ProbesTest {
         assertThat(fleet.listNotices(Kind.KIND_PROBE_STARTED)).isEmpty();
     }
 
-    @Test
-    void attributesNoRiseToTheFewRobotsThatAProbeHasNotSwitched() {
+    /** The probe omits the frozen sites, which must not make its switch look slow. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void attributesNoRiseToTheFewRobotsThatAProbeHasNotSwitched(int frozenSiteCount) {
         SimulatedFleet large = startLargeWatch();
+        large.gate.setConditions(new Conditions(
+                0,
+                true,
+                false,
+                false,
+                IntStream.range(0, frozenSiteCount).boxed().collect(Collectors.toSet())));
         large.setBehavior(robot -> robot.takeoverFactor = 3);
         large.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(5));
         large.runFor(Duration.ofSeconds(20));

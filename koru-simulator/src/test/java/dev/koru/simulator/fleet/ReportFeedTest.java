@@ -94,9 +94,9 @@ class ReportFeedTest {
 
     @Test
     void takesOverNoCompletionsFromATaskThatHasNone() {
-        String fleet = "fleet: {robots: 400, sites: 1, cohorts: 40, drawn: true}, rates: {per_robot_hour: 0}";
+        String fleet = "fleet: {robots: 400, sites: 1, cohorts: 40, drawn: true}";
         double[] expectedCounts = new RecordedFleet(fleet).runUntil(600).completionCounts;
-        RecordedFleet slowed = new RecordedFleet(fleet + ", effects: [{metrics: [throughput], factor: 0.5}]");
+        RecordedFleet slowed = new RecordedFleet(fleet + ", effects: [{metrics: [throughput, stuck], factor: 0.5}]");
         slowed.model
                 .getLayout()
                 .getCohorts()
