@@ -227,3 +227,47 @@ grants took no time, so the control process never saw the gap between two permit
 
 `gate.py` first required the gate to promote the good model within 600 s. It did not, with 18 robots and five takeovers per robot-hour.
 No promise bounds that time, so the script promotes by override and checks only that nothing was rolled back.
+
+## Fifth check
+
+A fifth model that had written none of the code compared the manual with the tests, and followed the backup runbook as a new user. The
+recorders gained rebuilds, lost promotions and writes with revoked tokens. The last of these checks was not mutated.
+
+| Found by | Fault | Change |
+|---|---|---|
+| Reading | A restore deleted each cohort's history, so rollbacks did nothing or stopped robots | [The history stays](restores.md#the-history-between-a-restore-and-the-baseline) |
+| Reading | A restore made a revoked signing key valid again | Gateways return that revocation too |
+| Reading | Twelve mutations of revert-order rules were missing, although the models had most of them | They were added, with four tests |
+| Seed 88300098 | A stalled gateway link delivered an ended boot's frames a minute late. The robot showed `duplicate_id`, and `--wait` blocked for 300 s | The overlap of a boot that resumes counts from then |
+
+The tests of the first release's faults use later interfaces, so they do not compile on `1197fe1`. Five cases of `FallbacksTest` were
+replayed on its state machine, and each gave the wrong result there. No fault test was weakened from `55baaac1` to `0e93e1fd`.
+
+In the runbook trial, a drill left the live audit log and history unchanged. A rebuild under the same names at other addresses, the
+baseline, two rollbacks and a new admin token then worked as written.
+
+These runs each had a virtual machine with 3 to 8 cores. They used `52ac4b31`, which lacks only the last fix above, unless stated.
+
+| Run | Seed | Result | Violations |
+|---|---|---|---|
+| `run.py` | 88201 | 176,031 confirmed reports; last lease expiry 118.6 s | 0 |
+| `reverts.py` | 88201 | 173,876 confirmed reports | 0 |
+| `gate.py` | 88201 | Last revert 6.6 to 21.4 s after the onset; 447,853 confirmed reports | 0 |
+| `fallbacks.py`, `storage.py`, `recovery.py` | 88201 | 74,987, 102,299 and 73,909 confirmed reports | 0 |
+| `upgrade.py` | | 80,510 confirmed reports | 0 |
+| `deposed-leader.yaml`, 7,000 robots | 88203 | 2,870 robots got a deposed leader's grant | 0 |
+| `report-storm-failover.yaml`, 7,000 robots | 88203 | 6.4 s from the onset to the last revert; 4.6 million reports | 0 |
+| `replay-flood.yaml`, 7,000 robots | 88203 | Not rolled back; 32.4 million late reports | 0 |
+| `random-faults.yaml`, 3,000 robots | 88202 | 100 faults; not rolled back; 45.2 million reports; freshness p99 2.0 s | 0 |
+| `OperatorHistoryTest` | 2000000 to 2099999 | 100,000 histories of 200 operations | 0 |
+| `sim seeds` | 88300000 to 88300499 | 11,325 faults | **1 without progress** |
+| `sim seeds`, at `0e93e1fd` | 88400000 to 88400999 | 23,877 faults | 0 |
+
+Earlier runs that ended unchecked:
+
+| Run | Cause | Repetition with the same seed |
+|---|---|---|
+| `reverts.py 88101`, `storage.py 88102` | Both timed out in `cluster start` in the same minutes, while they shared three cores with builds | No violation |
+| `reverts.py 88201` | The machine's ephemeral ports overlapped the recorder's, and a restarted node could not bind | The row above, with `KORU_PORT_RANGE` |
+| `recovery.py 88103` | The new rounds followed the check of the reports, which stops the control processes | None; seed 88201 ran the corrected script |
+| `gate.py 88103`, `fallbacks.py 88104` | Stopped to free the cores | None |
