@@ -36,3 +36,9 @@ The first column of results is from commits 55baaac and aa33b8f. The second is f
 - All false rollbacks but those of the switch pause came from the rules without a proven error rate: rate, cohort and silence. The pause breaks the one assumption of the proven tests, that a switch changes nothing.
 - Only one good scenario was ever held: a crash every 6 hours on both models takes robots off the candidate one by one (6 of 24).
 - Wrong guess: odd layouts and stage lists would fail first. One site, one cohort per site, one robot per cohort and eight stages had no false rollback and no hold.
+
+## A false rollback that only whole lives showed
+
+The final tables had two rollbacks of a whole good fleet in the watch, in 575 lives. Both came from the rate rule, 9 to 12 s after a pooled probe had started.
+That test is meant for slow switches. It took the switch for slow because 40% of the cohorts were not in the probe at all, and then judged the very events that had started the probe.
+It now counts only the cohorts that the probe switches. Wrong guess: the omitted cohorts were those that never pick. A test built on that passed without the fix.
