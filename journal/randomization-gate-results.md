@@ -142,3 +142,8 @@ Commits cba5529 and b0ed88c, with seeds 930000 to 960000 and about 7 core-hours.
 | Escapes of drawn harm at 42,000; 2,000 robots | 2 of 127; 4 of 600 |
 | Stage 1: fleet x10; x3; x10 after 10 minutes; one cohort x10; fleet x10 at 2,000 robots | 7 s; 67 s; 14 s; 9.1 min; 123 s |
 | After 100%, reverted: fleet x10; with late reports; x2; site x10; site x3; cohort x10 | 2 s; 51 s; 4.7 min; 18 min; 79 min; 2.4 h |
+
+## Before the detector for harm to few robots
+
+On commit af0c044, with seed 980000, the traces had no false rollback in 192 trials, and 22 to 51 switches per robot. On bfdc83a, with another seed, they have 42 to 68.
+The field conditions at 42,000 robots had 0 false rollbacks in 160 trials.
