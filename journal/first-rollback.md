@@ -72,7 +72,8 @@ Two changes were kept, and not measured apart: windows whose ends spread over ea
 summaries at an incident, the leader proposes them at once, and counts are published after 10 ms instead of 20. The trigger ignores the model.
 With canaries alone as triggers, the data at a look would tend to end on a canary's event. Named counters do not trigger, because a
 gateway cannot tell an incident from a completion. On separate machines in stage 1, where the fan-out is small, `evidence_to_revert` went from a median of
-129 ms (three rollouts) to 102 ms (twelve), and the cluster alarmed before the reference gate in three more.
+129 ms (three rollouts) to 102 ms (twelve), and the cluster alarmed before the reference gate in three more. In the report storm it went from
+854 (1,157) to 319 (357) ms, with 0.08 more server cores, on other seeds and with other changes in between.
 
 ## Stage 1
 
@@ -90,7 +91,8 @@ With `load/all-three-failures.yaml` (`e0c82f69`, seed 5101), `evidence_to_revert
 the evidence. The guess was the frozen leader, but the followers had acted at once. The alarms were late: the replay brought over 1,000
 events of the last minute, so the looks saw ratios of 3 to 7 instead of 10. The gross harm rule ignores late events, but counted them in
 the preceding rate, and so found the rise not sudden. That disabled it for 30 s after any large replay, also at 100%, where nothing else is fast. It now
-counts only timely events. Late events still dilute the short looks.
+counts only timely events. Late events still dilute the short looks. The next three rollouts (seed 5103) took 2.0, 1.1 and 0.7 s, but looks decided all
+three, so that gain is not the fix's. Only its unit test shows its effect.
 
 ## The last robots behind a frozen gateway
 
