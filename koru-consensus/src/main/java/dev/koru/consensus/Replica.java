@@ -118,6 +118,19 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     }
 
     @Override
+    public void setDelegating(boolean delegating) {
+        Leader leader = getLeader();
+        if (driver != null && leader != null) {
+            driver.setDelegating(leader, delegating);
+        }
+    }
+
+    @Override
+    public boolean isLeaderDelegating() {
+        return driver != null && driver.getNode().isLeaderDelegating();
+    }
+
+    @Override
     public LogStatus getStatus() {
         return status;
     }

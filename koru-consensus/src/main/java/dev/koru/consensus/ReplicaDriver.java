@@ -117,6 +117,11 @@ final class ReplicaDriver<R> {
         return applier.awaitRound(leader.requestRound());
     }
 
+    void setDelegating(Leader leader, boolean delegating) {
+        scheduleFlush();
+        leader.setDelegating(delegating);
+    }
+
     void onMessage(RaftMessage message) {
         if (node.onMessage(message)) {
             if (message.hasChunkRequest()) {

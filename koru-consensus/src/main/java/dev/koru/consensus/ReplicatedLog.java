@@ -60,6 +60,15 @@ public interface ReplicatedLog<R> {
     /** Returns how long this replica has run since it last led or heard from a leader. Its own pauses do not count. */
     Duration getLeaderSilence();
 
+    /**
+     * Tells the followers whether to take over the leader's work outside the log, until the next call or the end of the term. It
+     * does nothing unless this replica leads.
+     */
+    void setDelegating(boolean delegating);
+
+    /** Returns the leader's last known argument of {@link #setDelegating}, or false on the leader itself. */
+    boolean isLeaderDelegating();
+
     /** Returns the latest status. Thread-safe. */
     LogStatus getStatus();
 }

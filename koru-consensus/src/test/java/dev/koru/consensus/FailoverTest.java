@@ -29,6 +29,19 @@ class FailoverTest {
     }
 
     @Test
+    void delegationReachesFollowersAndEndsWithTheTerm() {
+        leader.getLog().setDelegating(true);
+        group.runForSeconds(1);
+        assertThat(leader.getLog().isLeaderDelegating()).isFalse();
+        assertThat(followers).allMatch(follower -> follower.getLog().isLeaderDelegating());
+
+        leader.getMachine().kill();
+        group.runForSeconds(2);
+
+        assertThat(followers).noneMatch(follower -> follower.getLog().isLeaderDelegating());
+    }
+
+    @Test
     void busyLeaderIsKeptButCountsAsSilent() {
         leader.getMachine().stallThread("group", Duration.ofMillis(1200));
         group.runForSeconds(1);

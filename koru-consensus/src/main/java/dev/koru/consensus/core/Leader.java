@@ -56,6 +56,11 @@ public final class Leader {
         return round + 1;
     }
 
+    public void setDelegating(boolean delegating) {
+        state.isLeaderDelegating = delegating;
+        isRoundRequested = true;
+    }
+
     public long getConfirmedRound() {
         return getMajorityValue(round, Replicator::getAcknowledgedRound);
     }

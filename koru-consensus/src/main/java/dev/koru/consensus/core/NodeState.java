@@ -22,6 +22,7 @@ final class NodeState {
     long tick;
     boolean isRecovering;
     boolean isReadyToVote = true;
+    boolean isLeaderDelegating;
 
     @Nullable
     MemberId leaderId;

@@ -88,6 +88,10 @@ public final class RaftNode {
         return state.tick - leaderContactTick;
     }
 
+    public boolean isLeaderDelegating() {
+        return leader == null && state.isLeaderDelegating;
+    }
+
     public boolean isRecovering() {
         return restartRule.isRestricting();
     }
@@ -260,7 +264,10 @@ public final class RaftNode {
     private void dispatchMessage(RaftMessage message) {
         switch (message.getBodyCase()) {
             case APPEND_REQUEST -> onAppendRequest(followLeader(message), message.getAppendRequest());
-            case HEARTBEAT -> followLeader(message).onHeartbeat(message.getHeartbeat());
+            case HEARTBEAT -> {
+                followLeader(message).onHeartbeat(message.getHeartbeat());
+                state.isLeaderDelegating = message.getHeartbeat().getDelegating();
+            }
             case TIMEOUT_NOW -> election.startElection();
             case VOTE_REQUEST -> election.onVoteRequest(message);
             case VOTE_RESPONSE -> {
@@ -319,6 +326,7 @@ public final class RaftNode {
         if (election.isWon()) {
             election.stopCampaign();
             state.leaderId = state.self;
+            state.isLeaderDelegating = false;
             leader = new Leader(state, addressAttacher);
         }
     }
@@ -329,5 +337,6 @@ public final class RaftNode {
         }
         leader = null;
         state.leaderId = null;
+        state.isLeaderDelegating = false;
     }
 }

@@ -127,7 +127,10 @@ final class Replicator {
 
     void sendHeartbeat(long round) {
         sentCommitIndex = log.getCommitIndex();
-        Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setRound(round).setCommitIndex(sentCommitIndex);
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setRound(round)
+                .setCommitIndex(sentCommitIndex)
+                .setDelegating(state.isLeaderDelegating);
         if (isRecovering()) {
             heartbeat.setRecoveryIndex(recoveryIndex).setRecoveryBootId(bootId);
         }

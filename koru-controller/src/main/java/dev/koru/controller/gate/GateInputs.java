@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 record GateInputs(
         Environment environment,
         ReplicaAccess replica,
+        AlarmDelegation delegation,
         GateClock clock,
         RandomGenerator random,
         FleetCounts counts,

@@ -46,6 +46,7 @@ public final class GateRunner {
     private final Replica replica;
     private final PartitionTracker partitions;
     private final EventLoop gateLoop;
+    private boolean stageAdopted;
 
     public GateRunner(Environment environment, Replica replica, PartitionTracker partitions) {
         this.replica = replica;
@@ -54,6 +55,7 @@ public final class GateRunner {
         inputs = new GateInputs(
                 environment,
                 new ReplicaAccess(replica, gateLoop),
+                new AlarmDelegation(replica, gateLoop, this::adoptState),
                 new GateClock(environment, gateLoop),
                 environment.createRandom(),
                 new FleetCounts(),
@@ -63,13 +65,14 @@ public final class GateRunner {
     /** Thread-safe. */
     public void start() {
         replica.getEventLoop().scheduleRepeating(REVIEW_PERIOD, () -> {
+            inputs.delegation().releaseState();
             inputs.replica().captureRole();
             scheduleReview();
         });
     }
 
     public void onState(ControllerState state) {
-        gateLoop.execute(() -> adoptState(state));
+        inputs.delegation().offerState(state);
     }
 
     /** Applies {@code update}, which was sent at {@code sentTimeMillis} on this process's clock. */
@@ -85,6 +88,7 @@ public final class GateRunner {
         ControllerState state = replica.publishState();
         return CompletableFuture.supplyAsync(
                 () -> {
+                    inputs.delegation().beginStageStart();
                     adoptState(state);
                     try (RolloutGate gate = new RolloutGate(inputs, state, rollout)) {
                         return StartRollout.newBuilder()
@@ -130,6 +134,8 @@ public final class GateRunner {
         endedIds.stream().map(drivers::remove).forEach(RolloutDriver::close);
         synchronizeClock(rollouts);
         for (RolloutRecord rollout : rollouts) {
+            RolloutDriver driver = drivers.get(rollout.getId());
+            stageAdopted |= driver == null || driver.getStageIndex() != rollout.getStageIndex();
             drivers.computeIfAbsent(
                             rollout.getId(), id -> new RolloutDriver(inputs, new RolloutGate(inputs, state, rollout)))
                     .onState(state, rollout);
@@ -168,6 +174,10 @@ public final class GateRunner {
             gateLoop.execute(() -> {
                 reviewScheduled.set(false);
                 drivers.values().forEach(RolloutDriver::reviewRollout);
+                if (stageAdopted) {
+                    stageAdopted = false;
+                    inputs.delegation().finishStageStart();
+                }
             });
         }
     }

@@ -61,6 +61,10 @@ final class RolloutDriver implements AutoCloseable {
         return explainer;
     }
 
+    int getStageIndex() {
+        return gate.getRollout().getStageIndex();
+    }
+
     void onState(ControllerState state, RolloutRecord rollout) {
         gate.setSavedState(state, rollout);
         if (pendingStep.isDone()) {
@@ -95,6 +99,7 @@ final class RolloutDriver implements AutoCloseable {
     CompletableFuture<StepRollout.Builder> prepareAdvance() {
         return pendingStep.thenApply(finished -> {
             Rollouts.checkAdvance(gate.getRollout(), gate.getRollout().getRevision());
+            inputs.delegation().beginStageStart();
             long nowMillis = inputs.clock().getTimeMillis();
             operatorStepCount = gate.getRollout().getGateStepCount();
             Optional<GateStep> step = closed

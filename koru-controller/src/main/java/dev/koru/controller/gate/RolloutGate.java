@@ -144,10 +144,12 @@ final class RolloutGate implements AutoCloseable {
     }
 
     private Gate createGate() {
-        return new Gate(
+        Gate created = new Gate(
                 StoredFormat.parseMessage("gate plan", GatePlan.parser(), rollout.getGatePlan()),
                 inputs.counts(),
                 inputs.clock().getTimeMillis());
+        created.setAdvanceListener(inputs.delegation()::beginStageStart);
+        return created;
     }
 
     private SavedRollout restoreGate(Gate open, SavedRollout saved) {

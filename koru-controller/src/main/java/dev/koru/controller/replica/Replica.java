@@ -76,9 +76,19 @@ public final class Replica {
         listeners.add(listener);
     }
 
-    /** Returns whether this replica leads, or has lost contact with the leader. */
+    /** Returns whether this replica leads, acts for the leader, or has lost contact with it. */
     public boolean mayActOnAlarm() {
-        return leader || getLeaderSilence().compareTo(LEADER_LOSS_TIMEOUT) >= 0;
+        return leader || isLeaderDelegating() || getLeaderSilence().compareTo(LEADER_LOSS_TIMEOUT) >= 0;
+    }
+
+    /** Sets whether the followers act on their alarms. It does nothing unless this replica leads. */
+    public void setDelegating(boolean delegating) {
+        getLog().setDelegating(delegating);
+    }
+
+    /** Returns false on the leader itself. */
+    public boolean isLeaderDelegating() {
+        return getLog().isLeaderDelegating();
     }
 
     public Reverter getReverter() {

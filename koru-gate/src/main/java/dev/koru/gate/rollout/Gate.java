@@ -44,6 +44,7 @@ public final class Gate implements AutoCloseable {
     private final Stages stages;
     private final StageTests stageTests;
     private SavedRollout saved = SavedRollout.createInitial();
+    private Runnable advanceListener = () -> {};
     private boolean stepPending;
     private boolean ended;
     private long nextAdvanceCheckMillis;
@@ -73,6 +74,11 @@ public final class Gate implements AutoCloseable {
     /** Returns whether a record holds cumulative counts, which have a meaning only for the partitions that they came from. */
     public static boolean isOriginKey(String key) {
         return key.endsWith(ORIGIN_KEY_SUFFIX);
+    }
+
+    /** Sets a task that {@link #decide} runs before it leaves a stage, which is its longest computation. */
+    public void setAdvanceListener(Runnable listener) {
+        advanceListener = listener;
     }
 
     /**
@@ -276,6 +282,7 @@ public final class Gate implements AutoCloseable {
         stage.completeOrigin();
         if (mayLeaveStage(decision)
                 && listHolds(nowMillis, decision.getConditions()).isEmpty()) {
+            advanceListener.run();
             leaveStage(decision);
         }
     }
