@@ -6,6 +6,7 @@ import dev.koru.agent.link.GatewaySource;
 import dev.koru.agent.report.FrameSender;
 import dev.koru.agent.report.ReportCollector;
 import dev.koru.agent.report.ReportSpool;
+import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.Acknowledgement;
@@ -155,7 +156,8 @@ public final class Agent {
 
     private void updateSite() {
         if (supervisor.getState().hasSiteId()) {
-            collector.setSite(supervisor.getState().getSiteId());
+            collector.setSite(new SpoolBlock.Site(
+                    supervisor.getState().getSiteId(), supervisor.getState().getSiteName()));
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.koru.gateway;
 
 import dev.koru.cluster.ClusterView;
+import dev.koru.protocol.CohortKeys;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ClusterSettings;
@@ -162,7 +163,9 @@ final class FleetView {
                 .setDesired(desired)
                 .setSiteId(cohort.getSiteId())
                 .setCohortId(cohortId)
-                .setHardwareRevision(cohort.getHardwareRevision())
+                .setSiteName(clusterView.fleet().getSites(cohort.getSiteId()).getNameBytes())
+                .setCohortKey(CohortKeys.computeKey(clusterView.fleet(), cohortId))
+                .setHardwareRevisionBytes(cohort.getHardwareRevisionBytes())
                 .setGrantTtlMillis(settings.getGrantTtlMillis())
                 .setLeaseMillis(settings.getLeaseMillis())
                 .build();

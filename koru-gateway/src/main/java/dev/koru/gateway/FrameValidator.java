@@ -18,6 +18,7 @@ final class FrameValidator {
     private static final long MAX_SEQUENCE = 1L << 48;
     private static final int MAX_GAP_REPORTS = 1 << 30;
     private static final long MAX_AGE_MILLIS = 1L << 48;
+    private static final int MAX_SITE_NAME_BYTES = 512;
     /** Larger than a valid summary or block without its variable-length fields. Bounds unknown fields. */
     private static final int MAX_HEADER_BYTES = 128;
 
@@ -73,8 +74,10 @@ final class FrameValidator {
                 "block header size",
                 block.getSerializedSize()
                         - block.getReports().size()
-                        - block.getMetricNames().size(),
+                        - block.getMetricNames().size()
+                        - block.getSiteName().size(),
                 MAX_HEADER_BYTES);
+        checkRange("site_name size", block.getSiteName().size(), MAX_SITE_NAME_BYTES);
         checkSequence(block.getFirstSequence());
         checkRange("site_id", block.getSiteId(), Integer.MAX_VALUE);
         checkRange("age_millis", block.getAgeMillis(), MAX_AGE_MILLIS);

@@ -6,6 +6,7 @@ import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.SequenceRange;
@@ -121,10 +122,14 @@ final class ReportForwarder {
     }
 
     private ReportBlock markRemovedSite(ReportBlock block, boolean viewIsCurrent) {
-        if (block.getSiteId() < shard.getView().getClusterView().fleet().getSitesCount()) {
-            return block;
-        }
-        if (!viewIsCurrent) {
+        FleetTable fleet = shard.getView().getClusterView().fleet();
+        if (block.getSiteId() < fleet.getSitesCount()) {
+            if (block.getSiteName().isEmpty()
+                    || block.getSiteName()
+                            .equals(fleet.getSites(block.getSiteId()).getNameBytes())) {
+                return block;
+            }
+        } else if (!viewIsCurrent) {
             throw new IllegalArgumentException("the gateway does not know site " + block.getSiteId() + " yet");
         }
         return block.toBuilder().setSiteId(ReportBatchWriter.REMOVED_SITE_ID).build();

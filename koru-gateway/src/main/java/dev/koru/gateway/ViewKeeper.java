@@ -62,6 +62,7 @@ final class ViewKeeper {
         if (next.stamp().getGeneration() != previous.stamp().getGeneration() && !supersededView.hasStamp()) {
             supersededView = ViewUpdate.newBuilder()
                     .setStamp(previous.stamp())
+                    .setFleet(previous.fleet().toBuilder().clearRobotNames().clearRobotCohortIds())
                     .setAssignments(previous.assignments())
                     .setRevocations(previous.revocations())
                     .build();

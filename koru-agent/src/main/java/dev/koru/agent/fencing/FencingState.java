@@ -92,10 +92,13 @@ final class FencingState {
         AgentState.Builder next = state.toBuilder();
         boolean accepted = update.hasDirective() && isAcceptable(directive);
         if (accepted) {
+            ModelSlots.translateCohortIds(next, directive);
             next.setClusterId(directive.getClusterId())
                     .setHighestStamp(directive.getStamp())
                     .setSiteId(directive.getSiteId())
-                    .setCohortId(directive.getCohortId());
+                    .setSiteName(directive.getSiteName())
+                    .setCohortId(directive.getCohortId())
+                    .setCohortKey(directive.getCohortKey());
             recordRevocations(next, directive.getDesired());
             ModelSlots.applyDirective(next, directive);
         }

@@ -8,6 +8,7 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,31 @@ import java.util.stream.Stream;
 
 /** The rules by which directives and revert orders change the models that a robot may run without a grant. */
 final class ModelSlots {
+    private static final int UNKNOWN_COHORT_ID = -1;
+
     private ModelSlots() {}
+
+    /** Keeps each slot with its cohort if a restore has reassigned the ids. Call it before {@code state} takes the directive's. */
+    static void translateCohortIds(AgentState.Builder state, Directive directive) {
+        boolean sameCohort = state.getCohortKey() == directive.getCohortKey();
+        if (state.getCohortKey() == 0
+                || state.getHighestStamp().getGeneration()
+                        == directive.getStamp().getGeneration()) {
+            return;
+        }
+        List<ModelSlot.Builder> slots = new ArrayList<>(state.getFallbacksBuilderList());
+        if (state.hasKnownGood()) {
+            slots.add(state.getKnownGoodBuilder());
+        }
+        if (state.hasPrevious()) {
+            slots.add(state.getPreviousBuilder());
+        }
+        for (ModelSlot.Builder slot : slots) {
+            if (slot.hasCohortId() && slot.getCohortId() == state.getCohortId()) {
+                slot.setCohortId(sameCohort ? directive.getCohortId() : UNKNOWN_COHORT_ID);
+            }
+        }
+    }
 
     static void applyDirective(AgentState.Builder state, Directive directive) {
         DesiredState desired = directive.getDesired();

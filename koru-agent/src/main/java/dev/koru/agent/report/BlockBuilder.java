@@ -53,12 +53,12 @@ final class BlockBuilder {
                         && names.hasNamesOf(report));
     }
 
-    SpoolBlock sealBlock(int siteId, long modelId) {
+    SpoolBlock sealBlock(SpoolBlock.Site site, long modelId) {
         SpoolBlock block = new SpoolBlock(
                 bootId,
                 firstSequence,
                 reportCount,
-                siteId,
+                site,
                 modelId,
                 endMillis,
                 durationMillis,

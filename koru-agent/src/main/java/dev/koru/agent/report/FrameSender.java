@@ -1,5 +1,6 @@
 package dev.koru.agent.report;
 
+import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.TokenBucket;
 import dev.koru.protocol.report.FrameEncoder;
 import dev.koru.protocol.report.RobotLimits;
@@ -173,10 +174,10 @@ public final class FrameSender {
         return summaryPeriodMillis;
     }
 
-    void assignFirstSite(int siteId) {
-        summaries.replaceAll(queued ->
-                new QueuedSummary(queued.summary().toBuilder().setSiteId(siteId).build(), queued.endMillis()));
-        spool.assignFirstSite(siteId, this::flush);
+    void assignFirstSite(SpoolBlock.Site site) {
+        summaries.replaceAll(queued -> new QueuedSummary(
+                queued.summary().toBuilder().setSiteId(site.id()).build(), queued.endMillis()));
+        spool.assignFirstSite(site, this::flush);
     }
 
     void addSummary(Summary.Builder summary, long endMillis) {

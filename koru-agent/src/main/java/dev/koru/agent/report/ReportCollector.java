@@ -31,7 +31,7 @@ public final class ReportCollector {
     private final DeadlineTimer closeTimer;
     private final Summary.Builder summary = Summary.newBuilder();
     private final long[] lastEventMillis = new long[EVENT_KIND_COUNT];
-    private int siteId = SpoolBlock.UNKNOWN_SITE_ID;
+    private SpoolBlock.Site site = SpoolBlock.Site.UNKNOWN;
     private long modelId;
     private long lastReportMillis;
     private boolean summaryOpen;
@@ -101,7 +101,7 @@ public final class ReportCollector {
     public void addSignal(Summary.Builder signal) {
         closeSummary();
         sender.requestAcknowledgement();
-        sender.addSummary(signal.setSiteId(siteId), eventLoop.getTimeMillis());
+        sender.addSummary(signal.setSiteId(site.id()), eventLoop.getTimeMillis());
         sender.flush();
     }
 
@@ -117,13 +117,13 @@ public final class ReportCollector {
         }
     }
 
-    public void setSite(int newSiteId) {
-        if (siteId == SpoolBlock.UNKNOWN_SITE_ID) {
-            sender.assignFirstSite(newSiteId);
-        } else if (newSiteId != siteId) {
+    public void setSite(SpoolBlock.Site newSite) {
+        if (site.equals(SpoolBlock.Site.UNKNOWN)) {
+            sender.assignFirstSite(newSite);
+        } else if (!newSite.equals(site)) {
             closeSummary();
         }
-        siteId = newSiteId;
+        site = newSite;
     }
 
     public void closeSummary() {
@@ -138,7 +138,7 @@ public final class ReportCollector {
             summaryOpen = false;
             sealBlock();
             metricWriter.drainInto(summary);
-            sender.addSummary(summary.setSiteId(siteId).setModelId(modelId), lastReportMillis);
+            sender.addSummary(summary.setSiteId(site.id()).setModelId(modelId), lastReportMillis);
             summary.clear();
         }
     }
@@ -153,7 +153,7 @@ public final class ReportCollector {
 
     private void sealBlock() {
         if (!blockBuilder.isEmpty()) {
-            spool.addBlock(blockBuilder.sealBlock(siteId, modelId));
+            spool.addBlock(blockBuilder.sealBlock(site, modelId));
         }
     }
 

@@ -68,15 +68,15 @@ public final class ReportSpool {
     }
 
     /**
-     * Gives {@code siteId} to the blocks that have no site, and enables sending. The site selects the partition that
+     * Gives {@code site} to the blocks that have no site, and enables sending. The site selects the partition that
      * deduplicates a block, so the assignment is made durable first.
      */
-    void assignFirstSite(int siteId, Runnable onSendable) {
+    void assignFirstSite(SpoolBlock.Site site, Runnable onSendable) {
         List<SpoolBlock> blocks = listBlocks();
-        sitesDurable = blocks.stream().noneMatch(block -> block.siteId() == SpoolBlock.UNKNOWN_SITE_ID);
+        sitesDurable = blocks.stream().noneMatch(block -> block.site().equals(SpoolBlock.Site.UNKNOWN));
         if (!sitesDurable) {
             resetBlocks(
-                    blocks.stream().map(block -> block.withDefaultSite(siteId)).toList());
+                    blocks.stream().map(block -> block.withDefaultSite(site)).toList());
             saveBlocks(() -> {
                 sitesDurable = true;
                 onSendable.run();

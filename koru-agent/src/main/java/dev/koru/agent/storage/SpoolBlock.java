@@ -17,14 +17,22 @@ public record SpoolBlock(
         long bootId,
         long firstSequence,
         int reportCount,
-        int siteId,
+        Site site,
         long modelId,
         long endMillis,
         long durationMillis,
         ByteString reports,
         ByteString metricNames) {
-    /** The site of reports that precede the robot's first directive. */
-    public static final int UNKNOWN_SITE_ID = -1;
+    /**
+     * The site at which reports were made.
+     *
+     * @param id selects the partition that deduplicates them
+     * @param name labels them if a restore has reassigned {@code id}; empty in data of the first release
+     */
+    public record Site(int id, ByteString name) {
+        /** The site of reports that precede the robot's first directive. */
+        public static final Site UNKNOWN = new Site(-1, ByteString.EMPTY);
+    }
 
     public static final int MAX_ENCODED_BYTES = 4096;
 
@@ -40,7 +48,7 @@ public record SpoolBlock(
                 block.getBootId(),
                 block.getFirstSequence(),
                 block.getReportCount(),
-                block.getSiteId(),
+                new Site(block.getSiteId(), block.getSiteName()),
                 block.getModelId(),
                 record.getEndEpochMillis(),
                 record.getDurationMillis(),
@@ -61,7 +69,8 @@ public record SpoolBlock(
                 .setBootId(bootId)
                 .setFirstSequence(firstSequence)
                 .setReportCount(reportCount)
-                .setSiteId(siteId)
+                .setSiteId(site.id())
+                .setSiteName(site.name())
                 .setModelId(modelId)
                 .setAgeMillis(Math.max(0, nowMillis - endMillis))
                 .setReports(reports)
@@ -84,7 +93,7 @@ public record SpoolBlock(
                 bootId,
                 firstSequence,
                 reportCount,
-                siteId,
+                site,
                 modelId,
                 endMillis,
                 durationMillis,
@@ -103,7 +112,7 @@ public record SpoolBlock(
                 bootId,
                 endSequence - gapCount,
                 gapCount,
-                siteId,
+                site,
                 modelId,
                 gapEndMillis,
                 0,
@@ -113,26 +122,18 @@ public record SpoolBlock(
 
     SpoolBlock withEndMillis(long newEndMillis) {
         return new SpoolBlock(
-                bootId,
-                firstSequence,
-                reportCount,
-                siteId,
-                modelId,
-                newEndMillis,
-                durationMillis,
-                reports,
-                metricNames);
+                bootId, firstSequence, reportCount, site, modelId, newEndMillis, durationMillis, reports, metricNames);
     }
 
     /** Sets the site, unless the block already has one. */
-    public SpoolBlock withDefaultSite(int defaultSiteId) {
-        return siteId != UNKNOWN_SITE_ID
+    public SpoolBlock withDefaultSite(Site defaultSite) {
+        return !site.equals(Site.UNKNOWN)
                 ? this
                 : new SpoolBlock(
                         bootId,
                         firstSequence,
                         reportCount,
-                        defaultSiteId,
+                        defaultSite,
                         modelId,
                         endMillis,
                         durationMillis,
@@ -143,7 +144,7 @@ public record SpoolBlock(
     public boolean canMerge(SpoolBlock next) {
         if (next.bootId != bootId
                 || next.firstSequence != getEndSequence()
-                || next.siteId != siteId
+                || !next.site.equals(site)
                 || next.modelId != modelId
                 || !next.metricNames.equals(metricNames)
                 || next.isGap() != isGap()) {
@@ -163,7 +164,7 @@ public record SpoolBlock(
                 bootId,
                 firstSequence,
                 reportCount + next.reportCount,
-                siteId,
+                site,
                 modelId,
                 isGap() ? next.endMillis : endMillis + next.durationMillis,
                 durationMillis + next.durationMillis,

@@ -168,4 +168,22 @@ class FallbackTest extends SingleRobotFixture {
         cluster.sendDirective(cluster.directive);
         cluster.runSeconds(1);
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fallbackBelongsToItsCohortAfterARestoreReassignsTheIds(boolean sameCohort) {
+        cluster.publishDirective(cluster.directive.toBuilder().setCohortKey(100));
+        promoteCandidate();
+        cluster.granting = false;
+        robot.switchedDigests.clear();
+
+        cluster.publishDirective(cluster.directive.toBuilder()
+                .setStamp(cluster.directive.getStamp().toBuilder().setGeneration(2))
+                .setCohortId(sameCohort ? 5 : 0)
+                .setCohortKey(sameCohort ? 100 : 200)
+                .setDesired(createStableState(MODEL_C, MODEL_B)));
+        cluster.runSeconds(1);
+
+        assertThat(robot.switchedDigests).containsExactly(sameCohort ? MODEL_A.getDigest() : null);
+    }
 }

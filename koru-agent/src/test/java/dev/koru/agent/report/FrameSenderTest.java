@@ -2,7 +2,9 @@ package dev.koru.agent.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.koru.agent.storage.MemoryStorage;
+import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.RobotMessage;
@@ -46,7 +48,7 @@ class FrameSenderTest {
     @Test
     void onlyAnOutageDelaysTheBacklogAgain() {
         ReportCollector collector = new ReportCollector(eventLoop, simulation.getRandom(), 1, spool, sender);
-        collector.setSite(0);
+        collector.setSite(new SpoolBlock.Site(0, ByteString.EMPTY));
         collector.addBacklog(Collections.nCopies(10_000, new HealthReport(1000, true, 0, 0, 0, 0, 0)));
         sender.onConnected();
         simulation.runFor(Duration.ofSeconds(17));

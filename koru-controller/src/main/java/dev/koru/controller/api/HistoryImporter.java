@@ -67,7 +67,7 @@ record HistoryImporter(PartitionCaller partitions, Executor worker) {
 
     static FleetHistory convertRows(ControllerState state, List<HistoryRow> rows, Instant now) {
         Map<List<String>, Integer> cohortIds =
-                InventoryDiff.indexCohorts(state.getInventory().getTable());
+                Cohorts.indexCohorts(state.getInventory().getTable());
         Map<String, Integer> metricIds = new HashMap<>();
         List<dev.koru.gate.history.HistoryRow> converted = new ArrayList<>();
         for (HistoryRow row : rows) {

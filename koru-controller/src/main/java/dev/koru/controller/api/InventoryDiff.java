@@ -60,7 +60,7 @@ final class InventoryDiff {
         this.importId = importId;
         saved.getSitesList().forEach(site -> siteIds.put(site.getName(), siteIds.size()));
         saved.getRobotNamesList().forEach(name -> robotIds.put(name, robotIds.size()));
-        cohortIds = indexCohorts(saved);
+        cohortIds = Cohorts.indexCohorts(saved);
     }
 
     /** Returns at least one fragment, or throws {@link ApiException} for a duplicate robot or an exceeded limit. */
@@ -80,20 +80,6 @@ final class InventoryDiff {
         diff.addLabels(inventory, request);
         diff.checkLimits(maxHeapBytes, inventory.getSerializedSize());
         return diff.fragments;
-    }
-
-    /** Returns the cohort ids by site, hardware revision and task. */
-    static Map<List<String>, Integer> indexCohorts(FleetTable table) {
-        Map<List<String>, Integer> ids = new HashMap<>();
-        for (FleetTable.Cohort cohort : table.getCohortsList()) {
-            ids.put(
-                    List.of(
-                            table.getSites(cohort.getSiteId()).getName(),
-                            cohort.getHardwareRevision(),
-                            cohort.getTask()),
-                    ids.size());
-        }
-        return ids;
     }
 
     /**

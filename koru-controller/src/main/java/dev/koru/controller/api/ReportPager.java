@@ -119,6 +119,10 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
         }
         FleetTable table = state.getInventory().getTable();
         Cohorts.checkSites(table, List.of(siteName));
+        if (state.getRevocations().hasRecoveredStamp()) {
+            // Before a restore, the site may have had another id, and therefore another partition.
+            return PartitionCaller.listPartitionIds(state.getTopology());
+        }
         return table.getSitesList().stream()
                 .filter(site -> site.getName().equals(siteName))
                 .flatMap(site -> SitePartitions.listAncestry(state.getTopology(), site.getPartitionId()).stream())

@@ -110,7 +110,7 @@ public final class NodeService {
             case CONFIRMATION_REQUEST ->
                 confirmQuorum(session, request.getConfirmationRequest().getRequestId());
             case PARTITION_UPDATE -> {
-                recovery.checkGeneration(request.getPartitionUpdate());
+                recovery.checkPartition(request.getPartitionUpdate());
                 gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
             }
             case REVERT_ORDER -> replica.getReverter().acceptOrder(request.getRevertOrder());

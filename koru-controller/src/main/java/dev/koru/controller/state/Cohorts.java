@@ -8,7 +8,9 @@ import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -104,6 +106,21 @@ public final class Cohorts {
     public static String formatName(FleetTable table, int cohortId) {
         FleetTable.Cohort cohort = table.getCohorts(cohortId);
         return getSite(table, cohortId).getName() + "/" + cohort.getHardwareRevision() + "/" + cohort.getTask();
+    }
+
+    /** Returns the cohort ids by {@link #getNames}. */
+    public static Map<List<String>, Integer> indexCohorts(FleetTable table) {
+        Map<List<String>, Integer> ids = new HashMap<>();
+        for (int cohortId = 0; cohortId < table.getCohortsCount(); cohortId++) {
+            ids.put(getNames(table, cohortId), cohortId);
+        }
+        return ids;
+    }
+
+    /** Returns the site, the hardware revision and the task. */
+    static List<String> getNames(FleetTable table, int cohortId) {
+        FleetTable.Cohort cohort = table.getCohorts(cohortId);
+        return List.of(getSite(table, cohortId).getName(), cohort.getHardwareRevision(), cohort.getTask());
     }
 
     public static FleetTable.Site getSite(FleetTable table, int cohortId) {

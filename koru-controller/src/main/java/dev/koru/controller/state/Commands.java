@@ -80,7 +80,9 @@ public final class Commands {
             case CHANGE_ROLLOUT -> RolloutControl.changeRollout(transaction, command.getChangeRollout());
             case STEP_ROLLOUT -> GateStepControl.stepRollout(transaction, command.getStepRollout());
             case SAVE_ROBOT_RANKINGS -> RolloutControl.saveRankings(transaction, command.getSaveRobotRankings());
-            case ROLL_BACK -> RollbackControl.rollBack(transaction, command.getRollBack());
+            case ROLL_BACK ->
+                OrderControl.resolveRollback(transaction.getState(), command)
+                        .ifPresent(rollback -> RollbackControl.rollBack(transaction, rollback));
             case CREATE_TOKEN -> AccessControl.createToken(transaction, command.getCreateToken());
             case REVOKE_TOKEN -> AccessControl.revokeToken(transaction, command.getRevokeToken());
             case REVOKE_ROBOT -> AccessControl.revokeRobot(transaction, command.getRevokeRobot());
@@ -90,6 +92,7 @@ public final class Commands {
             case SAVE_WEBHOOK_CURSOR -> WebhookControl.saveCursor(transaction, command.getSaveWebhookCursor());
             case DEFINE_METRIC -> MetricControl.defineMetric(transaction, command.getDefineMetric());
             case DELETE_METRIC -> MetricControl.deleteMetric(transaction, command.getDeleteMetric());
+            case RESERVE_METRIC_IDS -> MetricControl.reserveIds(transaction, command.getReserveMetricIds());
             case PREPARE_SPLIT -> SplitControl.prepareSplit(transaction, command.getPrepareSplit());
             case COMMIT_SPLIT -> SplitControl.commitSplit(transaction, command.getCommitSplit());
             case CHANGE_NODES -> ClusterControl.changeNodes(transaction, command.getChangeNodes());

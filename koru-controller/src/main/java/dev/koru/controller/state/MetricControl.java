@@ -38,6 +38,12 @@ final class MetricControl {
         }
     }
 
+    /** Skips the ids of definitions that a restore has lost, because partitions still have their counts and history. */
+    static void reserveIds(Transaction transaction, int issuedIdCount) {
+        ControllerState.Builder state = transaction.getState();
+        state.setIssuedMetricIdCount(Math.max(state.getIssuedMetricIdCount(), issuedIdCount));
+    }
+
     static void deleteMetric(Transaction transaction, String name) {
         checkRemovable(transaction.getState(), Metrics.getDefinition(transaction.getState(), name));
         removeDefinition(transaction.getState(), name);

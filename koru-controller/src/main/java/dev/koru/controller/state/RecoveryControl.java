@@ -9,11 +9,15 @@ import dev.koru.controller.proto.SigningKeyRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.ViewUpdate;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Recovers the revocations that a restore lost and a gateway still has. It never assigns a model. */
 public final class RecoveryControl {
@@ -71,6 +75,7 @@ public final class RecoveryControl {
                         lost.getSigningKeyNamesList().contains(key.getKey().getName()))
                 .forEach(key -> key.setRevoked(true));
         state.setAccess(access);
+        LostCohorts.addMissingCohorts(state, superseded.getFleet());
         for (String digest : lost.getRecalledDigestsList()) {
             if (Models.findIndex(state, digest).isEmpty()) {
                 recallUnregisteredModel(state, digest);
@@ -78,15 +83,24 @@ public final class RecoveryControl {
                 ModelControl.recallModel(transaction, digest);
             }
         }
+        recoverRollbacks(state, superseded);
+    }
+
+    private static void recoverRollbacks(ControllerState.Builder state, ViewUpdate superseded) {
         Assignments assignments = superseded.getAssignments();
+        Map<List<String>, Integer> earlierIdsByName = Cohorts.indexCohorts(superseded.getFleet());
+        FleetTable table = state.getInventory().getTable();
+        int[] earlierIds = IntStream.range(0, table.getCohortsCount())
+                .map(cohortId -> earlierIdsByName.getOrDefault(Cohorts.getNames(table, cohortId), -1))
+                .toArray();
         assignments.getStatesList().stream()
                 .flatMap(desired -> desired.getRevokedDigestsList().stream())
                 .distinct()
                 .forEach(digest -> OrderControl.revokeUnassignedModel(
                         state,
                         digest,
-                        cohortId -> cohortId < assignments.getCohortStateIndexesCount()
-                                && DesiredStates.getState(assignments, cohortId)
+                        cohortId -> earlierIds[cohortId] >= 0
+                                && DesiredStates.getState(assignments, earlierIds[cohortId])
                                         .getRevokedDigestsList()
                                         .contains(digest)));
     }

@@ -102,6 +102,28 @@ class ClearedHistoriesTest {
                 () -> fixture.applyCommand(command -> command.setDeleteModel("v2")));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnedOrderFollowsACohortWhoseIdWasReassigned(boolean rolloutLost) {
+        ControllerState earlyBackup = fixture.getState();
+        fixture.promoteModel("lost-site-release", "v3");
+        ControllerState backup = rolloutLost ? earlyBackup : fixture.getState();
+        fixture.addSite("c", "pick");
+        RevertOrder order = createOrder("lost-site-release", 8);
+        restoreBackup(backup);
+        fixture.addSite("d", "pick");
+        ControllerState withoutSite = fixture.getState();
+
+        saveOrder(order);
+        assertThat(fixture.getState().getLineages()).isEqualTo(withoutSite.getLineages());
+
+        fixture.setState(withoutSite);
+        fixture.addSite("c", "pick");
+        saveOrder(order);
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).isEmpty();
+        assertThat(fixture.getDesiredState(9).getRevokedDigestsList()).containsExactly("v3");
+    }
+
     private void restoreBackup(ControllerState backup) {
         fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
     }

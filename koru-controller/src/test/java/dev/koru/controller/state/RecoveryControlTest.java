@@ -48,4 +48,26 @@ class RecoveryControlTest {
                         .setRecoveredStamp(view.getStamp())
                         .build());
     }
+
+    @Test
+    void recoversACohortsRollbackByItsNames() {
+        fixture.promoteModel("release", "v2");
+        ControllerState backup = fixture.getState();
+        fixture.addSite("c", "pick", "tote");
+        fixture.rollBack("release", 8);
+        ViewUpdate view = ViewUpdate.newBuilder()
+                .setStamp(backup.getStamp().toBuilder().setIndex(2))
+                .setFleet(fixture.getState().getInventory().getTable())
+                .setAssignments(DesiredStates.buildAssignments(fixture.getState()))
+                .build();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.addSite("c", "tote");
+
+        fixture.applyCommand(command -> command.setRecoverRevocations(view));
+
+        assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).isEmpty();
+        assertThat(Cohorts.formatName(fixture.getState().getInventory().getTable(), 9))
+                .isEqualTo("c/r1/pick");
+        assertThat(fixture.getDesiredState(9).getRevokedDigestsList()).containsExactly("v2");
+    }
 }

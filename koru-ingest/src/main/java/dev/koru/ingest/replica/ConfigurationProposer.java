@@ -6,6 +6,7 @@ import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.state.RobotQueries;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.FleetTable;
@@ -109,6 +110,7 @@ final class ConfigurationProposer {
                 .setStamp(view.stamp())
                 .setRetentionDays(retentionDays > 0 ? retentionDays : DEFAULT_RETENTION_DAYS)
                 .setInventory(inventory)
+                .setIssuedMetricIdCount(countIssuedMetricIds(view, applied))
                 .addAllMetrics(view.settings().getMetricsList());
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {
             configuration.addKnownGoodModelIds(ModelDigests.toModelId(
@@ -131,6 +133,12 @@ final class ConfigurationProposer {
         }
         return InventoryBuilder.buildInventory(
                 fleet, context.partitionId(), robotId -> robots.hasRobot(robotId) || requestedRobotIds.get(robotId));
+    }
+
+    private static int countIssuedMetricIds(ClusterView view, PartitionConfiguration applied) {
+        return view.settings().getMetricsList().stream()
+                .mapToInt(metric -> metric.getId() - BuiltInMetrics.FIRST_CUSTOM_ID + 1)
+                .reduce(applied.getIssuedMetricIdCount(), Math::max);
     }
 
     private static boolean hasSameGeneration(ClusterView view, PartitionConfiguration applied) {

@@ -248,12 +248,13 @@ final class ReportApplier {
                 || robotRows.get(slot, Field.STREAM_NAMES_NUMBER) != namesNumbers[namesIndex]
                 || robotRows.get(slot, Field.STREAM_BOOT_ID) != bootId
                 || robotRows.get(slot, Field.STREAM_SITE_ID) != siteId
+                // Such an id denotes another site in each batch.
+                || siteId <= ReportBatchWriter.FIRST_NAMED_SITE_ID
                 || robotRows.get(slot, Field.STREAM_MODEL_ID) != modelId) {
             RobotState robot = state.robots.getRobot(slot);
             int streamIndex = state.openSegment.addStream(
                     robot.id,
-                    new ReportStream(
-                            robot.name, state.getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex)));
+                    new ReportStream(robot.name, getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex)));
             robotRows.set(slot, Field.STREAM_NAMES_NUMBER, namesNumbers[namesIndex]);
             robotRows.set(slot, Field.STREAM_NUMBER, firstStreamNumber + streamIndex);
             robotRows.set(slot, Field.STREAM_BOOT_ID, bootId);
@@ -261,6 +262,13 @@ final class ReportApplier {
             robotRows.set(slot, Field.STREAM_MODEL_ID, modelId);
         }
         return (int) (robotRows.get(slot, Field.STREAM_NUMBER) - firstStreamNumber);
+    }
+
+    private String getSiteName(int siteId) {
+        return siteId <= ReportBatchWriter.FIRST_NAMED_SITE_ID
+                ? batch.getSiteNames(ReportBatchWriter.FIRST_NAMED_SITE_ID - siteId)
+                        .toStringUtf8()
+                : state.getSiteName(siteId);
     }
 
     private long getMillisSinceArrival(int row) {
@@ -280,7 +288,9 @@ final class ReportApplier {
                 && block.reportCount() > 0
                 && block.ageMillis() >= 0
                 && (block.isGap() || block.reportCount() <= RobotLimits.MAX_REPORTS_PER_BLOCK)
-                && (siteId == ReportBatchWriter.REMOVED_SITE_ID || state.hasSite(siteId));
+                && (siteId < 0
+                        ? siteId >= ReportBatchWriter.REMOVED_SITE_ID - batch.getSiteNamesCount()
+                        : state.hasSite(siteId));
     }
 
     private EncodedBlock readBlock(int row, int offset) {

@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.Summary;
 public final class FrameDecoder {
     private final long sessionStartMillis;
     private ByteString names = ByteString.EMPTY;
+    private ByteString siteName = ByteString.EMPTY;
 
     public FrameDecoder(long nowMillis) {
         sessionStartMillis = nowMillis;
@@ -19,7 +20,7 @@ public final class FrameDecoder {
     }
 
     /**
-     * Returns {@code frame} with the metric names of each summary and block, and with ages that end now.
+     * Returns {@code frame} with the names of each summary and block, and with ages that end now.
      *
      * @throws IllegalArgumentException if metric names are malformed
      */
@@ -38,10 +39,12 @@ public final class FrameDecoder {
         }
         for (int index = 0; index < frame.getBlocksCount(); index++) {
             ReportBlock block = frame.getBlocks(index);
+            siteName = block.hasSiteName() ? block.getSiteName() : siteName;
             decoded.setBlocks(
                     index,
                     block.toBuilder()
                             .setMetricNames(resolveNames(block.getMetricNames()))
+                            .setSiteName(siteName)
                             .setAgeMillis(block.getAgeMillis() + transitMillis));
         }
         return decoded.build();

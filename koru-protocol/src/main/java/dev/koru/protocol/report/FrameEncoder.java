@@ -7,11 +7,12 @@ import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Summary;
 
 /**
- * The agent's side of one active connection: omits metric names that the gateway already has, and stamps each frame with
+ * The agent's side of one active connection: omits metric and site names that the gateway already has, and stamps each frame with
  * the gateway's session clock. {@link FrameDecoder} is the inverse. Not thread-safe.
  */
 public final class FrameEncoder {
     private ByteString sentNames = ByteString.EMPTY;
+    private ByteString sentSiteName = ByteString.EMPTY;
     private long sessionStartMillis;
 
     public FrameEncoder(long nowMillis) {
@@ -32,6 +33,12 @@ public final class FrameEncoder {
         }
         for (int index = 0; index < frame.getBlocksCount(); index++) {
             ReportBlock.Builder block = frame.getBlocks(index).toBuilder().setScorable(true);
+            if (block.getSiteName().equals(sentSiteName)) {
+                block.clearSiteName();
+            } else {
+                sentSiteName = block.getSiteName();
+                block.setSiteName(sentSiteName);
+            }
             frame.setBlocks(index, recordNames(block.getMetricNames()) ? block : block.clearMetricNames());
         }
         return frame.setSessionMillis(nowMillis - sessionStartMillis);

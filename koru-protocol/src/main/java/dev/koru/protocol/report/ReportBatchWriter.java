@@ -4,16 +4,22 @@ import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportBatchOrBuilder;
 import dev.koru.protocol.wire.ReportBlock;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
 /** Builds a {@link ReportBatch}. */
 public final class ReportBatchWriter extends BatchWriter {
-    /** Replaces the id of a site that a restore from backup has removed. */
+    /** Replaces the id of a site that a restore from backup has removed or reassigned. */
     public static final int REMOVED_SITE_ID = -1;
+
+    /** In a batch, this id minus {@code i} stands for element {@code i} of {@code site_names}. */
+    public static final int FIRST_NAMED_SITE_ID = -2;
 
     private static final int ROW_BYTES = 24;
 
     private final ColumnWriter<ReportColumn> columns = new ColumnWriter<>(ReportColumn.class);
+    private final Map<ByteString, Integer> namedSiteIds = new LinkedHashMap<>();
 
     /** Returns the expected {@code reports_checksum} of {@code batch}. */
     public static int computeChecksum(ReportBatchOrBuilder batch) {
@@ -34,7 +40,7 @@ public final class ReportBatchWriter extends BatchWriter {
                 .set(ReportColumn.EARLIER_BOOT, block.getBootId() == currentBootId ? 0 : 1)
                 .set(ReportColumn.WAIT_MILLIS, waitMillis)
                 .set(ReportColumn.SIZE_BYTES, block.getReports().size())
-                .set(ReportColumn.SITE_ID, block.getSiteId())
+                .set(ReportColumn.SITE_ID, encodeSite(block))
                 .set(ReportColumn.MODEL_INDEX, getModelIndex(block.getModelId()))
                 .set(ReportColumn.BOOT_ID, block.getBootId())
                 .set(ReportColumn.FIRST_SEQUENCE, block.getFirstSequence())
@@ -63,7 +69,15 @@ public final class ReportBatchWriter extends BatchWriter {
                 .setColumns(columns.packColumns())
                 .addAllModelIds(getModelIds())
                 .addAllMetricNames(getMetricNames())
+                .addAllSiteNames(namedSiteIds.keySet())
                 .setReports(getPayload());
         return batch.setReportsChecksum(computeChecksum(batch)).build().toByteString();
+    }
+
+    private int encodeSite(ReportBlock block) {
+        return block.getSiteId() != REMOVED_SITE_ID || block.getSiteName().isEmpty()
+                ? block.getSiteId()
+                : namedSiteIds.computeIfAbsent(
+                        block.getSiteName(), absent -> FIRST_NAMED_SITE_ID - namedSiteIds.size());
     }
 }

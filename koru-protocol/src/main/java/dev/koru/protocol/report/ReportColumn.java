@@ -8,7 +8,7 @@ public enum ReportColumn {
     /** The time from the arrival of the frame to the seal of the batch. */
     WAIT_MILLIS,
 
-    /** A site id, or {@link ReportBatchWriter#REMOVED_SITE_ID}. */
+    /** A site id, {@link ReportBatchWriter#REMOVED_SITE_ID}, or at most {@link ReportBatchWriter#FIRST_NAMED_SITE_ID}. */
     SITE_ID,
     MODEL_INDEX,
     BOOT_ID,

@@ -6,13 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.fleet.Selector;
+import dev.koru.api.metric.MetricKind;
+import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.RecallRequest;
+import dev.koru.api.report.ReportPage;
+import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.SplitRequest;
+import dev.koru.api.report.StoredReport;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.api.rollout.DecisionKind;
+import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.controller.Controller;
 import dev.koru.controller.proto.ControllerState;
@@ -25,6 +31,7 @@ import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -211,6 +218,88 @@ class RestoreTest {
         operator.startRollout(false);
         runSeconds(10);
         assertThat(operator.findActiveRollout()).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsKeepASiteThatTheBackupLacks(boolean disksLost) throws IOException {
+        byte[] backup = createBackup();
+        VirtualRobot robot = fleet.robots().get(0);
+        moveRobot("robot-0", "lost-site");
+        robot.getRobot().setLinkUp(false);
+        runSeconds(30);
+        robot.stopReporting();
+        restoreBackup(backup, disksLost);
+        moveRobot("robot-1", "other-site");
+        moveRobot("robot-0", "lost-site");
+
+        robot.getRobot().setLinkUp(true);
+        runSeconds(90);
+
+        assertThat(listReports("robot-0", "other-site")).isEmpty();
+        assertThat(listReports("robot-0", "lost-site"))
+                .extracting(StoredReport::sequence)
+                .contains(robot.getRobot().getHistory().getReports().getProducedCount())
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void gatewaysReturnTheRollbackOfASiteThatTheBackupLacks() throws IOException {
+        VirtualModel model = promoteModel();
+        byte[] backup = createBackup();
+        moveRobot("robot-0", "lost-site");
+        VirtualRobot offline = fleet.robots().get(0);
+        offline.getRobot().setLinkUp(false);
+        RollbackRequest request = new RollbackRequest(List.of(), null, List.of("lost-site/r1/pick"), null);
+        client.mutate((api, context) -> api.rollouts().rollBack(context, model.getName(), request));
+        runSeconds(5);
+        restoreBackup(backup, false);
+        client.mutate((api, context) ->
+                api.models().setBaseline(context, model.getName(), BaselineRequest.of(Selector.ALL, true)));
+        moveRobot("robot-0", "lost-site");
+
+        offline.getRobot().setLinkUp(true);
+        runSeconds(60);
+
+        assertThat(offline.isRunning(model.getDigest())).isFalse();
+    }
+
+    @Test
+    void metricDoesNotGetTheIdOfALostOne() throws IOException {
+        byte[] backup = createBackup();
+        int lostId = defineMetric("collision");
+        restoreBackup(backup, false);
+
+        assertThat(defineMetric("drop")).isGreaterThan(lostId);
+    }
+
+    /** Returns the metric's id. */
+    private int defineMetric(String name) throws IOException {
+        MetricSpec spec = new MetricSpec(name, MetricKind.INCIDENTS, null, null, null, null);
+        client.mutate((api, context) -> api.metrics().defineMetric(context, spec));
+        runSeconds(5);
+        return StateCodec.readState(new ByteArrayInputStream(createBackup()))
+                .getSettings()
+                .getMetrics(0)
+                .getId();
+    }
+
+    private void moveRobot(String robotId, String site) {
+        InventoryImport move = new InventoryImport(List.of(new InventoryRow(robotId, site, "r1", "pick")), false, true);
+        client.mutate((api, context) -> api.fleet().importInventory(context, move));
+        runSeconds(15);
+    }
+
+    private List<StoredReport> listReports(String robotId, String site) {
+        ReportQuery query = new ReportQuery(site, robotId, null, null, false, null, 0);
+        ReportPage page = client.call(api -> api.reports().queryReports(query));
+        List<StoredReport> reports = new ArrayList<>(page.reports());
+        while (page.nextCursor() != null) {
+            ReportQuery nextQuery = query.withCursor(page.nextCursor());
+            page = client.call(api -> api.reports().queryReports(nextQuery));
+            reports.addAll(page.reports());
+        }
+        return reports;
     }
 
     private VirtualModel promoteModel() {
