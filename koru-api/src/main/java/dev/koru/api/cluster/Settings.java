@@ -1,6 +1,8 @@
 package dev.koru.api.cluster;
 
 import dev.koru.api.Validation;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,26 +14,52 @@ import org.jspecify.annotations.Nullable;
  * @param siteDownloadBytesPerSecond 0 for no limit
  * @param reportRetentionDays how long raw reports are kept
  * @param siteCaches a change lists only the caches to add, move or remove
+ * @param dashboardUrl the address in webhook links, such as that of a load balancer; empty for the leader's own
  */
 public record Settings(
         @Nullable Integer grantTtlMillis,
         @Nullable Integer siteActivationsPerSecond,
         @Nullable Long siteDownloadBytesPerSecond,
         @Nullable Integer reportRetentionDays,
-        List<SiteCacheAddress> siteCaches) {
+        List<SiteCacheAddress> siteCaches,
+        @Nullable String dashboardUrl) {
+    private static final int MAX_HOST_LENGTH = 253;
+
     public Settings {
         Validation.requireRange("grant_ttl_millis", grantTtlMillis, 100, 10_000);
         Validation.requireRange("site_activations_per_second", siteActivationsPerSecond, 0, 1_000_000);
         Validation.requireRange("site_download_bytes_per_second", siteDownloadBytesPerSecond, 0, 1L << 40);
         Validation.requireRange("report_retention_days", reportRetentionDays, 1, 3650);
+        if (dashboardUrl != null && !dashboardUrl.isEmpty()) {
+            Validation.require(
+                    isOrigin(dashboardUrl), "dashboard_url must have the form https://HOST or https://HOST:PORT");
+        }
     }
 
-    /** Creates a change that leaves the site caches as they are. */
+    /** Creates a change that leaves the site caches and the dashboard URL as they are. */
     public Settings(
             @Nullable Integer grantTtlMillis,
             @Nullable Integer siteActivationsPerSecond,
             @Nullable Long siteDownloadBytesPerSecond,
             @Nullable Integer reportRetentionDays) {
-        this(grantTtlMillis, siteActivationsPerSecond, siteDownloadBytesPerSecond, reportRetentionDays, List.of());
+        this(
+                grantTtlMillis,
+                siteActivationsPerSecond,
+                siteDownloadBytesPerSecond,
+                reportRetentionDays,
+                List.of(),
+                null);
+    }
+
+    private static boolean isOrigin(String text) {
+        try {
+            URI url = new URI(text);
+            return url.getHost() != null
+                    && url.getUserInfo() == null
+                    && url.getHost().length() <= MAX_HOST_LENGTH
+                    && text.replaceFirst("/$", "").equals("https://" + url.getRawAuthority());
+        } catch (URISyntaxException e) {
+            return false;
+        }
     }
 }

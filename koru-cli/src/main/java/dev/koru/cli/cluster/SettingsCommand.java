@@ -40,6 +40,13 @@ final class SettingsCommand extends ApiCommand {
             description = "Announce a cache to the robots of its site. ROBOT_ID= removes it.")
     Map<String, String> siteCaches = new TreeMap<>();
 
+    @Option(
+            names = "--dashboard-url",
+            paramLabel = "URL",
+            description = "The address in webhook links. '' for the leader's own.")
+    @Nullable
+    String dashboardUrl;
+
     @Override
     protected void execute(KoruClient client) {
         Settings changes = new Settings(
@@ -49,7 +56,8 @@ final class SettingsCommand extends ApiCommand {
                 reportRetentionDays,
                 siteCaches.entrySet().stream()
                         .map(cache -> new SiteCacheAddress(cache.getKey(), cache.getValue()))
-                        .toList());
+                        .toList(),
+                dashboardUrl);
         boolean hasChanges = !changes.equals(new Settings(null, null, null, null));
         output.printResult(
                 hasChanges

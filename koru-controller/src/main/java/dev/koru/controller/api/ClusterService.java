@@ -138,6 +138,7 @@ public final class ClusterService implements ClusterApi {
         Optional.ofNullable(changes.siteActivationsPerSecond()).ifPresent(change::setSiteActivationsPerSecond);
         Optional.ofNullable(changes.siteDownloadBytesPerSecond()).ifPresent(change::setSiteDownloadBytesPerSecond);
         Optional.ofNullable(changes.reportRetentionDays()).ifPresent(change::setReportRetentionDays);
+        Optional.ofNullable(changes.dashboardUrl()).ifPresent(change::setDashboardUrl);
         changes.siteCaches()
                 .forEach(cache -> change.addSiteCachesBuilder()
                         .setRobotName(cache.robotId())
@@ -211,6 +212,7 @@ public final class ClusterService implements ClusterApi {
                 settings.getReportRetentionDays(),
                 settings.getSiteCachesList().stream()
                         .map(cache -> SiteCacheAddress.of(cache.getRobotName(), cache.getHost(), cache.getBasePort()))
-                        .toList());
+                        .toList(),
+                settings.getDashboardUrl());
     }
 }

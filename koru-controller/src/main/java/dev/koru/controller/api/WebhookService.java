@@ -12,6 +12,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.WebhookRecord;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.WebhookControl;
+import dev.koru.protocol.wire.ClusterSettings;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,10 +64,14 @@ public final class WebhookService implements WebhookApi {
     public CompletableFuture<WebhookSource> getSource() {
         return requests.callOnReplica(() -> {
             ControllerState state = requests.getReplica().getState();
+            ClusterSettings settings = state.getSettings();
+            if (!settings.getDashboardUrl().isEmpty()) {
+                return new WebhookSource(settings.getClusterId(), URI.create(settings.getDashboardUrl()));
+            }
             String leaderName =
                     requests.getReplica().getLogStatus().leaderName().orElse("");
             return new WebhookSource(
-                    state.getSettings().getClusterId(),
+                    settings.getClusterId(),
                     state.getTopology().getNodesList().stream()
                             .filter(node -> node.getName().equals(leaderName))
                             .map(node -> NodeSpec.createApiUrl(node.getHost(), node.getBasePort()))

@@ -65,6 +65,9 @@ final class ClusterControl {
         if (change.hasReportRetentionDays()) {
             settings.setReportRetentionDays(change.getReportRetentionDays());
         }
+        if (change.hasDashboardUrl()) {
+            settings.setDashboardUrl(change.getDashboardUrl());
+        }
         changeSiteCaches(state.getInventory().getTable(), settings, change.getSiteCachesList());
         state.setSettings(settings);
     }

@@ -1,9 +1,11 @@
 package dev.koru.controller.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.AuditQuery;
+import dev.koru.api.cluster.Settings;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.api.webhook.Webhook;
@@ -12,6 +14,8 @@ import dev.koru.controller.testing.ControllerCluster;
 import java.net.URI;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WebhookServiceTest {
     private static final WebhookSpec SPEC =
@@ -62,6 +66,39 @@ class WebhookServiceTest {
         cluster.call(api -> api.webhooks().saveCursor("pager", false, 3));
         assertThat(listPendingEvents(false)).isEmpty();
         assertThat(listPendingEvents(true)).containsExactly("rollback", "urgent");
+    }
+
+    @Test
+    void linksUseTheDashboardUrlAfterAFailoverUntilItIsCleared() {
+        setDashboardUrl("https://koru.example.com");
+        cluster.getMachine(cluster.awaitLeader()).kill();
+        assertThat(getLinkUrl()).hasToString("https://koru.example.com");
+
+        setDashboardUrl("");
+        assertThat(getLinkUrl().getHost()).isNotEqualTo("koru.example.com");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "koru.example.com",
+                "http://koru",
+                "https://user@koru",
+                "https://koru/path",
+                "https://koru#a",
+                "https://a b"
+            })
+    void refusesADashboardUrlThatIsNoHttpsOrigin(String url) {
+        assertThatThrownBy(() -> setDashboardUrl(url)).hasMessageContaining("dashboard_url must have the form");
+    }
+
+    private void setDashboardUrl(String url) {
+        Settings change = new Settings(null, null, null, null, List.of(), url);
+        cluster.mutate((api, context) -> api.cluster().changeSettings(context, change));
+    }
+
+    private URI getLinkUrl() {
+        return cluster.call(api -> api.webhooks().getSource()).dashboardUrl();
     }
 
     private List<String> listPendingEvents(boolean urgent) {
