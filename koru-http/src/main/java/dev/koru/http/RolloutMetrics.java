@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,17 +41,18 @@ final class RolloutMetrics {
     /**
      * Returns all of the registry's metrics. A gauge that cannot be read now is omitted, never left at an old value.
      *
-     * @param namesSites if false, sites are numbered in the order of their names
+     * @param showsNames if false, rollouts have their ids, and sites are numbered in the order of their names
      */
-    synchronized String scrapeMetrics(boolean namesSites) {
+    synchronized String scrapeMetrics(boolean showsNames) {
         rows.values().forEach(List::clear);
         CompletableFuture<List<RobotCounts>> sites = controller.robots().countRobots(new RobotCountsQuery(null));
-        readValue(controller.rollouts().listRollouts()).ifPresent(this::addRollouts);
+        readValue(controller.rollouts().listRollouts())
+                .ifPresent(rollouts -> addRollouts(rollouts, showsNames ? RolloutStatus::name : RolloutStatus::id));
         List<RobotCounts> counts = readValue(sites).orElse(List.of());
         for (int index = 0; index < counts.size(); index++) {
             addSite(
                     counts.get(index),
-                    Tags.of("site", namesSites ? counts.get(index).site() : "#" + (index + 1)));
+                    Tags.of("site", showsNames ? counts.get(index).site() : "#" + (index + 1)));
         }
         rows.forEach((name, values) -> gauges.computeIfAbsent(
                         name, key -> MultiGauge.builder(key).register(registry))
@@ -58,11 +60,11 @@ final class RolloutMetrics {
         return registry.scrape();
     }
 
-    private void addRollouts(List<RolloutStatus> rollouts) {
+    private void addRollouts(List<RolloutStatus> rollouts, Function<RolloutStatus, String> labeler) {
         Map<RolloutStatus, CompletableFuture<RolloutProgress>> progressReads = new HashMap<>();
         for (RolloutStatus rollout : rollouts) {
             if (rollout.state().isActive()) {
-                addActiveRollout(rollout, Tags.of("rollout", rollout.name()));
+                addActiveRollout(rollout, Tags.of("rollout", labeler.apply(rollout)));
             }
             if (rollout.state().isActive()
                     || (rollout.rolledBackCohortCount() > 0
@@ -79,7 +81,7 @@ final class RolloutMetrics {
             if (progress.countPendingReverts() == 0) {
                 confirmedRevisions.put(rollout.id(), rollout.revision());
             }
-            Tags tags = Tags.of("rollout", rollout.name());
+            Tags tags = Tags.of("rollout", labeler.apply(rollout));
             addValue("koru.rollout.desired.robots", tags, progress.desiredCandidateCount());
             addValue("koru.rollout.observed.robots", tags, progress.observedCandidateCount());
             addValue("koru.rollout.unreverted.robots", tags, progress.countPendingReverts());

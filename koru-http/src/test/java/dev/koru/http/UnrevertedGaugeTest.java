@@ -39,6 +39,8 @@ class UnrevertedGaugeTest {
 
         assertThat(metrics.scrapeMetrics(false)).contains("koru_rollout_unreverted_robots{rollout=\"r0\"} 3.0");
         assertThat(queriedIds).containsExactly("r0");
+        assertThat(metrics.scrapeMetrics(true)).contains("{rollout=\"picker-0\"} 3.0");
+        assertThat(metrics.scrapeMetrics(false)).doesNotContain("picker");
     }
 
     private RolloutProgress readProgress(String rolloutId) {
@@ -54,7 +56,7 @@ class UnrevertedGaugeTest {
                                 "id",
                                 "r" + index,
                                 "name",
-                                "r" + index,
+                                "picker-" + index,
                                 "model_name",
                                 "m",
                                 "model_digest",
