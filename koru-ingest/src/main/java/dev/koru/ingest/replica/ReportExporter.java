@@ -8,9 +8,12 @@ import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentScanner;
 import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.ingest.segment.SegmentSummer;
+import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReportPage;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -107,6 +110,8 @@ final class ReportExporter {
         SegmentId id = next.get();
         long offset = id.number() == cursor.segmentNumber() ? cursor.offset() : 0;
         PartitionInventory inventory = log.getState().getConfiguration().getInventory();
+        Map<String, List<CohortDeparture>> departures =
+                query.getSummed() ? log.getState().getRobots().indexDepartures() : Map.of();
         return fetcher.readSegment(id)
                 .thenCompose(content -> worker.submitTask(() -> {
                     StoredReportPage.Builder page =
@@ -114,7 +119,7 @@ final class ReportExporter {
                     if (content.isEmpty()) {
                         page.setLostSegmentCount(1);
                     } else if (query.getSummed()) {
-                        page.addAllSums(summer.sumSegment(content.get(), filter, inventory));
+                        page.addAllSums(summer.sumSegment(content.get(), filter, inventory, departures));
                     } else {
                         scanner.scanSegment(
                                         new SegmentScanner.Position(id, filter, offset),

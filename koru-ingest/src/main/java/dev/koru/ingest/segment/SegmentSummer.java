@@ -2,6 +2,7 @@ package dev.koru.ingest.segment;
 
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.protocol.report.MetricKey;
+import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.MetricTotal;
 import dev.koru.protocol.wire.ReportCounts;
@@ -13,22 +14,25 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Optional;
 
 /** Sums the reports of a segment by cohort, model and hour. Not thread-safe. */
 public final class SegmentSummer {
     private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
-    private record Placement(String robotName, String siteName) {}
-
     private record Group(long epochHour, String siteName, FleetTable.Cohort cohort, long modelId) {}
 
     private record Totals(ReportCounts.Builder counts, Map<MetricKey, MetricTotal.Builder> metrics) {}
 
-    private final Map<Placement, FleetTable.Cohort> cohorts = new HashMap<>();
+    private final Map<Integer, FleetTable.Cohort> cohortsById = new HashMap<>();
+    private final Map<String, Integer> cohortIdsByRobot = new HashMap<>();
     private PartitionInventory indexedInventory = PartitionInventory.getDefaultInstance();
 
-    public List<StoredReportPage.Sum> sumSegment(byte[] file, ReportFilter filter, PartitionInventory inventory)
+    public List<StoredReportPage.Sum> sumSegment(
+            byte[] file,
+            ReportFilter filter,
+            PartitionInventory inventory,
+            Map<String, List<CohortDeparture>> departuresByRobot)
             throws IOException {
         indexInventory(inventory);
         Map<Group, Totals> sums = new LinkedHashMap<>();
@@ -37,7 +41,7 @@ public final class SegmentSummer {
                 addReport(
                         report,
                         sums.computeIfAbsent(
-                                getGroup(report),
+                                getGroup(report, departuresByRobot.getOrDefault(report.getRobotName(), List.of())),
                                 absent -> new Totals(ReportCounts.newBuilder(), new LinkedHashMap<>())));
             }
         });
@@ -51,27 +55,40 @@ public final class SegmentSummer {
             return;
         }
         indexedInventory = inventory;
-        cohorts.clear();
-        Map<Integer, FleetTable.Cohort> cohortsById = inventory.getCohortsList().stream()
-                .collect(Collectors.toMap(PartitionInventory.Cohort::getId, PartitionInventory.Cohort::getAttributes));
+        cohortsById.clear();
+        inventory.getCohortsList().forEach(cohort -> cohortsById.put(cohort.getId(), cohort.getAttributes()));
+        cohortIdsByRobot.clear();
         for (int index = 0; index < inventory.getRobotIdsCount(); index++) {
-            FleetTable.Cohort cohort = cohortsById.get(inventory.getRobotCohortIds(index));
-            if (cohort != null) {
-                cohorts.put(
-                        new Placement(inventory.getRobotNames(index), inventory.getSiteNames(cohort.getSiteId())),
-                        cohort);
-            }
+            cohortIdsByRobot.put(inventory.getRobotNames(index), inventory.getRobotCohortIds(index));
         }
     }
 
-    private Group getGroup(StoredReport report) {
+    private Group getGroup(StoredReport report, List<CohortDeparture> departures) {
         return new Group(
                 Math.floorDiv(report.getEndEpochMillis(), HOUR_MILLIS),
                 report.getSiteName(),
-                cohorts.getOrDefault(
-                        new Placement(report.getRobotName(), report.getSiteName()),
-                        FleetTable.Cohort.getDefaultInstance()),
+                getCohort(report, departures),
                 report.getModelId());
+    }
+
+    /** Returns the robot's cohort at the report's site and time. An offline robot still reports from a site that it has left. */
+    private FleetTable.Cohort getCohort(StoredReport report, List<CohortDeparture> departures) {
+        FleetTable.Cohort cohort = FleetTable.Cohort.getDefaultInstance();
+        for (CohortDeparture departure : departures) {
+            Optional<FleetTable.Cohort> former = findCohortAtSite(departure.getCohortId(), report.getSiteName());
+            cohort = former.orElse(cohort);
+            if (former.isPresent() && departure.getEpochMillis() > report.getEndEpochMillis()) {
+                return cohort;
+            }
+        }
+        return findCohortAtSite(cohortIdsByRobot.getOrDefault(report.getRobotName(), -1), report.getSiteName())
+                .orElse(cohort);
+    }
+
+    private Optional<FleetTable.Cohort> findCohortAtSite(int cohortId, String siteName) {
+        return Optional.ofNullable(cohortsById.get(cohortId))
+                .filter(cohort ->
+                        indexedInventory.getSiteNames(cohort.getSiteId()).equals(siteName));
     }
 
     private static void addReport(StoredReport report, Totals totals) {

@@ -15,6 +15,7 @@ import dev.koru.ingest.segment.SegmentCatalog;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Batch;
+import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -185,12 +187,32 @@ final class PartitionState {
             merged.setInventory(previous.getInventory());
         }
         if (change.getStamp().getGeneration() != previous.getStamp().getGeneration()) {
-            robots.clearDepartures();
+            retainDepartures(previous.getInventory(), merged.getInventory());
         }
         configuration = merged.build();
         indexMetrics();
         CounterConfigurer.configureCounter(counter, previous, configuration);
         return ApplyResult.APPLIED;
+    }
+
+    /** Keeps the departures from the cohorts whose ids a restore has left unchanged. */
+    private void retainDepartures(PartitionInventory previous, PartitionInventory next) {
+        Set<PartitionInventory.Cohort> previousCohorts = Set.copyOf(previous.getCohortsList());
+        BitSet unchangedIds = new BitSet();
+        for (PartitionInventory.Cohort cohort : next.getCohortsList()) {
+            int siteId = cohort.getAttributes().getSiteId();
+            unchangedIds.set(
+                    cohort.getId(),
+                    previousCohorts.contains(cohort)
+                            && previous.getSiteNames(siteId).equals(next.getSiteNames(siteId)));
+        }
+        Map<Integer, List<CohortDeparture>> departuresBySlot = robots.getIdentifiedRobots().stream()
+                .filter(robot -> !robot.departures.isEmpty())
+                .collect(Collectors.toMap(robot -> robot.slot, robot -> robot.departures));
+        robots.clearDepartures();
+        departuresBySlot.forEach((slot, departures) -> robots.getRobotForChange(slot).departures = departures.stream()
+                .filter(departure -> unchangedIds.get(departure.getCohortId()))
+                .toList());
     }
 
     private void indexMetrics() {

@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotConditions;
+import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.RobotStatus;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Totals and statuses of a partition's robots. An invalid query throws {@link IllegalArgumentException}. */
@@ -39,6 +41,13 @@ public final class RobotQueries {
 
     public boolean hasRobot(String robotName) {
         return state.robots.hasRobot(robotName);
+    }
+
+    /** Returns, by robot name, the cohorts that each robot has left, the oldest first. */
+    public Map<String, List<CohortDeparture>> indexDepartures() {
+        return state.robots.getIdentifiedRobots().stream()
+                .filter(robot -> !robot.departures.isEmpty())
+                .collect(Collectors.toMap(robot -> robot.name, robot -> robot.departures));
     }
 
     public PartitionTotals getTotals(TotalsQuery query) {

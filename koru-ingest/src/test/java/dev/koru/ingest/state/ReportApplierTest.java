@@ -4,6 +4,7 @@ import static dev.koru.ingest.TestFleet.createReportFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
@@ -322,5 +323,21 @@ class ReportApplierTest {
         ReportRow.Builder frame = createReportFrame(0, 1, 1);
         frame.getBlockBuilder().setBootId(bootId);
         return frame;
+    }
+
+    @Test
+    void storesEachReassignedSiteUnderItsOwnName() throws IOException {
+        List<String> siteNames = List.of("leeds", "bonn");
+        for (int index = 0; index < siteNames.size(); index++) {
+            ReportRow.Builder frame = TestFleet.createReportFrame(0, index + 1, 1);
+            frame.getBlockBuilder()
+                    .setSiteId(ReportBatchWriter.REMOVED_SITE_ID)
+                    .setSiteName(ByteString.copyFromUtf8(siteNames.get(index)));
+            partition.applyReports(frame);
+        }
+
+        assertThat(partition.readReports())
+                .extracting(StoredReport::getSiteName)
+                .containsExactlyInAnyOrderElementsOf(siteNames);
     }
 }

@@ -11,6 +11,7 @@ import dev.koru.api.metric.MetricSpec;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.RecallRequest;
+import dev.koru.api.report.HourlySumPage;
 import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.ReportTotals;
@@ -33,6 +34,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -262,6 +265,25 @@ class RestoreTest {
         runSeconds(60);
 
         assertThat(offline.isRunning(model.getDigest())).isFalse();
+    }
+
+    @Test
+    void hourlySumsKeepTheFormerTaskOfAMovedRobot() throws IOException {
+        moveRobot("robot-2", "site-0");
+        fleet.robots().get(2).stopReporting();
+        restoreBackup(createBackup(), false);
+
+        ReportQuery query = new ReportQuery(null, "robot-2", null, null, false, null, 0);
+        Stream<HourlySumPage> pages = Stream.iterate(
+                client.call(api -> api.reports().sumReports(query)),
+                Objects::nonNull,
+                page -> page.nextCursor() == null
+                        ? null
+                        : client.call(api -> api.reports().sumReports(query.withCursor(page.nextCursor()))));
+
+        assertThat(pages.flatMap(page -> page.sums().stream()))
+                .extracting(sum -> sum.group().task())
+                .containsOnly("tote", "pick");
     }
 
     @Test
