@@ -32,8 +32,8 @@
   </modules>
 
   <properties>
-    <!-- Test JVMs per module: one for every four cores, and at least one. -->
-    <forkCount>0.25C</forkCount>
+    <!-- Test JVMs per module: one for every two cores, and at least one. -->
+    <forkCount>0.5C</forkCount>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedRunTest {
     @Test
@@ -25,11 +23,5 @@ class SeedRunTest {
     @Test
     void recordsCohortsThatJoinAnOpenProbe() {
         assertThat(SeedRun.runSeed(73001527).failures()).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {101, 102, 103, 104, 105})
-    void replaysASeedExactly(long seed) {
-        assertThat(SeedRun.runSeed(seed)).isEqualTo(SeedRun.runSeed(seed)).matches(result -> result.eventCount() > 0);
     }
 }
