@@ -31,6 +31,9 @@ final class SilenceRule extends AvailabilityRule {
     private static final int MAX_PROMPT_CANARY_COUNT = 30;
     private static final long MAX_PROMPT_DELAY_MILLIS = 120_000;
 
+    /** A loss is attributed by its timing only if the controls' outages make that less likely than this in any canary. */
+    private static final double MAX_COINCIDENCE_PROBABILITY = 5e-4;
+
     /** An outage does not end when leases expire, so a loss that has relapsed this often follows the candidate. */
     private static final int MIN_RELAPSE_COUNT = 2;
 
@@ -56,21 +59,25 @@ final class SilenceRule extends AvailabilityRule {
     private final Map<Integer, Long> firstLossMillis = new HashMap<>();
 
     private final BitSet judgedLosses = new BitSet();
-    private final BitSet suspectedScopes = new BitSet();
+    private final OutageHistory outages;
+    private boolean hadFleetLoss;
     private int[] checkedLostCohorts = new int[0];
     private long nextRejudgementMillis;
 
     SilenceRule(RolloutContext context) {
         super(context);
+        outages = new OutageHistory(context);
     }
 
     @Override
     void trackCohort(int cohort) {
+        outages.trackCohort(cohort);
         trackLoss(cohort, isMostlySilent(cohort));
     }
 
     @Override
     void checkCohorts() {
+        outages.countControlOutages(LASTING_LOSS_MILLIS, this::isSiteReachable);
         if (!recoveredSinceMillis.isEmpty()) {
             Arrays.stream(streamLasting(recoveredSinceMillis, RELAPSE_MILLIS).toArray())
                     .forEach(this::endLoss);
@@ -87,19 +94,14 @@ final class SilenceRule extends AvailabilityRule {
                 streamLasting(lostSinceMillis, 0).filter(this::isSiteReachable).toArray();
         double canaryCount = (double)
                 layout.streamCohorts().filter(assignments::isOnCandidate).count();
-        return lostCohorts.length
-                        > (MAX_LOST_SHARE
-                                        + 2
-                                                * computeLostControlShare(layout.getFleetScope())
-                                                        .orElse(0))
-                                * canaryCount
+        return lostCohorts.length > (MAX_LOST_SHARE + 2 * computeOutageShare(layout.getFleetScope())) * canaryCount
                 ? lostCohorts
                 : new int[0];
     }
 
     /** Returns whether the fleet has had a lasting loss, and most canaries are silent now. */
     boolean isFleetLost() {
-        return suspectedScopes.get(layout.getFleetScope())
+        return hadFleetLoss
                 && layout.streamCohorts()
                                 .filter(assignments::isEligible)
                                 .map(cohort -> isMostlySilent(cohort) ? 1 : -1)
@@ -156,14 +158,15 @@ final class SilenceRule extends AvailabilityRule {
         }
         checkedLostCohorts = lostCohorts;
         // A small class may have no lost control, although single cohorts lose their links throughout the fleet.
-        double outageShare = computeLostShare(streamControls(layout.getFleetScope())
-                        .filter(control -> isReachable(control) || isSiteReachable(control)))
-                .orElse(0);
+        double outageShare = computeOutageShare(layout.getFleetScope());
         for (int scope : layout.listPooledScopes()) {
             if (spansSites(lostCohorts, scope) && isMajority(lostCohorts, scope)) {
                 // A bound on the chance that most canaries are lost if each is as likely to be as a control.
                 double probability = Math.pow(
-                        4 * Math.max(outageShare, computeLostControlShare(scope).orElse(1)),
+                        4
+                                * Math.max(
+                                        outageShare,
+                                        computeLostShare(streamControls(scope)).orElse(1)),
                         (double) streamMembers(lostCohorts, scope).count());
                 if ((probability <= MAX_CHANCE_PROBABILITY && hasMatchedControls(lostCohorts, scope))
                         || computeSurvivalProbability(lostCohorts, scope)
@@ -232,7 +235,8 @@ final class SilenceRule extends AvailabilityRule {
                         && (scope == layout.getFleetScope() || spansSites(lostCohorts, scope))
                         && isMajority(lostCohorts, scope))
                 .findFirst();
-        lostScope.ifPresent(this::suspectOnce);
+        lostScope.ifPresent(
+                scope -> suspectLoss(scope, streamMembers(lostCohorts, scope).toArray()));
         for (int cohort : lostCohorts) {
             if (!judgedLosses.get(cohort) && lostScope.stream().noneMatch(scope -> layout.isMember(cohort, scope))) {
                 judgeLoss(cohort);
@@ -241,10 +245,17 @@ final class SilenceRule extends AvailabilityRule {
         }
     }
 
-    /** A probe gives the robots the old model when they return. A scope that is switched off every night gets only one. */
-    private void suspectOnce(int scope) {
-        if (!suspectedScopes.get(scope)) {
-            suspectedScopes.set(scope);
+    /** A probe gives the robots the old model when they return. The suspicion is repeated until a probe can start. */
+    private void suspectLoss(int scope, int[] lostCohorts) {
+        hadFleetLoss |= scope == layout.getFleetScope();
+        long untestedCount = Arrays.stream(lostCohorts)
+                .filter(cohort ->
+                        outages.needsProbe(cohort, context.getTimeMillis() - lostSinceMillis.getOrDefault(cohort, 0L)))
+                .count();
+        if (2 * untestedCount > lostCohorts.length) {
+            Arrays.stream(lostCohorts)
+                    .filter(cohort -> !assignments.isProbed(cohort))
+                    .forEach(outages::markSuspected);
             context.alarms.raiseAlarm(
                     Alarm.ofSuspicion(scope, layout.findMetric(BuiltInMetrics.SILENCE), Cusum.THRESHOLD, 1));
         }
@@ -253,7 +264,7 @@ final class SilenceRule extends AvailabilityRule {
     private void judgeLoss(int cohort) {
         int metric = layout.findMetric(BuiltInMetrics.SILENCE);
         boolean sharedByControls = Arrays.stream(layout.getScopes(cohort))
-                .anyMatch(scope -> computeLostControlShare(scope).orElse(0) > 10 * MAX_LOST_SHARE);
+                .anyMatch(scope -> computeOutageShare(scope) > 10 * MAX_LOST_SHARE);
         if (!isSiteReachable(cohort) || sharedByControls) {
             return;
         }
@@ -265,7 +276,7 @@ final class SilenceRule extends AvailabilityRule {
                             metric,
                             "The cohort went silent soon after it switched and stayed so for 10 minutes, while the controls at its site reported."));
         } else {
-            suspectOnce(cohort);
+            suspectLoss(cohort, new int[] {cohort});
         }
     }
 
@@ -279,11 +290,25 @@ final class SilenceRule extends AvailabilityRule {
                 && relapseCounts.getOrDefault(cohort, 0) >= MIN_RELAPSE_COUNT;
         boolean prompt = delayMillis <= MAX_PROMPT_DELAY_MILLIS
                 && context.stage.getSchedule().getCanaryCount() <= MAX_PROMPT_CANARY_COUNT;
-        return repeated || relapsing || prompt;
+        int activationCount = (layout.getSpec().getSwitchLimit() - assignments.countRemainingSwitches(cohort) + 1) / 2;
+        return relapsing
+                || (repeated && isCoincidenceRare(activationCount * LASTING_LOSS_MILLIS, 2))
+                || (prompt && isCoincidenceRare(activationCount * MAX_PROMPT_DELAY_MILLIS, 1));
     }
 
-    private OptionalDouble computeLostControlShare(int scope) {
-        return computeLostShare(streamControls(scope));
+    /** Returns whether hardly any canary would begin {@code lossCount} outages, 1 or 2, in {@code windowMillis} by chance. */
+    private boolean isCoincidenceRare(long windowMillis, int lossCount) {
+        double expectedCount = outages.estimateOutageCount(
+                streamControls(layout.getFleetScope()).count(), windowMillis);
+        return context.stage.getSchedule().getCanaryCount() * Math.pow(expectedCount, lossCount) / lossCount
+                <= MAX_COINCIDENCE_PROBABILITY;
+    }
+
+    /** Returns the share of controls that are lost, at sites that report. The outage of a whole site explains no loss elsewhere. */
+    private double computeOutageShare(int scope) {
+        return computeLostShare(
+                        streamControls(scope).filter(control -> isReachable(control) || isSiteReachable(control)))
+                .orElse(0);
     }
 
     private OptionalDouble computeLostShare(IntStream controls) {

@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,59 @@ class AvailabilityRulesTest {
         fleet.assertNoRollback();
         assertThat(fleet.awaitRollback(Duration.ofMinutes(2)).getCohortIdsList())
                 .containsExactly(lostId);
+    }
+
+    @Test
+    void rollsBackASilentCohortDuringTheOutageOfAnotherSite() {
+        fleet.start(createSpec(0.1, 0.5));
+        int lostId = fleet.listCandidateCohortIds().get(1);
+
+        fleet.setBehavior(robot -> robot.reporting =
+                robot.cohort.siteId() != 9 && (robot.cohort.id() != lostId || robot.secondsSinceAssignment < 30));
+
+        assertThat(fleet.awaitRollback(Duration.ofMinutes(11)).getCohortIdsList())
+                .containsExactly(lostId);
+    }
+
+    @Test
+    void probesAPromptLossIfControlsHaveOutagesToo() {
+        fleet.start(createSpec(0.02, 0.2, 0.5));
+        fleet.gate.setAdvanceAllowed(false);
+        int controlId = fleet.listCandidateCohortIds().get(0) ^ 1;
+        fleet.setBehavior(robot -> robot.reporting = robot.cohort.id() != controlId);
+        fleet.runFor(Duration.ofMinutes(15));
+        fleet.setBehavior(robot -> {});
+        fleet.runFor(Duration.ofMinutes(1));
+        int lostId = fleet.gate.forceAdvance().getAdvance().getAddedCohortIds(0);
+        fleet.runFor(Duration.ofSeconds(30));
+
+        fleet.setBehavior(robot -> robot.reporting = robot.cohort.id() != lostId);
+        fleet.runFor(Duration.ofMinutes(11));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listCandidateCohortIds()).doesNotContain(lostId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void probesAScopeAgainOnlyForALongerLoss(boolean wholeFleet) {
+        fleet.startWatch(createSpec());
+        Consumer<RobotSecond> outage = robot -> robot.reporting = !wholeFleet && robot.cohort.id() != 7;
+        fleet.setBehavior(outage);
+        fleet.runFor(Duration.ofMinutes(20));
+        assertThat(fleet.gate.isOnCandidate(7)).isFalse();
+        fleet.setBehavior(robot -> {});
+        for (int hour = 0; hour < 50 && !fleet.gate.explain().probes().isEmpty(); hour++) {
+            fleet.runFor(Duration.ofHours(1));
+        }
+        fleet.runFor(Duration.ofMinutes(5));
+
+        fleet.setBehavior(outage);
+
+        assertThat(fleet.runUntil(() -> !fleet.gate.isOnCandidate(7), Duration.ofMinutes(25)))
+                .isFalse();
+        assertThat(fleet.runUntil(() -> !fleet.gate.isOnCandidate(7), Duration.ofMinutes(10)))
+                .isTrue();
     }
 
     @Test
