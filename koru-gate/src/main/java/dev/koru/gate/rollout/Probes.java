@@ -317,6 +317,7 @@ final class Probes {
         Evidence probeEvidence = describeProbe(probe);
         if (outcome == Probe.Outcome.HARM) {
             decision.rollBack(probe.state.getScope(), probeEvidence);
+            ClassSuspicion.raiseIfShared(context, probe.state.getScope(), probe.state.getMetric());
         } else if (outcome == Probe.Outcome.UNDECIDED
                 && probe instanceof IncidentProbe undecided
                 && undecided.pointsToCandidate()
@@ -327,6 +328,7 @@ final class Probes {
                     probeEvidence,
                     "The probe ended undecided but points to the candidate, so its cohorts stay on the old model.");
             decision.leaveOnOldModel(cohorts, probeEvidence);
+            ClassSuspicion.raiseIfShared(context, probe.state.getScope(), probe.state.getMetric());
         } else if (cohorts.length > 0) {
             boolean cleared = outcome == Probe.Outcome.CLEAR;
             if (probe instanceof IncidentProbe incidentProbe) {

@@ -129,6 +129,23 @@ class ProbesTest {
     }
 
     @Test
+    void probesASmallClassAfterRollingBackTwoOfItsCohorts() {
+        SimulatedFleet uneven = new SimulatedFleet(6, 1, id -> id % 9 == 0 ? "weld" : "pick");
+        uneven.importHistory(age -> 1);
+        uneven.startWatch(createSpec());
+        for (int harmedId : new int[] {0, 9}) {
+            uneven.steps.clear();
+            uneven.setBehavior(multiplyTakeovers(10, robot -> robot.cohort.id() == harmedId));
+            assertThat(uneven.awaitRollback(Duration.ofHours(3)).getCohortIdsList())
+                    .containsExactly(harmedId);
+            uneven.runFor(Duration.ofSeconds(5));
+
+            assertThat(uneven.gate.isOnCandidate(18)).isEqualTo(harmedId == 0);
+        }
+        uneven.awaitNotice(Kind.KIND_PROBE_CLEARED, Duration.ofHours(6));
+    }
+
+    @Test
     void pagesOnceIfProbesAreOff() {
         startSiteHarm(createSpec().setProbesOff(true));
         fleet.runFor(Duration.ofHours(1));

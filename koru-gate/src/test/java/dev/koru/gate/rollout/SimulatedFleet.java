@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -59,13 +60,17 @@ final class SimulatedFleet {
     private Consumer<RobotSecond> behavior = robot -> {};
 
     SimulatedFleet(int siteCount, long seed) {
+        this(siteCount, seed, id -> id == 0 ? "rare" : TASKS.get(id % 3));
+    }
+
+    SimulatedFleet(int siteCount, long seed, IntFunction<String> taskOfCohortId) {
         random = new SplittableRandom(seed);
         cohorts = IntStream.range(0, siteCount * COHORTS_PER_SITE)
                 .mapToObj(id -> new GateCohort(
                         id,
                         id / COHORTS_PER_SITE,
                         id % 2 == 0 ? "a" : "b",
-                        id == 0 ? "rare" : TASKS.get(id % 3),
+                        taskOfCohortId.apply(id),
                         ROBOTS_PER_COHORT))
                 .toList();
         robots = IntStream.range(0, cohorts.size() * ROBOTS_PER_COHORT)
