@@ -84,6 +84,7 @@ evaluate_scenarios twelve-metrics twelve-metrics.yaml 300 4 "${day[@]}"
 evaluate_scenarios twelve-metrics-slower twelve-metrics.yaml 300 4 "${day[@]}" "$slower"
 evaluate_scenarios drawn-slower drawn-fleet.yaml 100 4 "${day[@]}" 'effects=[{metrics: [throughput], factor: 0.98}]'
 evaluate_scenarios small-field-good 'field-good/*.yaml' 20 2 fleet.robots=2000
+evaluate_scenarios outages-and-surges 'field-good/@(cohort-outages|task-surge).yaml' 300 4 fleet.robots=2000 evaluation.watch_duration=0s
 evaluate_scenarios small-field-harm 'field-harm/*.yaml' 20 2 fleet.robots=2000
 evaluate_scenarios field-good 'field-good/*.yaml' 8 8 evaluation.watch_duration=2h
 evaluate_scenarios good 'good/*.yaml' 12 12 history.duration=6h 'evaluation.stage_holds=[1h]' evaluation.last_stage=1

@@ -111,3 +111,13 @@ Obstructions of up to eight robots still roll back about 2 of 24, as before. The
 
 On the uncompressed 3-site trace, probes of rises that the site's controls shared took cohorts out of the swap in its busiest hours. Such rises now start no probe,
 and small fleets average their certification bets over 32 thinnings. Together these cut the holds from 11 to 4 of 48. At 50 robots, x1.5 was promoted in 1 of 300 trials, against 2.
+
+## A probe that pre-empts the rule
+
+A pooled suspicion waited only for the looks, which do not run in a swap. Its probe then took the canaries off the candidate seconds before the rule would have decided.
+A suspicion of x5 or more now waits up to 30 s wherever the rule runs. With 1,500 robots and harm that starts in a swap, 400 trials each:
+
+| Harm | Trials with a probe | Slowest decision | Median cut | Median excess incidents |
+|---|---|---|---|---|
+| x10, before; after | 9; 1 | 173; 48 s | 15; 15 s | 24; 24 |
+| x5, before; after | 22; 3 | 323; 248 s | 40; 41 s | 30; 30 |

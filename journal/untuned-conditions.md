@@ -42,3 +42,40 @@ The first column of results is from commits 55baaac and aa33b8f. The second is f
 The final tables had two rollbacks of a whole good fleet in the watch, in 575 lives. Both came from the rate rule, 9 to 12 s after a pooled probe had started.
 That test is meant for slow switches. It took the switch for slow because 40% of the cohorts were not in the probe at all, and then judged the very events that had started the probe.
 It now counts only the cohorts that the probe switches. Wrong guess: the omitted cohorts were those that never pick. A test built on that passed without the fix.
+
+## Second pass: outages, surges and small classes
+
+The published run of 68b3039 had 2 false rollbacks in 20 trials both for `cohort-outages` and for `task-surge`. The first fixes had been checked on 24 trials, which cannot tell 6% from 0.
+Trials that end with the affected stage cost 0.2 CPU seconds, so this pass used thousands. Each comparison has the same tuning seed on both sides, and 2,000 robots unless stated.
+
+### One task x8 on both models
+
+| Version | False rollbacks of 3,000 in stage 1 |
+|---|---|
+| Before | 178, of which the cohort rule had 162 |
+| A canary must also beat the controls of a class that exceeds its fitted level | 59 |
+| Of a class that exceeds its baselines, and by twice their rate (chosen) | 28 |
+
+The cohort rule already had a check of the classes, but it ended in a comparison with the site. The surge raised the fleet's fitted level, so the site's other tasks looked quiet,
+and the site's level then cancelled that of the class. One canary was rolled back with 37 events where its class predicted 44.
+With surges in stages 2 and 3, the count fell from 48 to 9 of 1,000. The same bound in the rate rule gained little: 16 to 13, and 3 to 3. About two thirds of the rest are classes of one to three cohorts.
+
+The median delays of fleet x10, fleet x3 and one cohort x10 in stage 1 did not change (120 trials each at 42,000 robots). Nor did the 3 escapes of 498 drawn harms.
+
+### Silence
+
+| Fault | Cause | Fix | Before; after |
+|---|---|---|---|
+| Frequent outages roll back a canary | A loss within 2 minutes of a switch was taken as proof, however often cohorts lose their links | The controls' lasting outages give the chance of that coincidence. Above 0.05%, a probe decides | 7; 0 of 1,500 by the silence rule |
+| A frozen canary stayed on the candidate for 2 h | The outage of another whole site counted as lost controls, and excused it | Only controls at sites that report count | 95th percentile of 200 trials: 132; 11 min |
+| A scope was probed for silence only once | It was meant to spare nightly power-offs | A loss 1.5 times as long as the longest probed one is probed again | With the first row, old-model time under frequent outages: 4.1%; 4.3% |
+
+A candidate that takes every link down after 100% had no rollback in 9 of 40 trials at 42,000 robots. All nine assigned the old model to the whole fleet after 10 minutes, and paged.
+Unless some cohort happens to run the old model, the gate's input is that of a network outage. A rollback would reach no more robots than that probe does, and would be false in every outage, so nothing was changed.
+Cohorts that stay on the old model throughout the watch would decide it, but a promoted model would then never reach the whole fleet.
+
+### Harm in a small class
+
+Both pooled escapes of that run were classes of under 100 robots. Probes reverted their two worst cohorts one by one, and no alarm for the class followed. Two such reverts now start a probe of the class.
+That caught both in a replay, but the gain on other seeds is small: 13 to 12 escapes of 200 for x3.2 in a small task with 0.2 incidents per robot-hour, and 1 to 1 pooled escape in 498 drawn harms.
+Most of the remaining ones had too few events: their probes ended undecided, or were still open after 48 h.

@@ -134,3 +134,18 @@ Nine lives at 42,000 robots had 15.1 switches per robot, measured before the fix
 
 Most class alarms have a ratio of 2 to 2.7: a lasting x1.5 during a busy shift, or part of a fleet-wide x2. Probing those on a sample would save about 3.5 switches, by these logs.
 It would leave real harm of that size running for the probe's minutes, and still miss the target of 10, so it was not built.
+
+## Robots left on the old model at 50 robots
+
+The published share rose from 0.41% on b0ed88c to 1.82% on 68b3039, and I looked for the change that had caused it. Most of it was the seed: on the same 800 lives,
+b0ed88c leaves 1.22% and a0b73d0 leaves 1.57%, in 27 and 30 probes. Each such probe leaves about 40% of so small a fleet, so the figure is noisy.
+These probes ran for 8 to 42 h, mostly on one cohort, and ended when chance lifted their e-value, typically to between 4 and 30.
+
+| Variant | Probes that left robots | Left |
+|---|---|---|
+| a0b73d0 | 30 | 1.57% |
+| Always half of the cohorts on the candidate, never a third | 27 | 1.42% |
+| A pooled probe of one cohort uses its site as a reference | 24 | 1.50% |
+| A class of one cohort clears against x3, as a cohort does, instead of x1.7 | 20 | 1.34% |
+
+None was kept. The differences are within the noise, and the last would clear x2 in such a class, although it cut the pages from 4.5 to 3.2.

@@ -202,9 +202,9 @@ final class CohortRule {
 
     /** The controls at a canary's site may all have other tasks, and so miss a rise in its task on both models. */
     private boolean isExplainedByClasses(State state) {
-        return new RateComparison(context, state.metric, state.runStartMillis, cohort -> 1)
-                        .computePlainEvidence(state.cohort, CONFIRMED_RATIO)
-                < 0;
+        RateComparison comparison = new RateComparison(context, state.metric, state.runStartMillis, cohort -> 1);
+        return comparison.computePlainEvidence(state.cohort, CONFIRMED_RATIO) < 0
+                || comparison.isSharedByClass(state.cohort, CONFIRMED_RATIO);
     }
 
     private boolean isTestable(State state) {

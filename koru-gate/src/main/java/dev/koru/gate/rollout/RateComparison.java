@@ -71,6 +71,15 @@ final class RateComparison {
     /** A class that seems further below the fleet has a wrong baseline in some of its controls. */
     private static final double MIN_CLASS_LEVEL = 0.7;
 
+    /** A canary needs this log likelihood ratio against the controls of a class that has risen on the old model. */
+    private static final double MIN_CLASS_EVIDENCE = 2;
+
+    /** A rise in a class is uneven, so that test's null hypothesis gives the canary this many times the rate of the controls. */
+    private static final double CLASS_NULL_RATIO = 2;
+
+    /** A class has risen if the count of its controls, less one standard error, is this many times that of their baselines. */
+    private static final double MIN_CLASS_RISE = 1.5;
+
     private final RolloutContext context;
     private final Layout layout;
     private final int metric;
@@ -82,6 +91,8 @@ final class RateComparison {
     // By arm (control, candidate) and cohort.
     private final double[][] counts;
     private final double[][] expectedCounts;
+
+    private final int[] risenClasses;
 
     /**
      * @param ownLevels by cohort, how much worse than its site it was before it became a canary; 0 omits its time on the candidate
@@ -171,6 +182,9 @@ final class RateComparison {
         for (double[] values : List.of(counts[0], counts[1], expectedCounts[0], expectedCounts[1])) {
             Arrays.setAll(values, cohort -> values[cohort] / repeatDispersion);
         }
+        risenClasses = Arrays.stream(layout.listPooledScopes())
+                .filter(this::isRisenClass)
+                .toArray();
         for (int scope = layout.getFleetScope(); scope >= layout.getFirstPooledScope(); scope--) {
             fitLevel(scope);
         }
@@ -189,14 +203,34 @@ final class RateComparison {
      * that changes nothing, if disturbances are possible. It is 0 at most if the scope has no controls.
      */
     double computeHarmEvidence(int scope, double ratio) {
-        double evidence = 0;
-        for (int site = layout.getCohortCount(); site < layout.getFirstPooledScope(); site++) {
-            evidence += computeSiteEvidence(site, scope, ratio);
-        }
-        return Math.min(evidence, sumArms(scope, scope).computeEvidence(ratio, 0));
+        return Math.min(
+                sumSiteEvidence(cohort -> isTestedCanary(cohort, scope), ratio),
+                sumArms(scope, scope).computeEvidence(ratio, 0));
     }
 
-    /** Returns the same for any scope, if there are no disturbances. */
+    /**
+     * Returns a bound on that evidence, in which the canaries of a class that has risen on the old model are compared with its
+     * controls alone. The fitted level of a small class lags far behind such a rise. Infinite if no class has risen.
+     */
+    double computeClassBound(int scope, double ratio) {
+        return Arrays.stream(risenClasses)
+                .mapToDouble(risen -> sumArms(risen, scope).computeEvidence(ratio, 0)
+                        + sumSiteEvidence(
+                                cohort -> isTestedCanary(cohort, scope) && !layout.isMember(cohort, risen), ratio))
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** Returns whether the controls of a class of {@code cohort} have risen so far that it may not have {@code ratio} times their rate. */
+    boolean isSharedByClass(int cohort, double ratio) {
+        return Arrays.stream(risenClasses)
+                .filter(risen -> layout.isMember(cohort, risen))
+                .mapToObj(risen -> sumArms(risen, cohort))
+                .anyMatch(totals -> totals.computeEvidence(ratio, 0) - totals.computeEvidence(CLASS_NULL_RATIO, 0)
+                        < MIN_CLASS_EVIDENCE);
+    }
+
+    /** Returns the evidence of {@link #computeHarmEvidence} for any scope, if there are no disturbances. */
     double computePlainEvidence(int scope, double ratio) {
         return Arrays.stream(layout.getMembers(scope))
                 .filter(cohort -> expectedCounts[1][cohort] > 0)
@@ -279,8 +313,23 @@ final class RateComparison {
         return Alarm.computeStrength(count, expectedCount);
     }
 
-    private double computeSiteEvidence(int site, int scope, double ratio) {
-        ArmTotals totals = sumArms(site, scope);
+    /** Must be called before any level is fitted. */
+    private boolean isRisenClass(int scope) {
+        double count = sumMembers(counts[0], scope);
+        return scope != layout.getFleetScope()
+                && count - Math.sqrt(count) > MIN_CLASS_RISE * sumMembers(expectedCounts[0], scope);
+    }
+
+    private double sumSiteEvidence(IntPredicate canaryFilter, double ratio) {
+        double evidence = 0;
+        for (int site = layout.getCohortCount(); site < layout.getFirstPooledScope(); site++) {
+            evidence += computeSiteEvidence(site, canaryFilter, ratio);
+        }
+        return evidence;
+    }
+
+    private double computeSiteEvidence(int site, IntPredicate canaryFilter, double ratio) {
+        ArmTotals totals = sumArms(site, canaryFilter);
         if (totals.getCandidateExpectedCount() == 0) {
             return 0;
         }
@@ -288,7 +337,7 @@ final class RateComparison {
         double robotCount = 0;
         int canaryCount = 0;
         for (int cohort : layout.getMembers(site)) {
-            if (isTestedCanary(cohort, scope)) {
+            if (canaryFilter.test(cohort)) {
                 canaryCount++;
                 affectedCount += countAffectedRobots(cohort);
                 robotCount += context.observations.getUsualWorkingCount(cohort);

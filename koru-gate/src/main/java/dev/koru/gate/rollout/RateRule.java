@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -322,14 +323,19 @@ final class RateRule {
         if (comparison == null) {
             return;
         }
-        double likelihoodRatio = IntStream.range(0, RATIOS.length)
-                .filter(bet -> RATIOS[bet] >= getMinRatio(test.scope))
-                .mapToDouble(
-                        bet -> RATIO_WEIGHTS[bet] * Math.exp(comparison.computeHarmEvidence(test.scope, RATIOS[bet])))
-                .sum();
-        if (likelihoodRatio * onsetProbability * context.budget.getRateLevel(stageIndex, test.scope, test.metric)
-                >= (isSmallShare() ? OVERSHOOT_FACTOR : 1)) {
+        double threshold = (isSmallShare() ? OVERSHOOT_FACTOR : 1)
+                / (onsetProbability * context.budget.getRateLevel(stageIndex, test.scope, test.metric));
+        if (computeLikelihoodRatio(test.scope, ratio -> comparison.computeHarmEvidence(test.scope, ratio)) >= threshold
+                && computeLikelihoodRatio(test.scope, ratio -> comparison.computeClassBound(test.scope, ratio))
+                        >= threshold) {
             raiseAlarm(comparison.narrowScope(test.scope), test.metric);
         }
+    }
+
+    private double computeLikelihoodRatio(int scope, DoubleUnaryOperator evidenceOfRatio) {
+        return IntStream.range(0, RATIOS.length)
+                .filter(bet -> RATIOS[bet] >= getMinRatio(scope))
+                .mapToDouble(bet -> RATIO_WEIGHTS[bet] * Math.exp(evidenceOfRatio.applyAsDouble(RATIOS[bet])))
+                .sum();
     }
 }

@@ -7,13 +7,18 @@ import java.util.stream.IntStream;
 
 /**
  * Checks a suspicion against the stage's controls in its scope before it starts a probe. If they share the rise, it is
- * dropped. Otherwise a pooled one waits briefly, because the looks are about to decide and a probe would take away their data.
+ * dropped. Otherwise a pooled one waits briefly, because the looks or the rate rule are about to decide and a probe would take
+ * away their data.
  */
 final class SuspicionFilter {
     private static final int MIN_CANARY_COUNT = 8;
 
     /** A suspicion waits for three times as long as its events took, unless that is longer than this. */
     private static final long MAX_DELAY_MILLIS = 1_800_000;
+
+    // Without looks, a suspicion of at least this ratio waits at most this long for the rate rule.
+    private static final double MIN_RATE_RULE_RATIO = 5;
+    private static final long MAX_RATE_RULE_DELAY_MILLIS = 30_000;
 
     private static final long LOOKBACK_MILLIS = Duration.ofHours(6).toMillis();
 
@@ -131,6 +136,12 @@ final class SuspicionFilter {
                                 .filter(cohort -> context.layout.isMember(cohort, suspicion.scope()))
                                 .count()
                         >= MIN_CANARY_COUNT;
-        return looksCanDecide && delayMillis <= MAX_DELAY_MILLIS ? delayMillis : 0;
+        if (looksCanDecide && delayMillis <= MAX_DELAY_MILLIS) {
+            return delayMillis;
+        }
+        boolean rateRuleCanDecide = context.stage.getSchedule().hasFewCanaries()
+                && !context.layout.isAvailability(suspicion.metric())
+                && suspicion.getRatio() >= MIN_RATE_RULE_RATIO;
+        return rateRuleCanDecide ? Math.min(delayMillis, MAX_RATE_RULE_DELAY_MILLIS) : 0;
     }
 }

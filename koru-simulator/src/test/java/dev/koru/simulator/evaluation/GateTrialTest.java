@@ -81,6 +81,43 @@ class GateTrialTest {
     }
 
     @Test
+    void startsNoProbeThatDelaysTheRateRuleInASwap() {
+        Scenario scenario = ScenarioLoader.parse("""
+                fleet: {robots: 600}
+                rates: {per_robot_hour: 5}
+                history: {duration: 6h}
+                rollout: {stages: [{percent: 25}, {percent: 100}]}
+                effects: [{factor: 10, onset: 1h}]
+                evaluation: {stage_holds: [2h]}
+                """);
+
+        List<TrialResult> results = new TrialRunner(1, 60, 20, () -> {})
+                .runTrials(List.of(scenario), GateTrial::runTrial)
+                .get(0);
+
+        assertThat(results)
+                .map(result -> Objects.requireNonNull(result.harm()).detectionSeconds())
+                .allMatch(seconds -> seconds < 90);
+    }
+
+    @Test
+    void keepsAGoodModelWhenOneTaskSurgesOnBothModels() {
+        Scenario scenario = ScenarioLoader.parse("""
+                fleet: {robots: 1500, sites: 30, hardware_revisions: [rev-a], tasks: [a, b, c, d, e, f]}
+                history: {duration: 1d}
+                scripted_nuisance: [{factor: 8, scope: task, onset: 2m}]
+                evaluation: {stage_holds: [20m], last_stage: 1}
+                """);
+
+        List<TrialResult> results = new TrialRunner(1, 80, 20, () -> {})
+                .runTrials(List.of(scenario), GateTrial::runTrial)
+                .get(0);
+
+        assertThat(EvaluationSummary.summarizeTrials("test", results).falseRollbackCount())
+                .isZero();
+    }
+
+    @Test
     void revertsHarmThatStartsAfterThePromotion() {
         EvaluationSummary summary =
                 evaluateScenario("effects: [{factor: 10, stage: 2, onset: 1h}]\nevaluation: {watch_duration: 6h}", 1);
