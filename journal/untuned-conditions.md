@@ -69,6 +69,8 @@ The median delays of fleet x10, fleet x3 and one cohort x10 in stage 1 did not c
 | Frequent outages roll back a canary | A loss within 2 minutes of a switch was taken as proof, however often cohorts lose their links | The controls' lasting outages give the chance of that coincidence. Above 0.05%, a probe decides | 7; 0 of 1,500 by the silence rule |
 | A frozen canary stayed on the candidate for 2 h | The outage of another whole site counted as lost controls, and excused it | Only controls at sites that report count | 95th percentile of 200 trials: 132; 11 min |
 | A scope was probed for silence only once | It was meant to spare nightly power-offs | A loss 1.5 times as long as the longest probed one is probed again | With the first row, old-model time under frequent outages: 4.1%; 4.3% |
+| A frozen canary that was alone at its site was promoted | Every silent site was taken for an outage | A site without controls is probed if its loss follows a switch | Escapes with one cohort per site: 40; 2 of 40. A good model's old-model time there: 0.41%; 0.58% |
+| That probe ended undecided after 35 h | Draws omit cohorts that do not work, so a frozen one stayed in the candidate arm | It returns to the old model when its period ends | Escapes: 2; 0 of 40. Reverted after 35 h; 101 min |
 
 A candidate that takes every link down after 100% had no rollback in 9 of 40 trials at 42,000 robots. All nine assigned the old model to the whole fleet after 10 minutes, and paged.
 Unless some cohort happens to run the old model, the gate's input is that of a network outage. A rollback would reach no more robots than that probe does, and would be false in every outage, so nothing was changed.

@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.design.Tolerances;
@@ -142,6 +143,19 @@ final class IncidentProbe extends Probe {
         return Math.floor(Math.min(
                 computeSuspectedRate() * (double) getWashoutMillis() / 3000 / CANDIDATE_ARM_EVENT_COUNT,
                 cohortCount / MIN_CANDIDATE_ARM_SIZE));
+    }
+
+    /** A draw omits cohorts that do not work, so one that the candidate has silenced would keep it for the rest of the probe. */
+    @Override
+    void startPeriod(Decision decision) {
+        if (context.layout.isAvailability(state.getMetric())) {
+            streamSample()
+                    .filter(cohort -> !isActive(cohort)
+                            && context.observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT) > 0
+                            && decision.canRedraw(cohort))
+                    .forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
+        }
+        super.startPeriod(decision);
     }
 
     @Override

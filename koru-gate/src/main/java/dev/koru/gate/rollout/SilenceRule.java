@@ -265,10 +265,12 @@ final class SilenceRule extends AvailabilityRule {
         int metric = layout.findMetric(BuiltInMetrics.SILENCE);
         boolean sharedByControls = Arrays.stream(layout.getScopes(cohort))
                 .anyMatch(scope -> computeOutageShare(scope) > 10 * MAX_LOST_SHARE);
-        if (!isSiteReachable(cohort) || sharedByControls) {
+        if (sharedByControls) {
             return;
         }
-        if (hasReachableControl(cohort) && !context.stage.getSchedule().isLast() && attributeLoss(cohort)) {
+        if (!isSiteReachable(cohort)) {
+            judgeSiteLoss(cohort);
+        } else if (hasReachableControl(cohort) && !context.stage.getSchedule().isLast() && attributeLoss(cohort)) {
             context.alarms.raiseAlarm(
                     Alarm.ofRule(
                             Evidence.Rule.RULE_SILENCE,
@@ -280,10 +282,26 @@ final class SilenceRule extends AvailabilityRule {
         }
     }
 
+    /** A silent site has an outage, unless it has no control to show that and the loss of {@code cohort} followed a switch. */
+    private void judgeSiteLoss(int cohort) {
+        int site = layout.getSite(cohort);
+        if (getLossDelayMillis(cohort) <= LASTING_LOSS_MILLIS
+                && streamControls(site).findAny().isEmpty()
+                && computeLostShare(streamControls(layout.getFleetScope())).orElse(0) < 0.5) {
+            suspectLoss(site, streamMembers(streamLost(0).toArray(), site).toArray());
+        }
+    }
+
+    /** Returns the time from the last switch of a lost cohort to the start of its loss. */
+    private long getLossDelayMillis(int cohort) {
+        return assignments.getMillisSinceSwitch(cohort)
+                - (context.getTimeMillis() - lostSinceMillis.getOrDefault(cohort, 0L));
+    }
+
     /** Records a lasting loss, and returns whether it follows the cohort's switches too closely to be an outage. */
     private boolean attributeLoss(int cohort) {
         long sinceMillis = lostSinceMillis.getOrDefault(cohort, 0L);
-        long delayMillis = assignments.getMillisSinceSwitch(cohort) - (context.getTimeMillis() - sinceMillis);
+        long delayMillis = getLossDelayMillis(cohort);
         boolean repeated = delayMillis <= LASTING_LOSS_MILLIS
                 && firstLossMillis.computeIfAbsent(cohort, key -> sinceMillis) < sinceMillis;
         boolean relapsing = delayMillis <= MAX_ATTRIBUTION_DELAY_MILLIS

@@ -50,6 +50,42 @@ class AvailabilityRulesTest {
                 .containsExactly(lostId);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 15})
+    void probesASilentSiteWithoutControlsOnlyIfTheLossFollowsASwitch(int delayMinutes) {
+        fleet.start(createSpec(1));
+        fleet.runFor(Duration.ofMinutes(delayMinutes));
+
+        fleet.setBehavior(robot -> robot.reporting = robot.cohort.siteId() != 1);
+        fleet.runFor(Duration.ofMinutes(11));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listCandidateCohortIds()).hasSize(delayMinutes == 1 ? 54 : 60);
+    }
+
+    @Test
+    void rollsBackASiteThatGoesSilentInEachPeriodOfItsProbe() {
+        fleet.setBehavior(robot -> robot.reporting =
+                robot.cohort.siteId() != 1 || !robot.onCandidate || robot.secondsSinceAssignment < 30);
+        fleet.start(createSpec(1));
+
+        assertThat(fleet.awaitRollback(Duration.ofHours(2)).getCohortIdsList()).containsExactly(6, 7, 8, 9, 10, 11);
+    }
+
+    @Test
+    void returnsACohortThatGoesSilentInItsProbeToTheOldModel() {
+        fleet.setBehavior(robot ->
+                robot.reporting = robot.cohort.id() != 7 || !robot.onCandidate || robot.secondsSinceAssignment < 30);
+        fleet.start(createSpec(1));
+        assertThat(fleet.runUntil(() -> !fleet.gate.isOnCandidate(7), Duration.ofMinutes(11)))
+                .isTrue();
+        assertThat(fleet.runUntil(() -> fleet.gate.isOnCandidate(7), Duration.ofHours(2)))
+                .isTrue();
+
+        assertThat(fleet.runUntil(() -> !fleet.gate.isOnCandidate(7), Duration.ofHours(1)))
+                .isTrue();
+    }
+
     @Test
     void probesAPromptLossIfControlsHaveOutagesToo() {
         fleet.start(createSpec(0.02, 0.2, 0.5));
