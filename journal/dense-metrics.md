@@ -51,3 +51,38 @@ Switches per robot are those of the first good row on the tuning seed, where the
 
 A model that is 2% slower was rolled back in 11 of 12 drawn fleets, and I first suspected these changes. The old gate did the same in 5 of 6. The simulator
 never reset the lost work of cohorts that do not pick, so controls gained 25%. Earlier throughput delays on drawn fleets were too good for the same reason.
+
+## The allowance for a pause
+
+The looks allow 12 s without work after a switch. That allowance also lowered the limit of the certification: at the 15 s look, a
+working share of 15% passed instead of 73%, and a passed metric was never probed at the timeout. The table has how many of 48 trials passed
+both early stages, on `SimulatedFleet` with breaks of 3 minutes every 20, and seeds (from 9100) that were not used for tuning.
+
+| Robots | Working share, pause | Before | After |
+|---|---|---|---|
+| 288 | x0.65, 10 s | 48 | 5 |
+| 288 | x0.78, 10 s | 48 | 47 |
+| 1,440 | x0.78, none | 35 | 9 |
+| 1,440 | x0.78, 10 s | 35 | 2 |
+| 288 and 1,440 | x1, 10 s | 48 | 48, in the same time |
+| 1,440 | x0.92 (tolerated), 10 s | 48 | 48, with one probe |
+
+Each change by itself, in passes of 24 tuning trials:
+
+| Change | Row | Passes |
+|---|---|---|
+| Certify against the stated limit | 1,440, x0.78, no pause | 21 to 11 |
+| At the timeout, measure the deviation without the allowance, and also probe fewer than 8 canaries | The same; 288, x0.65, no pause | 11 to 1; 24 to 3 |
+| A probe of the working share skips 12 s after each switch | 1,440, x0.78, 10 s; 288, x0.65, no pause | 10 to 2; 3 to 4 |
+| It also compares the raw shares, because later baselines contain the harm | 288, x0.65, no pause | 4 to 2 |
+
+Three canaries of 12 robots cannot tell x0.78 from breaks, so that row remains.
+
+Checking good models at 42,000 robots then showed an older fault. With a 10 s pause (`field-good/switch-pause.yaml`, two stages, seed 7403),
+29 of 100 trials were rolled back, and those that I read were for *throughput* at the first look. Canaries had worked 2 s and controls 10 s, and a count
+of 0 has the worst rank. The earlier check of that pause had missed it. Looks at other metrics now wait, for up to a minute, until the canaries have 80% of
+the controls' work. That gave 0 of 100, and on new seeds 2, 1 and 0 of 100 with pauses of 10, 4 and 3 s. Median delays for throughput x0.5 and x0.8, cycle time and latency
+stayed at 22, 63, 35 and 63 s (12 trials each).
+
+Of those two trials, one was a look at silence. In the other, a probe switched the canaries again, and the look at the working share counted both
+pauses. That look now ends once a canary is probed. All figures above predate this last change, and both tables predate the wait.

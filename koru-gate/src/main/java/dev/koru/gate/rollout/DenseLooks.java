@@ -30,10 +30,15 @@ final class DenseLooks {
     private static final double FIRST_LOOK_MILLIS = 10_000;
     private static final double LOOK_GROWTH = 1.5;
     private static final int LOOK_COUNT = 15;
+    private static final long PROBE_CHECK_INTERVAL_MILLIS = 2000;
 
     /** A robot that already reports the candidate may need this long to resume its work. */
-    private static final double SWITCH_PAUSE_SECONDS = 12;
+    static final double SWITCH_PAUSE_SECONDS = 12;
 
+    /** Below this, a short soak does not end the test of a working share that is clearly beyond its limit. */
+    private static final double MIN_DECISIVE_PAUSE_FACTOR = 0.9;
+
+    private static final double MIN_COMPARABLE_WORK_RATIO = 0.8;
     private static final double MAX_LOST_CONTROL_SHARE = 0.1;
 
     /** With fewer canaries, a draw can hardly certify anything, and the estimate decides whether to probe. */
@@ -55,6 +60,8 @@ final class DenseLooks {
     private final Set<Integer> passedMetrics = new TreeSet<>();
     private @Nullable Origin lookedOrigin;
     private int lookCount;
+    private boolean canaryProbed;
+    private long nextProbeCheckMillis;
 
     DenseLooks(RolloutContext context) {
         this.context = context;
@@ -67,6 +74,15 @@ final class DenseLooks {
             lookedOrigin = origin;
             lookCount = 0;
             passedMetrics.clear();
+            canaryProbed = false;
+        }
+        if (origin != null
+                && lookCount < LOOK_COUNT
+                && !canaryProbed
+                && context.getTimeMillis() >= nextProbeCheckMillis) {
+            nextProbeCheckMillis = context.getTimeMillis() + PROBE_CHECK_INTERVAL_MILLIS;
+            canaryProbed =
+                    experiment.getPeriod().getDraw().streamCanaryCohorts().anyMatch(context.assignments::isProbed);
         }
         if (origin == null || !isLookDue(origin)) {
             return;
@@ -74,8 +90,13 @@ final class DenseLooks {
         while (isLookDue(origin)) {
             lookCount++;
         }
+        boolean paused = hasRecentPause(experiment.getPeriod(), origin);
         for (int metric : context.layout.listDenseMetrics()) {
-            if (experiment.getPeriod().hasCanaryBaseline(metric) && computePauseFactor(origin, metric) > 0) {
+            // A shorter exposure lowers a cohort's rank by itself, because more of its counts are 0.
+            boolean comparable = !paused || context.layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE;
+            if (comparable
+                    && experiment.getPeriod().hasCanaryBaseline(metric)
+                    && computePauseFactor(origin, metric) > 0) {
                 RankSample sample = new RankSample(
                         experiment.getPeriod(), origin, metric, cohort -> !context.assignments.isExcluded(cohort));
                 RandomGenerator random = context.createLookRandom(origin.getTimeMillis() + lookCount, 0, metric);
@@ -89,7 +110,7 @@ final class DenseLooks {
     void saveProgress() {
         StageState stage = context.stage;
         if (hasLooks() && stage.getExperiment().findDenseOrigin() == null) {
-            stage.getExperiment().awaitDenseOrigin(stage.hasLostCanary(context.assignments));
+            stage.getExperiment().awaitDenseOrigin(stage.hasLostCanary(context.assignments), 0);
         }
         if (!stage.getRecord().getPassedDenseMetricsList().containsAll(passedMetrics)) {
             passedMetrics.addAll(stage.getRecord().getPassedDenseMetricsList());
@@ -126,6 +147,25 @@ final class DenseLooks {
         return reportedSeconds > 0 ? 1 - SWITCH_PAUSE_SECONDS * robotCount / reportedSeconds : 1;
     }
 
+    /** Returns whether the canaries have worked much less than the controls, and a pause after their switch can explain that. */
+    private boolean hasRecentPause(Period period, Origin origin) {
+        return (double) (context.getTimeMillis() - origin.getTimeMillis()) * (1 - MIN_COMPARABLE_WORK_RATIO)
+                        < 1000 * SWITCH_PAUSE_SECONDS
+                && computeWorkPerRobot(period, origin, true)
+                        < MIN_COMPARABLE_WORK_RATIO * computeWorkPerRobot(period, origin, false);
+    }
+
+    /** Returns an arm's working seconds since {@code origin}, per robot that worked at the draw. */
+    private static double computeWorkPerRobot(Period period, Origin origin, boolean canary) {
+        int[] rows = IntStream.range(0, period.getDraw().getDrawnCount())
+                .filter(row -> period.getDraw().isCanary(row) == canary)
+                .toArray();
+        return Arrays.stream(rows).mapToDouble(origin::getWorkingSeconds).sum()
+                / Math.max(
+                        1,
+                        Arrays.stream(rows).mapToDouble(period::getWorkingCount).sum());
+    }
+
     private boolean hasLooks() {
         return context.stage.getSchedule().isNarrow()
                 && !context.stage.isSwapping()
@@ -141,6 +181,10 @@ final class DenseLooks {
     private void testHarm(
             Experiment experiment, RankSample sample, int metric, double pauseFactor, RandomGenerator random) {
         if (!canJudge(sample) || hasLostControls(experiment.getPeriod().getDraw())) {
+            return;
+        }
+        // Each switch of a probe can add a pause, and pauseFactor allows for one.
+        if (canaryProbed && context.layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE) {
             return;
         }
         Draw draw = experiment.getPeriod().getDraw();
@@ -201,12 +245,14 @@ final class DenseLooks {
             return;
         }
         double pauseFactor = computePauseFactor(origin, metric);
-        double limit = pauseFactor * Tolerances.getLimitRatio(definition, context.stage.getIndex() == 0);
+        double limit = Tolerances.getLimitRatio(definition, context.stage.getIndex() == 0);
         double tolerated = pauseFactor * Tolerances.getToleratedRatio(definition);
         double ratio = DenseArms.estimateRatio(sample.sumArm(true), sample.sumArm(false))
                 .orElse(1);
-        // 0 at the tolerated ratio, and 1 at the limit.
-        double severity = (ratio - tolerated) / (limit - tolerated);
+        // 0 at the tolerated ratio, and 1 at the limit. A pause may excuse a loss, but a model need not have paused, so
+        // certification makes no such allowance.
+        double severity = (ratio - tolerated) / (pauseFactor * limit - tolerated);
+        boolean withinLimit = Tolerances.getHarmSign(definition) * (ratio - limit) < 0;
         int canaryCount = sample.countCohorts(true);
         boolean passed = passedMetrics.contains(metric);
         boolean certifiable = canaryCount >= MIN_CERTIFIED_CANARY_COUNT;
@@ -214,27 +260,31 @@ final class DenseLooks {
                 || (certifiable
                         ? experiment.getPeriod().getDraw().computeUpperTail(sample.computeScores(limit, -1, random))
                                 <= ErrorBudget.CERTIFICATION_LEVEL / LOOK_COUNT
-                        : severity < 1);
+                        : withinLimit);
         double eventCount = countIndependentEvents(experiment.getPeriod(), sample, definition);
         double deviation = Math.abs(ratio - tolerated) * Math.sqrt(eventCount);
         // With few cohorts, even the most extreme draw is too likely to prove harm.
         boolean provable = certifiable
                 && canaryCount * Math.log1p((double) sample.countCohorts(false) / canaryCount)
                         > -1.2 * Math.log(getLevel(fleet, metric));
+        // The working share of a few canaries is never precise enough for an early probe.
+        boolean doubtful =
+                (certifiable ? severity > 0.5 : severity > 1 && definition.getId() == BuiltInMetrics.WORKING_SHARE)
+                        && 2 * Math.abs(ratio - Tolerances.getToleratedRatio(definition)) * Math.sqrt(eventCount)
+                                >= MIN_SUSPICIOUS_DEVIATION;
         boolean suspected = (!provable
                         && severity > 1
                         && deviation >= MIN_SUSPICIOUS_DEVIATION
                         && (!passed || elapsedMillis < CERTIFICATION_TIMEOUT_MILLIS || eventCount < RARE_EVENT_COUNT))
-                || (certifiable
-                        && timedOut
-                        && !certified
-                        && severity > 0.5
-                        && 2 * deviation >= MIN_SUSPICIOUS_DEVIATION);
+                || (timedOut && !certified && doubtful);
         if (suspected) {
             context.alarms.raiseAlarm(new Alarm(Evidence.Rule.RULE_DETECTOR, fleet, metric, ratio, 1, experiment, ""));
         }
+        boolean mayBePause = pauseFactor < MIN_DECISIVE_PAUSE_FACTOR
+                && elapsedMillis < CERTIFICATION_TIMEOUT_MILLIS
+                && 2 * (limit - ratio) * Math.sqrt(eventCount) >= MIN_SUSPICIOUS_DEVIATION;
         // A probe holds the stage in place of this test. Without probes, a suspected metric keeps holding it.
-        if (suspected ? !context.layout.getSpec().getProbesOff() : certified || timedOut) {
+        if (suspected ? !context.layout.getSpec().getProbesOff() : certified || (timedOut && !mayBePause)) {
             passedMetrics.add(metric);
         }
     }

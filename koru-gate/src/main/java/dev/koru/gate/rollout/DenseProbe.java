@@ -13,6 +13,7 @@ import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.proto.ArmSums;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.ProbeRecord;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -148,7 +149,9 @@ final class DenseProbe extends Probe {
 
     @Override
     boolean awaitPeriodEnd() {
-        experiment.awaitDenseOrigin(true);
+        // A pause of the robots that have returned to the old model hides all but an obvious loss of working share.
+        boolean skipsPause = isAboutWorkingShare() && computeSeverity(state.getSuspectedRatio()) < OBVIOUS_SEVERITY;
+        experiment.awaitDenseOrigin(true, skipsPause ? Math.round(1000 * DenseLooks.SWITCH_PAUSE_SECONDS) : 0);
         Origin origin = experiment.findDenseOrigin();
         if (origin == null || context.getTimeMillis() - origin.getTimeMillis() < state.getPeriodMillis()) {
             return false;
@@ -230,9 +233,21 @@ final class DenseProbe extends Probe {
             return canary.getExpectedNumerator() + control.getExpectedNumerator() > 0
                     && state.getFinishedPeriodCount() < MAX_PERIOD_COUNT / 2;
         }
+        // The baselines of later periods contain the harm, which dilutes the estimate. Working shares are comparable
+        // without them.
+        if (isAboutWorkingShare()
+                && isBeyondWideLimit(canary.getNumerator()
+                        * control.getDenominator()
+                        / (control.getNumerator() * canary.getDenominator()))) {
+            return true;
+        }
         return isBeyondWideLimit(canary.getNumerator()
                 * control.getExpectedNumerator()
                 / (control.getNumerator() * canary.getExpectedNumerator()));
+    }
+
+    private boolean isAboutWorkingShare() {
+        return context.layout.getMetricId(state.getMetric()) == BuiltInMetrics.WORKING_SHARE;
     }
 
     private boolean isBeyondWideLimit(double ratio) {

@@ -142,11 +142,13 @@ final class Experiment {
                 washoutMillis);
     }
 
-    /** The same for sums. A switch interrupts work, so nearly every robot must have finished it. */
-    void awaitDenseOrigin(boolean mustEnd) {
+    /** The same for sums. A switch interrupts work, so nearly every robot must have finished it, {@code pauseMillis} ago. */
+    void awaitDenseOrigin(boolean mustEnd, long pauseMillis) {
         denseStart.awaitOrigin(
                 () -> hasSwitched(DENSE_SWITCHED_SHARE, mustEnd),
-                SUM_DELAY_MILLIS + observations.getLayout().getSpec().getWarmUpMillis());
+                SUM_DELAY_MILLIS
+                        + Math.max(
+                                pauseMillis, observations.getLayout().getSpec().getWarmUpMillis()));
     }
 
     /** Reads those of its records whose key passes {@code changed}. */

@@ -61,6 +61,46 @@ class DenseMetricsTest {
         assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void rollsBackAWorkingShareBeyondItsLimitInTheEarlyStages(int pauseSeconds) {
+        SimulatedFleet small = new SimulatedFleet(4, 18);
+        small.setBehavior(robot -> robot.working &= robot.secondsSinceAssignment > small.switchSeconds + pauseSeconds
+                && (!robot.onCandidate || (small.nowMillis / 1000 + 37L * robot.robotId) % 100 < 65));
+        small.start(createSpec());
+
+        small.runUntil(() -> small.gate.hasEnded() || small.gate.getSaved().stageIndex() > 1, Duration.ofHours(4));
+
+        assertThat(small.awaitRollback(Duration.ZERO).getEvidence().getMetricName())
+                .isEqualTo("working_share");
+    }
+
+    @Test
+    void certifiesNoWorkingShareThatOnlyAPauseWouldExcuse() {
+        fleet.setBehavior(
+                robot -> robot.working &= !robot.onCandidate || (fleet.nowMillis / 1000 + robot.robotId) % 2 == 0);
+        fleet.start(createSpec());
+
+        fleet.runFor(Duration.ofSeconds(60));
+
+        assertThat(fleet.gate.listHolds())
+                .anyMatch(hold -> hold.getMessage().matches("More data is needed.*working_share.*"));
+    }
+
+    @Test
+    void takesNoPauseAfterTheSwitchForALossOfThroughput() {
+        SimulatedFleet large = new SimulatedFleet(400, 19);
+        large.setBehavior(robot -> {
+            robot.hourlyPickCount *= 0.35;
+            robot.working &= robot.secondsSinceAssignment > large.switchSeconds + 11;
+        });
+        large.start(createSpec(0.2, 0.5));
+
+        large.runFor(Duration.ofSeconds(100));
+
+        large.assertNoRollback();
+    }
+
     @Test
     void rollsBackASlowerCycleTimeDespiteOutliers() {
         fleet.setBehavior(robot -> robot.cycleTime = robot.onCandidate ? 12 : 10);
