@@ -41,6 +41,8 @@ final class ReportForwarder {
     private int unacknowledgedBytes;
     private long summaryStoredMillis;
     private boolean acknowledgementPending;
+    private int unstoredReroutedCount;
+    private long reroutedExpiryMillis;
     private final AtomicInteger statusCount = new AtomicInteger();
     private volatile boolean closed;
 
@@ -63,7 +65,7 @@ final class ReportForwarder {
 
     void forwardFrame(ReportFrame frame, List<BlockTotals> blockTotals, boolean viewIsCurrent, long nowMillis) {
         if (frame.getSummariesCount() > 0 || frame.hasStatus()) {
-            getPartition().getSummaryLane().addItem(new SummaryItem(frame, nowMillis));
+            getPartition().getSummaryLane().addItem(new SummaryItem(rerouteSummaries(frame, nowMillis), nowMillis));
             if (frame.getSummariesCount() > 0 && hasIncident(frame.getSummaries(frame.getSummariesCount() - 1))) {
                 getPartition().requestUrgentFlush();
             }
@@ -109,6 +111,31 @@ final class ReportForwarder {
 
     void close() {
         closed = true;
+    }
+
+    /**
+     * Sends the summaries from before a move to the partition that gets their raw reports, because only that can count their
+     * events once. Returns {@code frame} without them.
+     */
+    private ReportFrame rerouteSummaries(ReportFrame frame, long nowMillis) {
+        ReportFrame remainder = frame;
+        for (int index = 0; index < frame.getSummariesCount(); index++) {
+            Summary summary = frame.getSummaries(index);
+            if (summary.getSiteId() == siteId || summary.getSiteId() < 0) {
+                continue;
+            }
+            PartitionLink owner = shard.getServices().partitions().getSiteLink(summary.getSiteId());
+            if (!owner.equals(getPartition())) {
+                owner.getSummaryLane().addItem(new ReroutedItem(summary, nowMillis));
+                unstoredReroutedCount++;
+                reroutedExpiryMillis = nowMillis + RobotLimits.SUMMARY_EXPIRY_MILLIS;
+                int removedCount = frame.getSummariesCount() - remainder.getSummariesCount();
+                remainder = remainder.toBuilder()
+                        .removeSummaries(index - removedCount)
+                        .build();
+            }
+        }
+        return remainder;
     }
 
     /** Ignores the model, so that the events of canaries and controls reach the gate equally fast. */
@@ -159,8 +186,11 @@ final class ReportForwarder {
         @Override
         void onStored(boolean gateReachable, long nowMillis) {
             if (frame.getSummariesCount() > 0) {
-                storedSummarySequence =
-                        frame.getSummaries(frame.getSummariesCount() - 1).getSequence();
+                // The acknowledgement is cumulative, so it would cover the rerouted summaries.
+                if (unstoredReroutedCount == 0 || nowMillis > reroutedExpiryMillis) {
+                    storedSummarySequence =
+                            frame.getSummaries(frame.getSummariesCount() - 1).getSequence();
+                }
                 summaryStoredMillis = nowMillis;
                 for (int index = 0; index < frame.getSummariesCount(); index++) {
                     if (summaryStorageTimesMillis.size() > MAX_EARLIER_DELAYS) {
@@ -173,6 +203,30 @@ final class ReportForwarder {
                     lease.recordDelivery(frame.getLeaseNonce(), ticket, getArrivalMillis(), shard.getConfirmedRound());
                 }
             }
+        }
+    }
+
+    private final class ReroutedItem extends LaneItem<SummaryBatchWriter> {
+        private final Summary summary;
+
+        ReroutedItem(Summary summary, long arrivalMillis) {
+            super(session, generation, arrivalMillis);
+            this.summary = summary;
+        }
+
+        @Override
+        void writeTo(SummaryBatchWriter batch, int waitMillis) {
+            batch.addReroutedSummary(robotId, bootId, waitMillis, summary);
+        }
+
+        @Override
+        boolean isObsolete(long waitMillis) {
+            return waitMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS;
+        }
+
+        @Override
+        void onStored(boolean gateReachable, long nowMillis) {
+            unstoredReroutedCount--;
         }
     }
 

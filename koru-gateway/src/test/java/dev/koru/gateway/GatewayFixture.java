@@ -80,6 +80,7 @@ final class GatewayFixture {
     boolean hasMajority = true;
     boolean gateReachable = true;
     boolean bulkLaneStopped;
+    int stoppedPartitionId = -1;
 
     final SimulatedMachine gatewayMachine = simulation.addMachine("gateway");
     private Connection<ControllerResponse> subscriber;
@@ -156,6 +157,12 @@ final class GatewayFixture {
                         .addRollouts(MonitoredRollout.newBuilder().setRolloutId(ROLLOUT_ID))));
     }
 
+    void addPartition() {
+        publishUpdate(
+                ViewUpdate.newBuilder().setTopology(TOPOLOGY.toBuilder().addPartitions(TOPOLOGY.getPartitions(0))));
+        runForMillis(500);
+    }
+
     void publishUpdate(ViewUpdate.Builder update) {
         view = update.setStamp(createStamp(view.getStamp().getIndex() + 1)).build();
         if (subscriber != null) {
@@ -224,7 +231,7 @@ final class GatewayFixture {
                 .setRequestId(request.getRequestId())
                 .setGateReachable(gateReachable)
                 .setStatus(
-                        request.hasReportBatch() && bulkLaneStopped
+                        (request.hasReportBatch() && bulkLaneStopped) || request.getPartitionId() == stoppedPartitionId
                                 ? IngestResponse.Status.STATUS_OVERLOADED
                                 : IngestResponse.Status.STATUS_OK)
                 .build();

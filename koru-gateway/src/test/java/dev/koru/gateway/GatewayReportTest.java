@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.ReportColumn;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Revocations;
+import dev.koru.protocol.wire.SummaryBatch;
 import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.Port;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,28 @@ class GatewayReportTest {
                     .filteredOn(request -> request.getSummaryBatch().getUrgent())
                     .hasSize(sequence % 2);
         }
+    }
+
+    @Test
+    void acknowledgesASummaryOfAFormerSiteOnceThatSitesPartitionHasIt() throws IOException {
+        fixture.addPartition();
+        fixture.stoppedPartitionId = 1;
+        ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(2);
+        frame.addSummariesBuilder(0).setSequence(1).setSiteId(1);
+        robot.sendFrame(frame);
+        robot.sendEverySecond(3, 4);
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getSummarySequence)
+                .containsOnly(0L);
+
+        fixture.stoppedPartitionId = -1;
+        robot.sendEverySecond(5, 8);
+
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getSummarySequence)
+                .endsWith(7L);
+        assertThat(listSummarySequences(0)).contains(2L).doesNotContain(1L);
+        assertThat(listSummarySequences(1)).containsOnly(1L);
     }
 
     @Test
@@ -263,5 +288,20 @@ class GatewayReportTest {
         assertThat(robot.connection.isOpen()).isTrue();
         fixture.runForMillis(2000);
         assertThat(robot.connection.isOpen()).isFalse();
+    }
+
+    private List<Long> listSummarySequences(int partitionId) throws IOException {
+        List<Long> sequences = new ArrayList<>();
+        for (IngestRequest request : fixture.ingestRequests) {
+            if (request.hasSummaryBatch() && request.getPartitionId() == partitionId) {
+                ColumnReader<SummaryColumn> columns = new ColumnReader<>(SummaryColumn.class);
+                columns.unpackColumns(
+                        SummaryBatch.parseFrom(request.getSummaryBatch().getBody())
+                                .getColumns());
+                IntStream.range(0, columns.getRowCount())
+                        .forEach(row -> sequences.add(columns.getLong(row, SummaryColumn.SEQUENCE)));
+            }
+        }
+        return sequences;
     }
 }

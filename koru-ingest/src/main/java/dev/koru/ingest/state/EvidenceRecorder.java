@@ -4,7 +4,6 @@ import dev.koru.gate.count.PartitionCounter;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricSummaryReader;
-import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.CohortDeparture;
 import java.util.List;
 import java.util.Optional;
@@ -48,7 +47,7 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         formerCohortId = RobotState.NO_COHORT;
     }
 
-    /** Finds the cohort of a spooled summary that ended at {@code endMillis}, and selects it for the calls that follow. */
+    /** Finds the cohort of a summary that ended at {@code endMillis}, and selects it for the calls that follow. */
     void selectCohortAt(long endMillis) {
         RobotState robot = state.robots.getRobot(slot);
         formerEndMillis = endMillis;
@@ -57,11 +56,8 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         }
         Optional<CohortDeparture> departure = robot.findDepartureAfter(state.toEpochMillis(endMillis));
         if (robot.cohortId == RobotState.NO_COHORT) {
-            // An offline robot stays in its cohort until it reconnects. It then sends its new partition the unexpired
-            // summaries.
-            departure = departure
-                    .or(() -> Optional.of(robot.departures.get(robot.departures.size() - 1)))
-                    .filter(found -> state.clockMillis - endMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS);
+            // A robot stays in its cohort until it learns of its move.
+            departure = departure.or(() -> Optional.of(robot.departures.get(robot.departures.size() - 1)));
         }
         formerCohortId = departure.map(CohortDeparture::getCohortId).orElse(RobotState.NO_COHORT);
     }
@@ -77,19 +73,21 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
             int pickFailureCount,
             int pickAttemptCount,
             int flags) {
-        if (formerCohortId == RobotState.NO_COHORT) {
-            counter.addSummary(
-                    robotId,
-                    modelId,
-                    endMillis,
-                    intervalMillis,
-                    workingMillis,
-                    takeoverCount,
-                    stuckCount,
-                    safetyStopCount,
-                    pickFailureCount,
-                    pickAttemptCount,
-                    flags);
+        if (formerCohortId == RobotState.NO_COHORT
+                && !counter.addSummary(
+                        robotId,
+                        modelId,
+                        endMillis,
+                        intervalMillis,
+                        workingMillis,
+                        takeoverCount,
+                        stuckCount,
+                        safetyStopCount,
+                        pickFailureCount,
+                        pickAttemptCount,
+                        flags)) {
+            // The robot has left the partition, and its gateway has not learned of that.
+            selectCohortAt(endMillis);
         }
         state.tally.addWork(workingMillis);
         recordEvents(BuiltInMetrics.TAKEOVER, takeoverCount);
@@ -115,7 +113,9 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
 
     @Override
     public void onValues(int nameIndex, int count, double maximum, double sample) {
-        counter.addValues(handlesByNames[namesIndex][nameIndex], count, maximum, sample);
+        if (formerCohortId == RobotState.NO_COHORT) {
+            counter.addValues(handlesByNames[namesIndex][nameIndex], count, maximum, sample);
+        }
     }
 
     private void recordEvents(int metricId, int count) {

@@ -25,6 +25,7 @@ final class RobotTable {
     private final BitSet changedSlots = new BitSet();
     private @Nullable RobotState[] robotsById = {};
     private int[] slotsById = {};
+    private long lastDepartureEpochMillis = Long.MIN_VALUE;
     private List<RobotState> identifiedRobots = List.of();
     private RobotGroups groups = new RobotGroups(List.of());
     private final BitSet slotsWithOtherSites = new BitSet();
@@ -72,6 +73,8 @@ final class RobotTable {
                     && robot.cohortId != inventory.getRobotCohortIds(index)) {
                 getRobotForChange(robot.slot).recordDeparture(epochMillis);
             }
+            robot.departures.forEach(departure ->
+                    lastDepartureEpochMillis = Math.max(lastDepartureEpochMillis, departure.getEpochMillis()));
             robot.cohortId = inventory.getRobotCohortIds(index);
             slotsById[robot.id] = robot.slot;
             robotsById[robot.id] = robot;
@@ -85,6 +88,11 @@ final class RobotTable {
         robotsBySlot.stream()
                 .filter(robot -> !robot.departures.isEmpty())
                 .forEach(robot -> getRobotForChange(robot.slot).departures = List.of());
+    }
+
+    /** Returns a time after which no robot has left a cohort. */
+    long getLastDepartureEpochMillis() {
+        return lastDepartureEpochMillis;
     }
 
     RobotGroups getGroups() {

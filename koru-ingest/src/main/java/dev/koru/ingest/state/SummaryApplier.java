@@ -101,6 +101,9 @@ final class SummaryApplier {
         if (slot == RobotRows.NO_SLOT) {
             return false;
         }
+        if ((columns.getInt(row, SummaryColumn.FLAGS) & SummaryBatchWriter.REROUTED_FLAG) != 0) {
+            return applyReroutedRow(row, bootId);
+        }
         // Frames from different gateways can overtake each other, so the one that arrived last describes the
         // connection.
         boolean sameGateway = robotRows.get(slot, Field.GATEWAY_BOOT_ID) == batch.getGatewayBootId();
@@ -130,6 +133,20 @@ final class SummaryApplier {
         }
         robotRows.set(slot, Field.SUMMARY_SEQUENCE, applySummary(row, robotRows.get(slot, Field.SUMMARY_SEQUENCE)));
         return true;
+    }
+
+    /** Such a row says nothing about the robot's connection. Returns false if it is refused. */
+    private boolean applyReroutedRow(int row, long bootId) {
+        int slot = slots[row];
+        if (robotRows.isCurrentBoot(slot, bootId)) {
+            robotRows.set(slot, Field.SUMMARY_SEQUENCE, applySummary(row, robotRows.get(slot, Field.SUMMARY_SEQUENCE)));
+            return true;
+        }
+        BootState boot = state.robots.getRobotForChange(slot).useBoot(bootId);
+        if (boot != null) {
+            boot.summarySequence = applySummary(row, boot.summarySequence);
+        }
+        return boot != null;
     }
 
     private @Nullable BootState updateBoot(int row, SummaryBatch.ConnectionChange change, boolean isLatestFrame) {
@@ -171,6 +188,10 @@ final class SummaryApplier {
                 columns.getInt(row, SummaryColumn.ROBOT_ID),
                 batch.getModelIds(columns.getInt(row, SummaryColumn.MODEL_INDEX)),
                 columns.getInt(row, SummaryColumn.METRIC_NAMES_INDEX));
+        // The first condition keeps the robot's state out of the CPU cache. A flag concerns the robot's present cohort.
+        if (state.toEpochMillis(endMillis) < state.robots.getLastDepartureEpochMillis() && getCounterFlags(row) == 0) {
+            recorder.selectCohortAt(endMillis);
+        }
         if (markScored(row)) {
             scoreSummary(row, endMillis);
         } else if (getCounterFlags(row) != 0) {

@@ -7,14 +7,19 @@ import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.report.SummaryBatchWriter;
+import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentKeyQuery;
 import dev.koru.protocol.wire.IncidentPosting;
+import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.Summary;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that arrive after their robot has left the cohort in which they occurred. */
@@ -91,6 +96,65 @@ class MovedRobotTest {
                 .isEqualTo(3);
         assertThat(readCandidateCounts(OTHER_COHORT_ID).getStaleCount(BuiltInMetrics.TAKEOVER))
                 .isZero();
+    }
+
+    /** The steps are the move (m), and the arrival of the summary (s), the rerouted summary (r) and the late block (b). */
+    @ParameterizedTest
+    @CsvSource({"-1, mr", "-1, ms", "-1, mb", "-1, mrrb", "-1, mbr", "-1, smrb", "-1, rmb", "-1, msrb", "3, msb"})
+    void eventsAroundAMoveCountOnceInTheFormerCohort(int newCohortId, String steps) throws IOException {
+        for (int index = 0; index < steps.length(); index++) {
+            switch (steps.charAt(index)) {
+                case 'm' -> partition.moveRobot(ROBOT_ID, newCohortId);
+                case 'b' -> {
+                    ReportRow.Builder frame = TestFleet.createReportFrame(ROBOT_ID, 1, 2);
+                    frame.getBlockBuilder()
+                            .setModelId(TestFleet.CANDIDATE_ID)
+                            .setAgeMillis(12_000)
+                            .setScorable(true);
+                    partition.applyReports(frame);
+                }
+                default -> sendThreeTakeovers(steps.charAt(index) == 'r', 12_000);
+            }
+            partition.restartFromSnapshot();
+        }
+
+        assertThat(readCandidateCounts(TestFleet.CANARY_COHORT_ID).getTotalCount(BuiltInMetrics.TAKEOVER))
+                .isEqualTo(3);
+        assertThat(readCandidateCounts(OTHER_COHORT_ID).getTotalCount(BuiltInMetrics.TAKEOVER))
+                .isZero();
+    }
+
+    @Test
+    void eventsCountUntilTheGatewayLearnsOfTheMove() {
+        partition.moveRobot(ROBOT_ID, RobotState.NO_COHORT);
+        partition.clockMillis += 1000;
+
+        sendThreeTakeovers(false, 0);
+
+        assertThat(readCandidateCounts(TestFleet.CANARY_COHORT_ID).getTotalCount(BuiltInMetrics.TAKEOVER))
+                .isEqualTo(3);
+    }
+
+    private void sendThreeTakeovers(boolean rerouted, int ageMillis) {
+        Summary summary = TestFleet.createSummaryFrame(ROBOT_ID, 2, 3)
+                .getSummariesBuilder(0)
+                .setModelId(TestFleet.CANDIDATE_ID)
+                .setFirstReportSequence(1)
+                .setReportCount(2)
+                .setAgeMillis(ageMillis)
+                .build();
+        SummaryBatchWriter batch = new SummaryBatchWriter(1);
+        if (rerouted) {
+            batch.addReroutedSummary(ROBOT_ID, TestFleet.BOOT_ID, 0, summary);
+        } else {
+            batch.addFrame(
+                    ROBOT_ID,
+                    TestFleet.BOOT_ID,
+                    0,
+                    ReportFrame.newBuilder().addSummaries(summary).build());
+        }
+        partition.applyEntry(PartitionEntry.newBuilder()
+                .setSummaryBatch(Batch.newBuilder().setGeneration(1).setBody(batch.finishBatch())));
     }
 
     private IncidentContext describeIncident(IncidentPosting.Incident.Builder incident) {

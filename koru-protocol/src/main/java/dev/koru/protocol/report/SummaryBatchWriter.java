@@ -13,6 +13,9 @@ public final class SummaryBatchWriter extends BatchWriter {
     public static final int STOPPED_FLAG = 32;
     public static final int UNCLEAN_RESTART_FLAG = 64;
 
+    /** The summary is from a site of this partition, but the robot's connection belongs to another partition. */
+    public static final int REROUTED_FLAG = 128;
+
     private static final int ROW_BYTES = 24;
 
     private final SummaryBatch.Builder batch = SummaryBatch.newBuilder();
@@ -28,16 +31,21 @@ public final class SummaryBatchWriter extends BatchWriter {
             batch.addChanges(createChange().setStatus(frame.getStatus()));
         }
         if (frame.getSummariesCount() == 0) {
-            addRow(robotId, bootId, waitMillis, Summary.getDefaultInstance());
+            addRow(robotId, bootId, waitMillis, Summary.getDefaultInstance(), 0);
         }
         for (int index = 0; index < frame.getSummariesCount(); index++) {
-            addRow(robotId, bootId, waitMillis, frame.getSummaries(index));
+            addRow(robotId, bootId, waitMillis, frame.getSummaries(index), 0);
         }
+    }
+
+    /** See {@link #REROUTED_FLAG}. */
+    public void addReroutedSummary(int robotId, long bootId, int waitMillis, Summary summary) {
+        addRow(robotId, bootId, waitMillis, summary, REROUTED_FLAG);
     }
 
     public void addDisconnection(int robotId, long bootId, int waitMillis, boolean gatewayFault) {
         batch.addChanges(createChange().setDisconnected(true).setGatewayFault(gatewayFault));
-        addRow(robotId, bootId, waitMillis, Summary.getDefaultInstance());
+        addRow(robotId, bootId, waitMillis, Summary.getDefaultInstance(), 0);
     }
 
     @Override
@@ -59,7 +67,7 @@ public final class SummaryBatchWriter extends BatchWriter {
         return SummaryBatch.ConnectionChange.newBuilder().setRowIndex(columns.getRowCount());
     }
 
-    private void addRow(int robotId, long bootId, int waitMillis, Summary summary) {
+    private void addRow(int robotId, long bootId, int waitMillis, Summary summary, int flags) {
         columns.addRow()
                 .set(SummaryColumn.ROBOT_ID, robotId)
                 .set(SummaryColumn.BOOT_ID, bootId)
@@ -71,7 +79,8 @@ public final class SummaryBatchWriter extends BatchWriter {
                 .set(SummaryColumn.PICK_ATTEMPT_COUNT, summary.getPickAttemptCount())
                 .set(
                         SummaryColumn.FLAGS,
-                        (summary.getCrashed() || summary.getSelfReverted() ? CRASH_FLAG : 0)
+                        flags
+                                | (summary.getCrashed() || summary.getSelfReverted() ? CRASH_FLAG : 0)
                                 | (summary.getStopped() ? STOPPED_FLAG : 0)
                                 | (summary.getUncleanRestart() ? UNCLEAN_RESTART_FLAG : 0))
                 .set(SummaryColumn.INTERVAL_MILLIS, summary.getIntervalMillis())
