@@ -57,8 +57,30 @@ ignored the events in a moved robot's spool.
 | **Each partition keeps a robot's last 16 departures** | Chosen. The query for keys also returns the departure and the model, so it costs no further round trip |
 
 A departed robot has no debounce state in its former cohort, so releasing its first incident removes the next 30 s of them from the
-queue. Its spooled events count as critical events only. The two partitions cannot tell which of them has the summaries of the
-last 15 s before a reconnection, so those events can count twice. We preferred that to missing a collision.
+queue. Its spooled events count as critical events only.
+
+## Critical events
+
+**They counted twice after a move.** Summaries went to the robot's present partition, and raw reports to that of their site. The former
+partition guessed from a report's age whether the other had its summary. On a local cluster, a robot that was moved during 30 s offline
+had 30 collisions, and a rollout that allowed 30 was rolled back at a count of 32. A connected robot's unacknowledged summaries counted twice too.
+A summary that arrived after the partition had learned of the move, but before the gateway had, was lost.
+
+| Option | Verdict |
+|---|---|
+| The gateway drops the old site's summaries, and the former partition scores the reports | Loses an event whose report was stored in time, while its summary was still on its way |
+| **The gateway sends a summary to the partition of its own site** | Chosen. That partition's sequence numbers and ranges then deduplicate both lanes. The same run counts exactly |
+
+**A batch counted all or none.** Counts had only the time of the last event, so a batch that spanned the promotion or a retry's start
+counted wholly or not at all. These options were reasoned about, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Times or a histogram for every metric | Costs every storm and snapshot, and a bounded histogram is not exact |
+| The partition counts until its known-good model changes | It learns of a promotion late, and never of a retry |
+| **Partitions keep times only for the critical metrics of monitored rollouts** | Chosen. It stores nothing without them. Events after the promotion share one entry |
+
+A cohort keeps twice the spec's count plus 1,000 entries, and at most 5,000. The gate saves what it has read, so only a longer unread run loses times.
 
 ## What a walk through the commands found
 

@@ -4,11 +4,14 @@ import dev.koru.cluster.ClusterView;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
+import java.util.List;
 
 /** Derives views from successive states. An unchanged section keeps its instance. Not thread-safe. */
 final class ViewBuilder {
@@ -41,8 +44,23 @@ final class ViewBuilder {
                     .setCandidateModelId(
                             ModelDigests.toModelId(rollout.getModel().getDigest()))
                     .setStageIndex(rollout.getStageIndex())
-                    .addAllRolledBackCohortIds(rollout.getRolledBackCohortIdsList()));
+                    .addAllRolledBackCohortIds(rollout.getRolledBackCohortIdsList())
+                    .addAllCriticalMetrics(listCriticalMetrics(state, rollout)));
         }
         return rollouts.build();
+    }
+
+    private static List<CriticalMetric> listCriticalMetrics(ControllerState state, RolloutRecord rollout) {
+        return rollout.getSpec().getCriticalEventsList().stream()
+                .flatMap(event -> Metrics.listDefinitions(state).stream()
+                        .filter(definition -> definition.getName().equals(event.getMetric()))
+                        .map(definition -> CriticalMetric.newBuilder()
+                                .setMetricId(definition.getId())
+                                .setModelId(ModelDigests.toModelId(
+                                        rollout.getModel().getDigest()))
+                                .setCount(event.getCount())
+                                .setPromoted(rollout.getState() == RolloutRecord.State.PROMOTED)
+                                .build()))
+                .toList();
     }
 }

@@ -160,8 +160,12 @@ public final class CohortCounts {
     }
 
     void addStaleEvents(int metricId, long modelId, long count, long occurredMillis) {
-        reserveModel(modelId).addStaleEvents(metricId, count);
-        addIncident(metricId, modelId, IncidentKind.DROPPED, 0, occurredMillis);
+        reserveModel(modelId).addStaleEvents(metricId, count, occurredMillis);
+        announceIncident(metricId, modelId, IncidentKind.DROPPED);
+    }
+
+    void removeUnusedEventTimes() {
+        Arrays.stream(models).forEach(ModelCounts::removeUnusedEventTimes);
     }
 
     void changeRobotCount(long modelId, RobotGauge gauge, int change) {

@@ -4,6 +4,7 @@ import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.CohortDay;
 import dev.koru.gate.proto.CounterSnapshot;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.CriticalMetric;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -78,6 +79,13 @@ public final class EventCounter {
         }
         cohorts.keySet().removeIf(id -> !cohortIds.get(id));
         counts.retainCohorts(cohortIds);
+    }
+
+    /** Replaces the metrics whose events keep their own times. See {@link ModelCounts#countEventsBetween}. */
+    public void setCriticalMetrics(List<CriticalMetric> metrics) {
+        if (counts.criticalMetrics.setMetrics(metrics, counts.getTimeMillis())) {
+            cohorts.values().forEach(cohort -> cohort.counts.removeUnusedEventTimes());
+        }
     }
 
     /** Moves the clock forward. An earlier {@code nowMillis} has no effect. */
@@ -301,6 +309,7 @@ public final class EventCounter {
         CounterSnapshot.Builder state = CounterSnapshot.newBuilder().setCounts(counts.createUpdate(0));
         cohorts.values().forEach(cohort -> state.addCohorts(cohort.saveState()));
         postedIncidents.saveState(state);
+        counts.criticalMetrics.saveState(state);
         return state;
     }
 
@@ -320,6 +329,7 @@ public final class EventCounter {
             cohort.robots.stream().filter(TrackedRobot::hasRecentCrash).forEach(crashedRobots::add);
         }
         postedIncidents.restoreState(state);
+        counts.criticalMetrics.restoreState(state);
     }
 
     private static BitSet collectIds(String subject, IntStream ids) {

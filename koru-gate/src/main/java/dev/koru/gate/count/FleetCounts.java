@@ -31,6 +31,7 @@ public final class FleetCounts {
 
     final boolean extrapolates;
     final SumTable sums;
+    final CriticalMetrics criticalMetrics = new CriticalMetrics();
     final ModelCounts emptyModel = new ModelCounts(this, -1, ModelCounts.RETIRED_MODEL_ID);
     long version;
     private @Nullable CohortCounts[] cohortsById = {};

@@ -3,6 +3,9 @@ package dev.koru.gate.count;
 import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.BuiltInMetrics;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 
 /** The cumulative counts of one cohort on one model. */
@@ -27,6 +30,10 @@ public final class ModelCounts {
     private final int cohortId;
     private final int[] robotCounts = new int[RobotGauge.ALL.size()];
     private long[] values = new long[0];
+
+    /** By metric id. Empty unless a rollout of this model has critical events. */
+    private Map<Integer, EventTimes> eventTimes = Map.of();
+
     private double workingSeconds;
     private long updatedMillis;
     private int announcedWorkingCount;
@@ -72,6 +79,23 @@ public final class ModelCounts {
         return getValue(metricId, LAST_EVENT_MILLIS);
     }
 
+    /** Returns the number of raw and stale events. */
+    public long getTotalCount(int metricId) {
+        return getRawCount(metricId) + getStaleCount(metricId);
+    }
+
+    /**
+     * Returns how many raw and stale events occurred from {@code startMillis} to {@code endMillis} inclusive, without the
+     * first {@code skippedCount} that arrived. Unless the metric is critical, all have the time of the last.
+     */
+    public long countEventsBetween(int metricId, long skippedCount, long startMillis, long endMillis) {
+        EventTimes times = eventTimes.getOrDefault(metricId, new EventTimes());
+        long lastMillis = getLastEventMillis(metricId);
+        long lastCount = Math.max(0, getTotalCount(metricId) - Math.max(skippedCount, times.getLastNumber()));
+        return times.countEvents(skippedCount, startMillis, endMillis)
+                + (lastMillis >= startMillis && lastMillis <= endMillis ? lastCount : 0);
+    }
+
     long getCount(int metricId, IncidentKind kind) {
         return getValue(metricId, kind.ordinal());
     }
@@ -81,19 +105,26 @@ public final class ModelCounts {
     }
 
     void addIncident(int metricId, IncidentKind kind, long rawCount, long occurredMillis) {
-        int offset = reserveMetric(metricId);
+        int offset = beginEvents(metricId, occurredMillis);
         if (kind != IncidentKind.DROPPED) {
             values[offset + kind.ordinal()]++;
         }
         values[offset + RAW_COUNT] += rawCount;
-        values[offset + LAST_EVENT_MILLIS] = occurredMillis;
-        markChanged();
-        values[offset + VERSION] = version;
     }
 
-    void addStaleEvents(int metricId, long count) {
-        int offset = reserveMetric(metricId);
+    void addStaleEvents(int metricId, long count, long occurredMillis) {
+        int offset = beginEvents(metricId, occurredMillis);
         values[offset + STALE_COUNT] += count;
+    }
+
+    /** Frees the event times of the metrics that are no longer critical, here and on the controllers. */
+    void removeUnusedEventTimes() {
+        for (int metricId : List.copyOf(eventTimes.keySet())) {
+            if (fleet.criticalMetrics.getEntryLimit(modelId, metricId, Long.MIN_VALUE) == 0) {
+                eventTimes.remove(metricId);
+                markMetricChanged(metricId);
+            }
+        }
     }
 
     void addWorkingSeconds(double seconds) {
@@ -172,6 +203,10 @@ public final class ModelCounts {
                 for (IncidentKind kind : IncidentKind.STORED) {
                     incidents.addKindCounts(getCount(metricId, kind));
                 }
+                EventTimes times = eventTimes.get(metricId);
+                if (times != null) {
+                    times.writeRow(incidents, sinceVersion);
+                }
                 row.addIncidents(incidents);
             }
         }
@@ -200,6 +235,11 @@ public final class ModelCounts {
         values[offset + LAST_EVENT_MILLIS] = row.getLastEventMillis() + clockOffsetMillis;
         values[offset + AFFECTED_ROBOT_COUNT] = row.getAffectedRobotCount();
         values[offset + VERSION] = version;
+        if (row.getRetainedTimeCount() > 0) {
+            reserveEventTimes(row.getMetricId()).applyRow(row, clockOffsetMillis, version);
+        } else if (!eventTimes.isEmpty()) {
+            eventTimes.remove(row.getMetricId());
+        }
     }
 
     void shiftClock(long shiftMillis) {
@@ -207,6 +247,34 @@ public final class ModelCounts {
         for (int index = LAST_EVENT_MILLIS; index < values.length; index += FIELD_COUNT) {
             values[index] += shiftMillis;
         }
+        eventTimes.values().forEach(times -> times.shiftClock(shiftMillis));
+    }
+
+    /** Dates the events that the caller is about to add, and returns the metric's offset in {@link #values}. */
+    private int beginEvents(int metricId, long occurredMillis) {
+        int offset = markMetricChanged(metricId);
+        long previousMillis = values[offset + LAST_EVENT_MILLIS];
+        int entryLimit =
+                fleet.criticalMetrics.getEntryLimit(modelId, metricId, Math.min(previousMillis, occurredMillis));
+        if (entryLimit > 0 && previousMillis != occurredMillis && getTotalCount(metricId) > 0) {
+            reserveEventTimes(metricId).addEntry(getTotalCount(metricId), previousMillis, version, entryLimit);
+        }
+        values[offset + LAST_EVENT_MILLIS] = occurredMillis;
+        return offset;
+    }
+
+    private int markMetricChanged(int metricId) {
+        int offset = reserveMetric(metricId);
+        markChanged();
+        values[offset + VERSION] = version;
+        return offset;
+    }
+
+    private EventTimes reserveEventTimes(int metricId) {
+        if (eventTimes.isEmpty()) {
+            eventTimes = new HashMap<>();
+        }
+        return eventTimes.computeIfAbsent(metricId, id -> new EventTimes());
     }
 
     private long getValue(int metricId, int field) {

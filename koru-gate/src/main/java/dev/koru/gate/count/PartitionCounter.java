@@ -5,6 +5,7 @@ import dev.koru.gate.proto.CountUpdate;
 import dev.koru.gate.proto.CounterSnapshot;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.HashMap;
 import java.util.List;
@@ -81,6 +82,11 @@ public final class PartitionCounter {
         events.configure(cohorts);
         setMetrics(metrics);
         summaryRobot = null;
+    }
+
+    /** See {@link EventCounter#setCriticalMetrics}. */
+    public void setCriticalMetrics(List<CriticalMetric> metrics) {
+        events.setCriticalMetrics(metrics);
     }
 
     /** Sets the arrival time of the summaries that follow. An earlier {@code nowMillis} has no effect. */

@@ -13,6 +13,7 @@ import dev.koru.gate.rollout.Conditions;
 import dev.koru.gate.rollout.Explanation;
 import dev.koru.gate.rollout.Gate;
 import dev.koru.gate.rollout.SavedRollout;
+import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.MetricDefinition;
@@ -75,6 +76,7 @@ public final class OfflineGate {
             events = new EventCounter(counts);
             events.configure(countedCohorts);
             events.importHistory(importedHistory);
+            configureCriticalMetrics();
         }
         return events;
     }
@@ -87,6 +89,7 @@ public final class OfflineGate {
             summaries.advanceWatermark(counts.getTimeMillis());
             summaries.configure(countedCohorts, metrics);
             summaries.importHistory(importedHistory);
+            configureCriticalMetrics();
         }
         return summaries;
     }
@@ -273,6 +276,24 @@ public final class OfflineGate {
 
     private void restoreGate() {
         getGate().restore(rollout.getSaved(), counts.getTimeMillis());
+        configureCriticalMetrics();
+    }
+
+    private void configureCriticalMetrics() {
+        GateSpec spec = rollout.getPlan().getSpec();
+        List<CriticalMetric> criticalMetrics = spec.getCriticalEventsList().stream()
+                .map(event -> CriticalMetric.newBuilder()
+                        .setMetricId(event.getMetric().getId())
+                        .setModelId(spec.getCandidateModelId())
+                        .setCount(event.getCount())
+                        .setPromoted(rollout.getSaved().promoted())
+                        .build())
+                .toList();
+        if (events != null) {
+            events.setCriticalMetrics(criticalMetrics);
+        } else if (summaries != null) {
+            summaries.setCriticalMetrics(criticalMetrics);
+        }
     }
 
     private Gate getGate() {

@@ -99,10 +99,14 @@ final class OfflineRollout {
 
     private static ByteString copyOriginTime(ByteString source, ByteString target) {
         try {
-            return TotalsRecord.parseFrom(target).toBuilder()
-                    .setTimeMillis(TotalsRecord.parseFrom(source).getTimeMillis())
-                    .build()
-                    .toByteString();
+            // A record of critical events has no time, and another schema.
+            long timeMillis = TotalsRecord.parseFrom(source).getTimeMillis();
+            return timeMillis == 0
+                    ? target
+                    : TotalsRecord.parseFrom(target).toBuilder()
+                            .setTimeMillis(timeMillis)
+                            .build()
+                            .toByteString();
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("an origin record is malformed", e);
         }

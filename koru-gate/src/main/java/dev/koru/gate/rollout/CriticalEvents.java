@@ -75,20 +75,21 @@ final class CriticalEvents {
 
     private void readCohort(int cohort) {
         ModelCounts candidate = context.observations.getCandidate(cohort);
-        long rawCount = candidate.getRawCount(spec.getMetric().getId())
-                + candidate.getStaleCount(spec.getMetric().getId());
-        long increase = rawCount - record.getReadCountsOrDefault(cohort, 0);
-        if (increase <= 0) {
+        int metricId = spec.getMetric().getId();
+        long readCount = record.getReadCountsOrDefault(cohort, 0);
+        if (candidate.getTotalCount(metricId) <= readCount) {
             return;
         }
         // Counts by model outlive a rollout, so a retry finds those of the earlier attempt.
         StageState stage = context.stage;
-        long occurredMillis = candidate.getLastEventMillis(spec.getMetric().getId());
-        CriticalEventsRecord.Builder next = record.toBuilder().putReadCounts(cohort, rawCount);
-        if (stage.getIndex() >= 0
-                && occurredMillis >= stage.getRecord().getRolloutStartMillis()
-                && (!stage.isPromoted() || occurredMillis <= stage.getRecord().getPromotionMillis())) {
-            next.putEventCounts(cohort, record.getEventCountsOrDefault(cohort, 0) + increase);
+        long eventCount = candidate.countEventsBetween(
+                metricId,
+                readCount,
+                stage.getIndex() >= 0 ? stage.getRecord().getRolloutStartMillis() : Long.MAX_VALUE,
+                stage.isPromoted() ? stage.getRecord().getPromotionMillis() : Long.MAX_VALUE);
+        CriticalEventsRecord.Builder next = record.toBuilder().putReadCounts(cohort, candidate.getTotalCount(metricId));
+        if (eventCount > 0) {
+            next.putEventCounts(cohort, record.getEventCountsOrDefault(cohort, 0) + eventCount);
         }
         record = next.build();
         context.records.writeRecord(key, record);

@@ -116,6 +116,9 @@ final class ConfigurationProposer {
             configuration.addKnownGoodModelIds(ModelDigests.toModelId(
                     view.getDesiredState(cohort.getId()).getKnownGood().getDigest()));
         }
+        view.rollouts()
+                .getRolloutsList()
+                .forEach(rollout -> configuration.addAllCriticalMetrics(rollout.getCriticalMetricsList()));
         return configuration.build();
     }
 

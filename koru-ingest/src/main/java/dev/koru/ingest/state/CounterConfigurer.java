@@ -34,6 +34,7 @@ final class CounterConfigurer {
                     previous.getMetricsList());
         }
         counter.configure(listCohorts(next), next.getMetricsList());
+        counter.setCriticalMetrics(next.getCriticalMetricsList());
     }
 
     private static List<CountedCohort> listCohorts(PartitionConfiguration configuration) {
