@@ -47,6 +47,7 @@ public final class GateRunner {
     private final PartitionTracker partitions;
     private final EventLoop gateLoop;
     private boolean stageAdopted;
+    private boolean warmedUp;
 
     public GateRunner(Environment environment, Replica replica, PartitionTracker partitions) {
         this.replica = replica;
@@ -139,6 +140,10 @@ public final class GateRunner {
             drivers.computeIfAbsent(
                             rollout.getId(), id -> new RolloutDriver(inputs, new RolloutGate(inputs, state, rollout)))
                     .onState(state, rollout);
+        }
+        if (!warmedUp && !drivers.isEmpty()) {
+            warmedUp = true;
+            drivers.values().iterator().next().warmUpRollback();
         }
     }
 

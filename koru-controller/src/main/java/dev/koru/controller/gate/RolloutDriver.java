@@ -10,7 +10,9 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Rollouts;
+import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
+import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -96,6 +98,27 @@ final class RolloutDriver implements AutoCloseable {
                 .ifPresent(this::sendOrders);
     }
 
+    /** Runs the code from an alarm to its order on sample evidence. It sends and saves nothing. */
+    void warmUpRollback() {
+        Evidence.Arm arm = Evidence.Arm.newBuilder()
+                .setEventCount(1)
+                .setWorkingSeconds(1)
+                .setExpectedCount(1)
+                .build();
+        GateStep.Builder step = GateStep.newBuilder();
+        step.addRollbacksBuilder()
+                .getEvidenceBuilder()
+                .setScope(Scope.newBuilder().setKind(Scope.Kind.KIND_FLEET))
+                .setCanary(arm)
+                .setControl(arm)
+                .setOnsetMillis(0)
+                .setRatioSinceOnset(1)
+                .addWorstCohorts(Evidence.Contribution.getDefaultInstance())
+                .addSeries(Evidence.Point.getDefaultInstance());
+        replica.warmUpReverts(
+                createRollbackCommand(inputs.clock().toWallTime(step.build()).getRollbacks(0)));
+    }
+
     CompletableFuture<StepRollout.Builder> prepareAdvance() {
         return pendingStep.thenApply(finished -> {
             Rollouts.checkAdvance(gate.getRollout(), gate.getRollout().getRevision());
@@ -155,14 +178,18 @@ final class RolloutDriver implements AutoCloseable {
     private void sendOrders(GateStep step) {
         for (GateStep.Rollback rollback : step.getRollbacksList()) {
             if (!rollback.getUndecided() && orderedCohortLists.add(rollback.getCohortIdsList())) {
-                replica.revert(createDecision("rollout.rollback", describeRollback(rollback))
-                        .addGateEvidence(rollback.getEvidence())
-                        .setRollBack(RollBack.newBuilder()
-                                .setRollout(Rollouts.formatId(gate.getRollout()))
-                                .addAllCohortIds(rollback.getCohortIdsList()))
-                        .build());
+                replica.revert(createRollbackCommand(rollback));
             }
         }
+    }
+
+    private Command createRollbackCommand(GateStep.Rollback rollback) {
+        return createDecision("rollout.rollback", describeRollback(rollback))
+                .addGateEvidence(rollback.getEvidence())
+                .setRollBack(RollBack.newBuilder()
+                        .setRollout(Rollouts.formatId(gate.getRollout()))
+                        .addAllCohortIds(rollback.getCohortIdsList()))
+                .build();
     }
 
     private Optional<GateStep> createFailurePage(long nowMillis) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -50,14 +51,17 @@ public final class Reverter {
 
     private final NodeContext context;
     private final Replica replica;
+    private final Executor warmUpWorker;
     private final Map<Long, PendingOrder> pendingOrders = new LinkedHashMap<>();
     private final Set<Long> proposedOrderIds = new HashSet<>();
     private Consumer<RevertOrder> listener = order -> {};
     private long scannedIndex;
+    private boolean warmedUp;
 
     Reverter(NodeContext context, Replica replica) {
         this.context = context;
         this.replica = replica;
+        warmUpWorker = context.environment().createWorker("controller-warm-up");
     }
 
     public void setListener(Consumer<RevertOrder> orderListener) {
@@ -88,6 +92,30 @@ public final class Reverter {
             }
         }
         return issueOrder(state, command);
+    }
+
+    /**
+     * Creates the order for {@code command} on a worker and discards it, once per process. Loading that code would otherwise delay
+     * the first rollback. See journal/first-rollback.md.
+     */
+    public void warmUp(Command command) {
+        if (warmedUp) {
+            return;
+        }
+        warmedUp = true;
+        ControllerState state = replica.getState();
+        warmUpWorker.execute(() -> {
+            try {
+                Policies.checkCommand(state, command);
+                RevertOrder order = OrderSignatures.signAsNode(
+                        OrderControl.createOrder(state, command),
+                        context.credentials().identity());
+                Commands.applyCommand(state, OrderControl.createCommand(state, order));
+            } catch (RuntimeException e) {
+                // A failure must not halt every replica at the start of a rollout.
+                LOG.debug("Skipping the warm-up of revert orders", e);
+            }
+        });
     }
 
     /** Accepts an order from another node, unless it is known or not authentic. */
@@ -129,10 +157,8 @@ public final class Reverter {
     void start() {
         replica.getEventLoop().scheduleRepeating(REPEAT_PERIOD, this::repeatOrders);
         // The first signature of a process takes far longer than the others.
-        context.environment()
-                .createWorker("controller-signature-warm-up")
-                .execute(() -> OrderSignatures.signAsNode(
-                        RevertOrder.newBuilder(), context.credentials().identity()));
+        warmUpWorker.execute(() -> OrderSignatures.signAsNode(
+                RevertOrder.newBuilder(), context.credentials().identity()));
     }
 
     void settleOrders(ControllerState state) {
