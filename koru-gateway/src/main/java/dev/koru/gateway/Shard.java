@@ -30,6 +30,9 @@ final class Shard {
 
     private static final long MAX_STANDBY_DELAY_MILLIS = 100;
 
+    /** Multiplies that delay if the orders are settled by then. Otherwise a node has probably failed, and its gateway with it. */
+    private static final int SETTLED_DELAY_FACTOR = 3;
+
     private final EventLoop eventLoop;
     private final GatewayServices services;
     private final Set<RobotSession> sessions = new LinkedHashSet<>();
@@ -39,6 +42,7 @@ final class Shard {
     private FleetView view = FleetView.EMPTY;
     private final TokenBucket quietSessions;
     private boolean quiet;
+    private long settledDeadlineMillis;
     private long confirmedRound;
     private long majorityLossMillis;
 
@@ -123,10 +127,11 @@ final class Shard {
         long startNanos = eventLoop.getNanoTime();
         int withdrawalCount = sendWithdrawals(false);
         services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        sessions.forEach(RobotSession::checkDirective);
         if (!standbyTimer.isPending()) {
-            standbyTimer.setDelay(
-                    Math.min(MAX_STANDBY_DELAY_MILLIS, (long) (STANDBY_DELAY_MILLIS_PER_WITHDRAWAL * withdrawalCount)));
+            long delayMillis =
+                    Math.min(MAX_STANDBY_DELAY_MILLIS, (long) (STANDBY_DELAY_MILLIS_PER_WITHDRAWAL * withdrawalCount));
+            standbyTimer.setDelay(delayMillis);
+            settledDeadlineMillis = eventLoop.getTimeMillis() + SETTLED_DELAY_FACTOR * delayMillis;
         }
     }
 
@@ -141,9 +146,14 @@ final class Shard {
     }
 
     private void sendRemainingChanges() {
+        if (view.getOrders().isEmpty() && eventLoop.getTimeMillis() < settledDeadlineMillis) {
+            standbyTimer.setDeadline(settledDeadlineMillis);
+            return;
+        }
         sendWithdrawals(true);
         double remainingCount = view.getGatewayShare(MAX_DIRECTIVE_BURST);
         for (RobotSession session : sessions) {
+            session.checkDirective();
             if (session.isDirectiveOutdated() && remainingCount-- > 0) {
                 session.sendOutdatedDirective();
             }

@@ -124,7 +124,7 @@ final class GatewayFixture {
         simulation.runFor(Duration.ofMillis(millis));
     }
 
-    private static Assignments createAssignments(boolean rolloutActive) {
+    static Assignments createAssignments(boolean rolloutActive) {
         DesiredState control = DesiredState.newBuilder()
                 .setKnownGood(ModelManifest.newBuilder().setDigest("a".repeat(64)))
                 .build();

@@ -1,0 +1,82 @@
+package dev.koru.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Revocations;
+import dev.koru.protocol.wire.RobotMessage;
+import dev.koru.protocol.wire.ViewUpdate;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each of the two shards has about 800 canaries, so its standby delay is about 80 ms. */
+class StandbyDelayTest {
+    private static final int ROBOT_COUNT = 1600;
+    private static final RevertOrder ORDER = RevertOrders.createSuspension(
+                    "cluster", GatewayFixture.CANDIDATE, GatewayFixture.ROLLOUT_ID, "test")
+            .build();
+
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final List<GatewayFixture.Robot> robots;
+    private final GatewayFixture.Robot standby;
+
+    StandbyDelayTest() {
+        List<String> names = IntStream.range(0, ROBOT_COUNT)
+                .mapToObj(index -> "robot-" + index)
+                .toList();
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setFleet(FleetTable.newBuilder()
+                        .addSites(FleetTable.Site.getDefaultInstance())
+                        .addAllCohorts(Collections.nCopies(2, FleetTable.Cohort.getDefaultInstance()))
+                        .addAllRobotNames(names)
+                        .addAllRobotCohortIds(Collections.nCopies(ROBOT_COUNT, 0))));
+        // Only a standby has no idle timeout while the others connect.
+        List<GatewayFixture.Robot> connected = names.stream()
+                .map(name -> fixture.connectAgent(name, Hello.newBuilder().setStandby(true)))
+                .toList();
+        standby = connected.get(0);
+        robots = connected.subList(1, ROBOT_COUNT);
+        robots.forEach(robot -> robot.connection.send(RobotMessage.newBuilder()
+                .setHello(Hello.newBuilder().setBootId(5))
+                .build()));
+        fixture.runForMillis(50);
+        connected.forEach(robot -> robot.messages.clear());
+        fixture.sendFromController(ORDER);
+    }
+
+    @Test
+    void unsettledOrderReachesStandbyAfterOneDelay() {
+        assertThat(robots).allMatch(robot -> robot.getLastUpdate().getRevertOrdersCount() == 1);
+        assertThat(standby.getDirectiveUpdates()).isEmpty();
+
+        fixture.runForMillis(60);
+
+        assertThat(standby.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
+    }
+
+    @Test
+    void savedRollbackFollowsItsOrderAfterThreeDelays() {
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setAssignments(GatewayFixture.createAssignments(false))
+                .setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
+        fixture.runForMillis(100);
+        GatewayFixture.Robot robot = robots.get(0);
+        robot.sendFrame(GatewayFixture.Robot.createFrame(1));
+        fixture.runForMillis(20);
+        assertThat(robot.getDirectiveUpdates()).hasSize(1);
+        assertThat(standby.getDirectiveUpdates()).isEmpty();
+
+        fixture.runForMillis(140);
+
+        assertThat(robot.getLastUpdate().getSettledOrderIdsList()).containsExactly(ORDER.getOrderId());
+        assertThat(standby.getLastUpdate().getDirective().getDesired().hasKnownGood())
+                .isTrue();
+        assertThat(standby.getLastUpdate().getDirective().getDesired().hasCandidate())
+                .isFalse();
+    }
+}
