@@ -23,15 +23,12 @@ final class Shard {
     private static final int MAX_QUIET_SESSIONS_PER_SECOND = 50;
 
     /**
-     * The standbys wait this long per withdrawal on an active connection, so that their duplicates do not compete with a large
+     * Standbys and other directives wait this long per withdrawal on an active connection, so that they do not compete with a large
      * burst for queues and processors. See journal/first-rollback.md.
      */
     private static final double STANDBY_DELAY_MILLIS_PER_WITHDRAWAL = 0.1;
 
     private static final long MAX_STANDBY_DELAY_MILLIS = 100;
-
-    /** Multiplies that delay if the orders are settled by then. Otherwise a node has probably failed, and its gateway with it. */
-    private static final int SETTLED_DELAY_FACTOR = 3;
 
     private final EventLoop eventLoop;
     private final GatewayServices services;
@@ -42,7 +39,6 @@ final class Shard {
     private FleetView view = FleetView.EMPTY;
     private final TokenBucket quietSessions;
     private boolean quiet;
-    private long settledDeadlineMillis;
     private long confirmedRound;
     private long majorityLossMillis;
 
@@ -128,10 +124,8 @@ final class Shard {
         int withdrawalCount = sendWithdrawals(false);
         services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
         if (!standbyTimer.isPending()) {
-            long delayMillis =
-                    Math.min(MAX_STANDBY_DELAY_MILLIS, (long) (STANDBY_DELAY_MILLIS_PER_WITHDRAWAL * withdrawalCount));
-            standbyTimer.setDelay(delayMillis);
-            settledDeadlineMillis = eventLoop.getTimeMillis() + SETTLED_DELAY_FACTOR * delayMillis;
+            standbyTimer.setDelay(
+                    Math.min(MAX_STANDBY_DELAY_MILLIS, (long) (STANDBY_DELAY_MILLIS_PER_WITHDRAWAL * withdrawalCount)));
         }
     }
 
@@ -146,10 +140,6 @@ final class Shard {
     }
 
     private void sendRemainingChanges() {
-        if (view.getOrders().isEmpty() && eventLoop.getTimeMillis() < settledDeadlineMillis) {
-            standbyTimer.setDeadline(settledDeadlineMillis);
-            return;
-        }
         sendWithdrawals(true);
         double remainingCount = view.getGatewayShare(MAX_DIRECTIVE_BURST);
         for (RobotSession session : sessions) {

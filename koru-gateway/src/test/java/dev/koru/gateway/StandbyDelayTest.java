@@ -50,7 +50,7 @@ class StandbyDelayTest {
     }
 
     @Test
-    void unsettledOrderReachesStandbyAfterOneDelay() {
+    void orderReachesStandbyAfterTheDelay() {
         assertThat(robots).allMatch(robot -> robot.getLastUpdate().getRevertOrdersCount() == 1);
         assertThat(standby.getDirectiveUpdates()).isEmpty();
 
@@ -60,18 +60,18 @@ class StandbyDelayTest {
     }
 
     @Test
-    void savedRollbackFollowsItsOrderAfterThreeDelays() {
+    void savedDirectiveWaitsWithTheStandbys() {
         fixture.publishUpdate(ViewUpdate.newBuilder()
                 .setAssignments(GatewayFixture.createAssignments(false))
                 .setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
-        fixture.runForMillis(100);
+        fixture.runForMillis(5);
         GatewayFixture.Robot robot = robots.get(0);
         robot.sendFrame(GatewayFixture.Robot.createFrame(1));
-        fixture.runForMillis(20);
+        fixture.runForMillis(10);
         assertThat(robot.getDirectiveUpdates()).hasSize(1);
         assertThat(standby.getDirectiveUpdates()).isEmpty();
 
-        fixture.runForMillis(140);
+        fixture.runForMillis(50);
 
         assertThat(robot.getLastUpdate().getSettledOrderIdsList()).containsExactly(ORDER.getOrderId());
         assertThat(standby.getLastUpdate().getDirective().getDesired().hasKnownGood())
