@@ -40,6 +40,9 @@ public final class Reverter {
     /** Beyond this, a revert needs a majority. Orders from other nodes are still accepted. */
     private static final int MAX_ISSUED_ORDERS = 4096;
 
+    /** Each round applies the command twice, and JDK 17 generates a class at the 16th call of a reflective accessor. */
+    private static final int WARM_UP_ROUNDS = 8;
+
     /**
      * An order that is not settled yet.
      *
@@ -106,11 +109,13 @@ public final class Reverter {
         ControllerState state = replica.getState();
         warmUpWorker.execute(() -> {
             try {
-                Policies.checkCommand(state, command);
-                RevertOrder order = OrderSignatures.signAsNode(
-                        OrderControl.createOrder(state, command),
-                        context.credentials().identity());
-                Commands.applyCommand(state, OrderControl.createCommand(state, order));
+                for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+                    Policies.checkCommand(state, command);
+                    RevertOrder order = OrderSignatures.signAsNode(
+                            OrderControl.createOrder(state, command),
+                            context.credentials().identity());
+                    Commands.applyCommand(state, OrderControl.createCommand(state, order));
+                }
             } catch (RuntimeException e) {
                 // A failure must not halt every replica at the start of a rollout.
                 LOG.debug("Skipping the warm-up of revert orders", e);
