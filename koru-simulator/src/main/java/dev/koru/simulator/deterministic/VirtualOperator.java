@@ -1,5 +1,6 @@
 package dev.koru.simulator.deterministic;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.fleet.InventoryImport;
@@ -133,7 +134,18 @@ final class VirtualOperator {
     }
 
     void promoteActiveRollout() {
-        STAGES.forEach(stage -> findActiveRollout().ifPresent(this::advance));
+        STAGES.forEach(stage -> findActiveRollout().ifPresent(this::advanceFromCurrentRevision));
+    }
+
+    /** The gate can start a swap between the read of {@code rollout} and the advance, which is then rightly refused. */
+    private void advanceFromCurrentRevision(RolloutStatus rollout) {
+        try {
+            advance(rollout);
+        } catch (ApiException failure) {
+            advance(findActiveRollout()
+                    .filter(current -> current.stage() == rollout.stage() && current.revision() > rollout.revision())
+                    .orElseThrow(() -> failure));
+        }
     }
 
     Optional<RolloutStatus> findActiveRollout() {
