@@ -74,6 +74,13 @@ The reference was written after the state machine, so it checks the manual and t
 "A label is a value that all robots of a cohort share" lets one odd row drop a label, and an exclusion then silently misses
 that cohort. A cohort therefore has the values of all its robots, and exclusions err toward excluding.
 
+## Empty selector lists
+
+The first release documented that an empty list matches all, and its CLI sent `[]` for each absent one. So the server cannot tell
+that CLI from a script that found no sites, and refuses both. The check reads the JSON or YAML tree, because stored specs and the
+Java records still use an empty list for an absent one. The `sites` of a freeze window and the `cohort_ids` of a rollback may stay
+empty: there, "all" ships nothing.
+
 ## Custom specs on the gate
 
 We ran 560 random specs on fleets of 6 to 24 cohorts, with takeovers, freezes, failovers and overrides. A third had tenfold

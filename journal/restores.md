@@ -65,6 +65,30 @@ be withdrawn twice from a cohort.
 
 A robot that was offline during a rollback learns the revocation without the order, so it cannot return that one.
 
+## Ids that a restore frees
+
+Site, cohort and metric ids are indexes, so the next import or definition took those that the backup lacked. Spooled reports were
+stored under another site's name. A search for other holders of such ids found five more faults, and each now has a test.
+
+| Holder | Wrong result | Change |
+|---|---|---|
+| A spooled block | Another site's name, or none | It has the name too. The id still selects the partition that deduplicates it |
+| Stored segments | `--site` read only the partition of the new id | After a restore it reads all |
+| A gateway's last view | The revocations of a lost cohort were dropped, or given to another | The view has the names. Lost cohorts return empty, and keep their revocations as any empty cohort does |
+| A robot's saved order | It rolled back the cohort that now had the id | The order has a 32-bit hash of each cohort's names |
+| A robot's fallback | With a new id for the same cohort, the robot stopped instead of using it | The directive has that hash |
+| A partition's counts | A new metric got the id of a lost one, with its history and the median that clips its values | Partitions report how many ids they have seen |
+
+| Rejected | Why |
+|---|---|
+| Skip a range of ids at each restore | The lost count is unknown, and ids index arrays in every node |
+| Ids that are hashes of the names | Agents and logs of the first release have the indexes |
+| Only take the ids back from a gateway | A rebuild has none. It remains as the only help for agents of the first release |
+| Names in orders | At about 25 bytes each, an order would hold 200 cohorts instead of 1,800. Hashes fill only the space that is left, so that limit is unchanged |
+
+Gateways and robots still match an unsettled order by id. Robots of the cohort that took the id can therefore leave that
+rollout's model until the leader has settled the order, as with any rejected order.
+
 ## Forced recovery of a partition
 
 Its counts can fall below those from which a stage's tests started, and the manual used to tell the operator to roll back. The
