@@ -37,20 +37,20 @@ def reserve_port_blocks() -> Iterator[int]:
     return filter(reserve_ports, random.SystemRandom().sample(blocks, len(blocks)))
 
 
-def write_nodes_file(nodes_file: Path) -> None:
+def write_nodes_file(nodes_file: Path, node_count: int = len(NODE_NAMES)) -> None:
     nodes = [
         {"name": name, "host": "127.0.0.1", "base_port": base_port, "roles": ["controller", "ingest", "gateway"]}
-        for name, base_port in zip(NODE_NAMES, reserve_port_blocks())
+        for name, base_port in zip(NODE_NAMES[:node_count], reserve_port_blocks())
     ]
-    nodes_file.write_text(json.dumps({"nodes": nodes, "partition_count": 3}))
+    nodes_file.write_text(json.dumps({"nodes": nodes, "partition_count": node_count}))
 
 
 class Cluster:
-    def __init__(self, directory: Path, launcher: Path):
+    def __init__(self, directory: Path, launcher: Path, node_count: int = len(NODE_NAMES)):
         self.launcher = launcher
         self.java_options = os.environ.get("KORU_JAVA_OPTIONS", "")
         self.directory = directory
-        write_nodes_file(directory / "nodes.yaml")
+        write_nodes_file(directory / "nodes.yaml", node_count)
         self.run_koru("cluster init nodes.yaml")
         self.client = Client(directory / ".koru")
 

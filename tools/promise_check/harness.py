@@ -40,8 +40,8 @@ def remove_values(violation: str) -> str:
 
 
 class PromiseCheck(Cluster):
-    def __init__(self, directory: Path, launcher: Path):
-        super().__init__(directory, launcher)
+    def __init__(self, directory: Path, launcher: Path, node_count: int = len(NODE_NAMES)):
+        super().__init__(directory, launcher, node_count)
         self.robots: list[Robot] = []
         self.rollback_times: dict[str, float] = {}
         self.delayed_digests: set[str] = set()
