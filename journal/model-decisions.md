@@ -74,6 +74,38 @@ The reference was written after the state machine, so it checks the manual and t
 "A label is a value that all robots of a cohort share" lets one odd row drop a label, and an exclusion then silently misses
 that cohort. A cohort therefore has the values of all its robots, and exclusions err toward excluding.
 
+## The faults, replayed on the first release
+
+The Java tests of these faults do not compile on `1197fe1`. `tools/promise_check/regressions.py` therefore repeats them with real
+processes, through the commands that both releases have. Each of its 38 tests failed at its assertion on `1197fe1`, and passed on this
+release. It takes about half an hour on four busy cores, so CI runs only the Java tests. Four more faults were replayed separately:
+
+| Fault | Run on `1197fe1` | Result |
+|---|---|---|
+| Different boot clocks | `test_frozen_agent_with_another_boot_clock_loses_its_canary` | The canary still ran after 130 s |
+| A forked worker | `test_forked_worker_does_not_keep_the_socket_open` | The socket stayed open |
+| An agent restart during a load | `test_agent_restart_does_not_start_a_second_load` | Two loads |
+| The end of summer time | `FreezeWindow.isActive` for 22:00 to 02:30 in Berlin | Inactive at 00:45 UTC, active at 00:15 and 01:15 |
+
+Three tests at first passed on `1197fe1`, because their faults need more than their descriptions say. An outage bans a model only if the
+gateway stays healthy. A revoked token keeps its identity only on a node that missed the revocation. A promotion undoes a suspension
+only if no gateway keeps the order.
+
+## Caveats in the manual
+
+Rereading them found two more to fix. An hourly export put all of a moved robot's hours under its current task, and `/metrics` named
+rollouts without a token. These remain:
+
+| Caveat | Why |
+|---|---|
+| An offline robot keeps a recalled promotion, or falls back to one | It cannot learn of the recall. With a lease, every long outage would take working robots off their model |
+| A controller that is cut off accepts a revoked token for its status and for reverts | It cannot learn of the revocation, and a rollback must work without a majority |
+| A power loss takes the last second of reports, or a recall that is not fsynced | Neither was confirmed |
+| A full spool turns its oldest reports into a counted gap | Any disk is finite, and the alternative drops the newest |
+| A restore or forced recovery loses what no surviving node or robot has | No copy exists |
+| A restore under a clock that is behind an earlier restore is ignored | After a loss of all servers, only a clock orders two restores of one backup |
+| A backup has webhook secrets | A restored cluster must sign with them. The download needs its own role or an admin, and the file has mode 600 |
+
 ## Empty selector lists
 
 The first release documented that an empty list matches all, and its CLI sent `[]` for each absent one. So the server cannot tell
