@@ -85,4 +85,4 @@ the controls' work. That gave 0 of 100, and on new seeds 2, 1 and 0 of 100 with 
 stayed at 22, 63, 35 and 63 s (12 trials each).
 
 Of those two trials, one was a look at silence. In the other, a probe switched the canaries again, and the look at the working share counted both
-pauses. That look now ends once a canary is probed. All figures above predate this last change, and both tables predate the wait.
+pauses. That look now ends once a canary is probed, which leaves 1 of 100 on that seed; no unit test covers it. All figures above predate this last change, and both tables predate the wait.
