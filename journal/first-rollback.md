@@ -55,6 +55,36 @@ A profile on the shared host gave about 30 µs per write at a gateway, most of i
 much of it cache misses. For 21,600 robots that is 2.8 CPU seconds. The storm leaves about 23 cores, so the limit on one machine is about
 120 ms, against 253 measured. The median robot reverts after 83 ms. On separate machines the 99th percentile was 216 ms in one run.
 
+## A second attempt
+
+The runs had 14,000 robots on 10 cores of a machine with a load average of 30 to 80. In the 200 ms after the order, one profile had 0.6 CPU seconds in the
+robots' threads and 0.5 in the compilers of six processes. With 7,000 robots on the same cores, and as many per thread, `saved_to_revert` was 62 to 111 ms
+in four rollbacks. So the tail follows the competition for cores. The cells are `saved_to_revert` in ms.
+
+| Step | First rollbacks | Later ones | Kept |
+|---|---|---|---|
+| Before | 254, 282, 291 | 230 | |
+| Only Shenandoah with huge pages in the workers | 294 | 274 | No |
+| The controllers create and discard an order at their first rollout; the saved directive waits with the standbys | 251 | 182, and 948 with a lag of 811 ms | Yes |
+| Also three times the standby delay once the order is saved (commit "Let the reverts of a saved rollback go first") | 254, 263, 259 | 220, 186, 189, 152 | No. It adds up to 200 ms behind a frozen gateway |
+| Also all compilers at nice 19, with either delay | 151, 233, 287, 138 | | No. Its effect on a saturated restart was not measured |
+
+The rehearsal shows only in the log of loaded classes: the leader's first class of a rollback was loaded 8 ms before it logged the order, instead of 20 and 29 ms.
+Most runs of the last three rows had a four times longer warm-up in the workers, which gained nothing and was dropped.
+
+## A killed partition leader
+
+One run on a starved host had an `evidence_to_revert` of 1.6 (2.8) s, against 0.7 s in the first release. These runs had 7,000 robots on 10 cores:
+
+| Incidents per robot-hour | `1197fe1`, ms | Current, ms | Deciding rule |
+|---|---|---|---|
+| 6, which gives the events of 42,000 robots | 488, 338, 81, 59 | 291, 696, 121, 194 | A look |
+| 1 | 422, 107, 403, 215 | 1,635, 761, 221; one rollback preceded the fault | Gross harm |
+
+The election took about 0.3 s. In the slowest case the alarm came 1.4 s after it. The likely cause is that the gross harm rule's score drains during the
+gap, and at few events a second it needs long to cross its threshold again. A gap of over 1 s is drained twice, by the clock and by `announceGap`, which
+would explain the starved run. Draining only the part that the floor of 0 absorbed was not tried.
+
 ## The look
 
 Looks happened at whole seconds, on the events that have arrived. In this scenario the deciding look has about 40 harmful events and is

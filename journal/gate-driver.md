@@ -35,6 +35,28 @@ None of the rejected options was built, so they have no figures.
 - **An exception in a gate does not halt the process**, unlike elsewhere. All replicas have the same input, so they would
   all halt, and halt again after each restart.
 
+## The start of a large stage
+
+With 60,000 cohorts and the counts of 960,000 robots, on a busy machine, a gate took 143 to 189 ms of CPU time to build, 373 to 619 ms for
+an operator's draw, 117 to 256 ms to adopt the saved stage, and 87 to 166 ms for its next review. The profile is flat: about ten passes over
+all cohorts, each through several objects per cohort. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Shorten each pass | None is more than a fifth, and the stall would return with more metrics |
+| Draw on a second copy of the gate | It doubles the largest item of the heap, and the work per count |
+| Keep an operator's draw in the gate until it is saved | A refused advance would reset the rate rule's evidence |
+| Followers act whenever the leader's gate lags | Looks and explanations lag too, and followers that always act add a third to the false alarms |
+| **Followers act during a slow stage start, and adopt the stage after the leader** | Chosen. They have the evidence already. A flag in the heartbeat carries it |
+
+A follower that lacks the new stage would count its canaries' declared warm-up as harm, so it does not defer then. From reading the code, a
+follower that is cut off while the majority advances has that weakness too; it was not tested.
+
+A temporary log line after each review gave the gaps, on three nodes with 1,000,000 robots in the inventory and none connected. In three
+runs with a start and three advances each, the leader's longest gap was 264 to 585 ms, and a second one followed it. The longest gap of all replicas that
+could act was under 90 ms in four of the 12, and 94 to 165 ms in the others. An earlier attempt ended with `not_leader` at the start of the rollout, and its logs were
+not kept. The next had collector pauses of up to 0.7 s. An explanation with evidence still takes 190 to 280 ms at this size, and is not delegated.
+
 ## Wrong guesses
 
 - The gates first shared the replica's event loop. With 250,000 robots in 60,000 cohorts they kept it 27% busy and stalled it

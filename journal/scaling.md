@@ -143,7 +143,7 @@ With 1,000,000 robots, the thread that receives the view had 31 to 40 profile sa
 
 ## The start of a stage at 60,000 cohorts
 
-Also left. The profile is flat: of 222 samples on the leader's gate thread, restoring the saved state has 43, the draws 33,
+[The followers now cover it](gate-driver.md#the-start-of-a-large-stage). The profile is flat: of 222 samples on the leader's gate thread, restoring the saved state has 43, the draws 33,
 building the gate 29 and the origin counts 18. No single change would give more than a fifth.
 
 ## Earlier runs of the current gate
