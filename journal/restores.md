@@ -89,6 +89,8 @@ stored under another site's name. A search for other holders of such ids found f
 Gateways and robots still match an unsettled order by id. Robots of the cohort that took the id can therefore leave that
 rollout's model until the leader has settled the order, as with any rejected order.
 
+After these changes, `OperatorHistoryTest` passed 100,000 new histories (seeds 7300000 to 7399999).
+
 ## Forced recovery of a partition
 
 Its counts can fall below those from which a stage's tests started, and the manual used to tell the operator to roll back. The
