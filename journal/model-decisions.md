@@ -77,7 +77,7 @@ that cohort. A cohort therefore has the values of all its robots, and exclusions
 ## The faults, replayed on the first release
 
 The Java tests of these faults do not compile on `1197fe1`. `tools/promise_check/regressions.py` therefore repeats them with real
-processes, through the commands that both releases have. Each of its 38 tests failed at its assertion on `1197fe1`, and passed on this
+processes, through the commands that both releases have. Each of its 37 tests failed at its assertion on `1197fe1`, and passed on this
 release. It takes about half an hour on four busy cores, so CI runs only the Java tests. Four more faults were replayed separately:
 
 | Fault | Run on `1197fe1` | Result |
@@ -109,9 +109,9 @@ rollouts without a token. These remain:
 ## Empty selector lists
 
 The first release documented that an empty list matches all, and its CLI sent `[]` for each absent one. So the server cannot tell
-that CLI from a script that found no sites, and refuses both. The check reads the JSON or YAML tree, because stored specs and the
-Java records still use an empty list for an absent one. The `sites` of a freeze window and the `cohort_ids` of a rollback may stay
-empty: there, "all" ships nothing.
+that CLI from a script that found no sites. Commit 6ce8406f refused both. We reverted it, because it broke documented specs, and
+every `rollout plan`, `rollout start` and `model baseline` of the released CLI. A rollout that is wider than intended still has its
+stages and its gate.
 
 ## Custom specs on the gate
 

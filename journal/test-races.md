@@ -28,5 +28,6 @@ The logs were gone, so the cause is inferred. Two were possible, and both are fi
 
 ## Settings
 
-Maven builds with one thread per two cores, and a module runs one test JVM per four cores, so two cores still run everything in
-sequence. The integration tests' processes use the client compiler only.
+Maven builds with one thread per two cores, and a module runs one test JVM per two cores, so two cores still run everything in
+sequence. With one JVM per four cores, `verify` took 9:56 on 15 shared cores, against 8:48 on 16: most integration tests wait on timers.
+The integration tests' processes use the client compiler only.

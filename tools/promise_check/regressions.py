@@ -394,10 +394,6 @@ class InputTest(ClusterFixture):
         self.try_koru("rollout start spec.yaml")
         self.assertEqual(self.find_cohort(site="@a")["desired_model"], self.get_digest("@v1"))
 
-    def test_empty_list_does_not_select_every_site(self) -> None:
-        self.write_spec("selector: {hardware_revisions: [@], sites: []}")
-        self.assertFalse(self.try_koru("rollout start spec.yaml"))
-
     def test_enroller_token_expires(self) -> None:
         self.create_token("enroller")
         expiries = {token["name"]: token.get("expires_at") for token in self.send_request("/tokens")["items"]}

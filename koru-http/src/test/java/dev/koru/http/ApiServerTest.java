@@ -52,18 +52,6 @@ class ApiServerTest {
         assertThat(node.getMutations()).isEmpty();
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            /v1/rollouts            | {"name": "a", "model": "a", "selector": {"sites": []}}                  | selector.sites
-            /v1/rollouts            | {"name": "a", "model": "a", "selector": {"tasks": null}}                | selector.tasks
-            /v1/rollouts/a/rollback | {"selector": {"exclude": [{"labels": [], "tasks": ["pick"]}]}}          | selector.exclude[0].labels
-            /v1/rollouts/a/retry    | {"name": "b", "spec": {"name": "b", "model": "a", "selector": {"sites": []}}} | selector.sites
-            /v1/models/a/baseline   | {"hardware_revisions": []}                                              | hardware_revisions
-            """)
-    void refusesAnEmptySelectorList(String target, String body, String expectedField) throws Exception {
-        namesTheCauseOfAnInvalidRequest("POST", target, body, expectedField + " has no value");
-    }
-
     @Test
     void answersAnUnknownPathWithJson() throws Exception {
         assertThat(Json.MAPPER

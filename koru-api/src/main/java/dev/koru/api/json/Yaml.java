@@ -8,7 +8,6 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.koru.api.ApiException;
 import dev.koru.api.CountingInputStream;
 import dev.koru.api.Validation;
-import dev.koru.api.fleet.Selector;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
@@ -54,9 +53,8 @@ public final class Yaml {
                 file + ": require_approval has no value; expected true or false");
         JsonNode selector = document.path("selector");
         Validation.require(
-                !selector.isNull() && !selector.path("exclude").isNull(),
-                file + ": selector or its key exclude has no value; give one, or remove the key");
-        Selector.checkInput(selector, file + ": selector.");
+                !selector.isNull() && selector.valueStream().noneMatch(JsonNode::isNull),
+                file + ": selector or one of its keys has no value; remove the key to select every cohort");
     }
 
     /** Replaces no-break spaces, which text copied from a web page often has and which YAML does not treat as spaces. */

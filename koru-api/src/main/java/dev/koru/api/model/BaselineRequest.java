@@ -1,6 +1,5 @@
 package dev.koru.api.model;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.koru.api.fleet.Selector;
 import java.util.List;
 
@@ -10,7 +9,6 @@ import java.util.List;
  * @param exclude sets of cohorts to leave out
  * @param confirm whether robots that report another model may be switched
  */
-@JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record BaselineRequest(
         List<String> sites,
         List<String> hardwareRevisions,

@@ -31,22 +31,9 @@ class RolloutSpecTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "selector:",
-        "selector: {sites: }",
-        "selector: {sites: []}",
-        "selector: {exclude: }",
-        "'stages: [{percent: 100, require_approval: }]'"
-    })
+    @CsvSource({"selector:", "selector: {sites: }", "'stages: [{percent: 100, require_approval: }]'"})
     void refusesASelectorOrApprovalWithoutAValue(String line) {
         assertThatThrownBy(() -> readSpec(MINIMAL + line)).hasMessageContaining("has no value");
-    }
-
-    @Test
-    void readsItsOwnJson() throws IOException {
-        RolloutSpec spec = readSpec(MINIMAL + "selector: {tasks: [pick], exclude: [{sites: [leeds]}]}");
-
-        assertThat(readSpec(Json.MAPPER.writeValueAsString(spec))).isEqualTo(spec);
     }
 
     @Test

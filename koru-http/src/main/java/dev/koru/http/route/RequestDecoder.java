@@ -3,7 +3,6 @@ package dev.koru.http.route;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.koru.api.ApiException;
 import dev.koru.api.CountingInputStream;
@@ -11,10 +10,8 @@ import dev.koru.api.Validation;
 import dev.koru.api.access.TokenInfo;
 import dev.koru.api.endpoint.ApiHeaders;
 import dev.koru.api.endpoint.Endpoint;
-import dev.koru.api.fleet.Selector;
 import dev.koru.api.json.Json;
 import dev.koru.api.json.MappingErrors;
-import dev.koru.api.model.BaselineRequest;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,13 +60,6 @@ final class RequestDecoder {
         byte[] json = body.readAllBytes();
         Q request = json.length == 0 ? Json.MAPPER.readValue("{}", type) : Json.MAPPER.readValue(json, type);
         Validation.require(request != null, "the request body must be a JSON object");
-        JsonNode document = Json.MAPPER.readTree(json);
-        if (request instanceof BaselineRequest) {
-            Selector.checkInput(document, "");
-        }
-        for (JsonNode selector : document.findValues("selector")) {
-            Selector.checkInput(selector, "selector.");
-        }
         return request;
     }
 
