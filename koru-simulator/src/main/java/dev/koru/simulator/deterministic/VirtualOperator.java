@@ -1,6 +1,7 @@
 package dev.koru.simulator.deterministic;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.fleet.InventoryImport;
@@ -142,10 +143,20 @@ final class VirtualOperator {
         try {
             advance(rollout);
         } catch (ApiException failure) {
+            if (failure.code() != ErrorCode.CONFLICT || !hasSwapStartedSince(rollout)) {
+                throw failure;
+            }
             advance(findActiveRollout()
                     .filter(current -> current.stage() == rollout.stage() && current.revision() > rollout.revision())
                     .orElseThrow(() -> failure));
         }
+    }
+
+    private boolean hasSwapStartedSince(RolloutStatus rollout) {
+        return client.readLog().stream()
+                .anyMatch(decision -> decision.kind() == DecisionKind.SWAP_START
+                        && decision.rolloutId().equals(rollout.id())
+                        && decision.revision() > rollout.revision());
     }
 
     Optional<RolloutStatus> findActiveRollout() {
