@@ -23,12 +23,9 @@ final class ModelSlots {
 
     /** Keeps each slot with its cohort if a restore has reassigned the ids. Call it before {@code state} takes the directive's. */
     static void translateCohortIds(AgentState.Builder state, Directive directive) {
-        boolean sameCohort = state.getCohortKey() == directive.getCohortKey();
-        if (state.getCohortKey() == 0
-                || state.getHighestStamp().getGeneration()
-                        == directive.getStamp().getGeneration()) {
-            return;
-        }
+        boolean restored = state.getCohortKey() != 0
+                && state.getHighestStamp().getGeneration()
+                        != directive.getStamp().getGeneration();
         List<ModelSlot.Builder> slots = new ArrayList<>(state.getFallbacksBuilderList());
         if (state.hasKnownGood()) {
             slots.add(state.getKnownGoodBuilder());
@@ -37,8 +34,11 @@ final class ModelSlots {
             slots.add(state.getPreviousBuilder());
         }
         for (ModelSlot.Builder slot : slots) {
-            if (slot.hasCohortId() && slot.getCohortId() == state.getCohortId()) {
-                slot.setCohortId(sameCohort ? directive.getCohortId() : UNKNOWN_COHORT_ID);
+            if (restored && slot.hasCohortId() && slot.getCohortId() == state.getCohortId()) {
+                slot.setCohortId(UNKNOWN_COHORT_ID).setCohortKey(state.getCohortKey());
+            }
+            if (slot.getCohortId() == UNKNOWN_COHORT_ID && slot.getCohortKey() == directive.getCohortKey()) {
+                slot.setCohortId(directive.getCohortId()).clearCohortKey();
             }
         }
     }

@@ -267,6 +267,22 @@ class RestoreTest {
         assertThat(offline.isRunning(model.getDigest())).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void robotKeepsItsFallbackWhenALostMoveIsRepeated(boolean disksLost) throws IOException {
+        VirtualModel model = promoteModel();
+        byte[] backup = createBackup();
+        moveRobot("robot-0", "lost-site");
+        restoreBackup(backup, disksLost);
+        moveRobot("robot-1", "other-site");
+        moveRobot("robot-0", "lost-site");
+
+        rollBack(model);
+
+        assertThat(fleet.robots().get(0).isRunning(VirtualModel.INSTALLED.getDigest()))
+                .isTrue();
+    }
+
     @Test
     void hourlySumsKeepTheFormerTaskOfAMovedRobot() throws IOException {
         moveRobot("robot-2", "site-0");
