@@ -147,3 +147,103 @@ Commits cba5529 and b0ed88c, with seeds 930000 to 960000 and about 7 core-hours.
 
 On commit af0c044, with seed 980000, the traces had no false rollback in 192 trials, and 22 to 51 switches per robot. On bfdc83a, with another seed, they have 42 to 68.
 The field conditions at 42,000 robots had 0 false rollbacks in 160 trials.
+
+## The third tables
+
+These preceded the fixes for [outages, surges and small classes](untuned-conditions.md#second-pass-outages-surges-and-small-classes), and took about 13 core-hours.
+Their columns are those of [the current results](../docs/gate-results.md).
+
+| Mark | Commit | Seed | Difference from bfdc83a |
+|---|---|---|---|
+| * | bfdc83a | 995000 | None |
+| None | 68b3039 | 990000 | A fault of the rate rule at the start of a probe, which caused false rollbacks. The pooled rows after 100% are the same on bfdc83a |
+| † | 191687b | 980000 | Also earlier detectors for dense metrics |
+| ‡ | af0c044 | 980000 | Also earlier rate, cohort and silence rules, and no detector for harm to few robots |
+
+| Robots | False rollbacks | Bound | Left | Held for 7 days | Time to 100% | Old-model time | Switches per robot | Pages |
+|---|---|---|---|---|---|---|---|---|
+| 42,000 | 0 of 49 | 5.9% | 0.06% | 0 | 61 min | 0.68% | 15 | 4.9 |
+| 5,000* | 1 of 300 | 1.6% | 0.06% | 0 | 3.0 h | 0.77% | 22 | 2.6 |
+| 2,000 | 1 of 480 | 0.98% | 0.06% | 0 | 7.5 h | 0.90% | 21 | 1.8 |
+| 500 | 0 of 480 | 0.62% | 0.12% | 0 | 17 h | 1.36% | 29 | 1.1 |
+| 50 | 5 of 640 | 1.6% | 1.82% | 7 | 54 h | 5.65% | 50 | 4.3 |
+
+| Other conditions | False rollbacks | Left |
+|---|---|---|
+| Drawn fleets, up to the promotion. None was held, and 100% took 63 min | 1 of 320 | 0.00% |
+| 20 field conditions (`field-good/`): floods, surges, stalls, outages, idle nights, warm-ups; 2 h watch* | 2 of 160 | 0.00% |
+| The same at 2,000 robots; 12 h watch | 4 of 400 | 0.00% |
+| 27 kinds of harsher noise (`good/`), stage 1 held for an hour‡ | 4 of 324 | 0.00% |
+| 1,000,000 robots, up to 100%‡ | 0 of 4 | 0.00% |
+| 2,000 robots, 12 metrics, 1-day watch† | 0 of 300 | 0.00% |
+| The same, with a model that is 2% slower† | 0 of 300 | 0.00% |
+| 2,000 robots, 32 metrics, 1-day watch† | 1 of 100 | 0.00% |
+| Drawn fleets of 2,000 robots, 1-day watch, throughput 2% lower | 0 of 100 | 0.00% |
+
+| Trace* | False rollbacks | Left | Held | Time to 100% | Old-model time |
+|---|---|---|---|---|---|
+| 59 sites, 2,641 robots | 0 | 0.7% | 0 | 78 h | 6.3% |
+| The same, a week compressed into a day | 0 | 0.7% | 0 | 11 h | 4.5% |
+| 3 sites, 148 robots | 0 | 6.1% | 6 | 173 h | 13.1% |
+| The same, a week compressed into a day | 1 | 2.4% | 0 | 60 h | 8.5% |
+
+| Robots | Escapes | Cohort; site; pooled | Excess incidents |
+|---|---|---|---|
+| 42,000 | 4 of 128 | 3; 1; 0 | 91 |
+| 2,000 | 7 of 599 | 5; 0; 2 | 93 |
+
+| Takeovers in stage 1 | Cut | Reverted | 95th percentile | Passed all stages |
+|---|---|---|---|---|
+| Fleet x10 | 7 s | 7 s | 17 s | 0 of 200 |
+| The same, with 12 metrics | 7 s | 7 s | 16 s | 0 of 200 |
+| Fleet x10, after 10 minutes | 11 s | 11 s | 23 s | 0 of 200 |
+| Fleet x3 | 55 s | 55 s | 171 s | 0 of 200 |
+| One cohort x10 | 9.5 min | 9.5 min | 67 min | 7 of 200 |
+| Fleet x10, 2,000 robots | 99 s | 100 s | 8.1 min | 0 of 200 |
+| One site x10, 2,000 robots, a stage of 50% | 10 min | 17 min | 2.4 h | 0 of 100 |
+
+| After 100%; 20 trials | Cut | Reverted | 95th percentile | Escapes |
+|---|---|---|---|---|
+| Fleet x10 | 2 s | 2 s | 2 s | 0 |
+| The same, with late reports and slow switches | 18 s | 49 s | 54 s | 0 |
+| Fleet x3 | 3 s | 3.3 min | 4.6 min | 0 |
+| Fleet x2 | 10 s | 4.8 min | 8.8 min | 0 |
+| One task x3 | 8 s | 3.3 min | 3.6 min | 0 |
+| One site x10 | 135 s | 19 min | 26 min | 0 |
+| One site x3 | 38 min | 100 min | 18 h | 0 |
+| One cohort x10 | 7.1 min | 2.3 h | 3.9 h | 0 |
+| One cohort x3 | 3.1 h | 15 h | | 2 |
+| Crashes | 2 s | 2 s | 2 s | 0 |
+| Freezes | 30 s | 30 s | 36 s | 0 |
+
+| Dense metrics; 12 trials | Onset | Reverted | Slowest | Escapes |
+|---|---|---|---|---|
+| Throughput halved | Stage 1 | 22 s | 22 s | 0 |
+| Throughput down 20% | Stage 1 | 63 s | 3.1 min | 0 |
+| Throughput down 10% | Stage 1 | 11 min | 18 min | 0 |
+| Throughput down 10% | Stage 2 | 56 s | 73 s | 0 |
+| Cycle time up 20% | Stage 1 | 35 s | 63 s | 0 |
+| A latency's slow tail tripled | Stage 1 | 63 s | 126 s | 0 |
+| Throughput halved | After 100% | 42 s | 73 s | 0 |
+| One task's throughput halved | After 100% | 74 s | 4.2 min | 0 |
+| One site's throughput halved | At 100% | 23 min | 9.6 h | 0 |
+| One cohort's throughput halved; 25 h watch | At 100% | 9.1 h | | 1 |
+| Throughput down 10% | After 100% | 3.8 min | 6.0 min | 0 |
+| The same, gradually over an hour | After 100% | 4.6 h | 19 h | 0 |
+
+| Peer | False rollbacks of 1,000 | Misses of 128 | Excess incidents | Paired ratio |
+|---|---|---|---|---|
+| `interval_threshold` | 9 (14) | 77 (72) | ∞ (∞) | 0.03 (0.03) |
+| `mann_whitney_judge` | None at 1% (36) | (69) | (∞) | (0.59) |
+| `mixture_sprt` | 6 (31) | 60 (58) | 479 (310) | 0.88 (1.45) |
+| `page_cusum` | 4 (49) | 64 (59) | 472 (122) | 0.93 (1.57) |
+| `combined` | 4 (40) | 64 (58) | 472 (114) | 0.93 (1.45) |
+
+| Method | False rollbacks of 2,000 | Misses of 360 | Excess incidents | Paired ratio | Decision for fleet x10; x3 |
+|---|---|---|---|---|---|
+| The gate | See [above](#good-models) | 84 | 17 | | 7; 71 s |
+| `interval_threshold` | 18 (50) | 125 (106) | 89 (50) | 0.27 (0.44) | 25; 299 s (18; 212 s) |
+| `mann_whitney_judge` | 20 (58) | 106 (84) | 40 (28) | 0.47 (0.64) | 23; 149 s (21; 104 s) |
+| `mixture_sprt` | 17 (48) | 77 (70) | 27 (17) | 0.84 (1.20) | 6; 74 s (5; 60 s) |
+| `page_cusum` | 19 (50) | 71 (64) | 31 (24) | 0.58 (0.68) | 13; 121 s (11; 96 s) |
+| `combined` | 17 (56) | 77 (67) | 27 (16) | 0.84 (1.18) | 6; 74 s (5; 63 s) |
