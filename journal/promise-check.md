@@ -271,3 +271,37 @@ Earlier runs that ended unchecked:
 | `reverts.py 88201` | The machine's ephemeral ports overlapped the recorder's, and a restarted node could not bind | The row above, with `KORU_PORT_RANGE` |
 | `recovery.py 88103` | The new rounds followed the check of the reports, which stops the control processes | None; seed 88201 ran the corrected script |
 | `gate.py 88103`, `fallbacks.py 88104` | Stopped to free the cores | None |
+
+## Sixth check
+
+A sixth model that had written none of the code read the changes from `a0b73d0c` to `27f0f460`, except the gate's dense tests, its probes and
+the webhook links. It then wrote the two changes below, which nobody else has checked.
+
+| Subject | Result |
+|---|---|
+| A restore undoes a move, the operator repeats it, and rolls back before the next baseline | **The robot ran no model instead of its fallback**, because `5971bd0d` had removed the fallback's cohort. Since `b4031fb0` the slot keeps the cohort's key (`RestoreTest`) |
+| A robot returns a cohort rollback whose id another cohort has taken | Reproduced before the baseline: that cohort's robot left its promoted model, and had not returned after 120 s. After the baseline it kept the model. Not fixed; [backup.md](../docs/backup.md#sites-cohorts-and-metrics-that-the-backup-lacks) now states it |
+| The warm-up of a rollback | It applies commands to an immutable state and discards the order, so it sends and saves nothing |
+| Critical events, the standby delay, formats of `1197fe1` | The reading found no fault |
+| `c700ee12`: the virtual operator repeats an advance | It hides no fault. In `RestoreTest`, the gate saved a swap and its draw, so revision 2 was rightly refused at revision 4. Whole-cluster seeds already repeated the promotion after any API error. But the repetition accepted any error and any decision; since `f67a2185` it needs a conflict and a saved swap |
+| Other changed tests | None is weaker. `replaysASeedExactly` only moved |
+
+Up to seven recorders shared eight cores, with a load average of up to 350. The servers and agents at `b4031fb0` used only the client compiler.
+
+| Run | Commit | Seed | Result | Violations |
+|---|---|---|---|---|
+| `run.py` | `27f0f460` | 96101 | 372,402 confirmed reports; 271 lost, 271 in gaps; last lease expiry 118.3 s | 0 |
+| `recovery.py` | `27f0f460` | 96103 | 248,444 confirmed reports | 0 |
+| `gate.py` | `27f0f460` | 96105 | Last revert 4.2 to 12.1 s after the onset; 701,242 confirmed reports | 0 |
+| `fallbacks.py` | `27f0f460` | 96106 | 245,757 confirmed reports | 0 |
+| `storage.py` | `b4031fb0` | 96104 | 188,852 confirmed reports; 25 lost, 50 in gaps. The recorder allows that excess; its cause was not examined | 0 |
+| `upgrade.py` | `b4031fb0` | | 138,405 confirmed reports | 0 |
+| `sim seeds` | `b4031fb0` | 96200000 to 96200049 | 1,022 faults | 0 |
+
+That was too much for those cores, and these runs ended unchecked:
+
+| Run | Cause |
+|---|---|
+| `reverts.py 96102` at `27f0f460` | `cluster start` timed out in round 7 of 16, at the highest load. The restarted node needed over 2 minutes to listen, and no node logged an error |
+| The same at `b4031fb0` | Stopped in round 16, to free the machine |
+| 500 seeds from 96200000, and 50 from 96200050 | Stopped to leave the cores to the recorders. Neither had printed a failure |
