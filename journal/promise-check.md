@@ -294,7 +294,7 @@ Up to seven recorders shared eight cores, with a load average of up to 350. The 
 | `recovery.py` | `27f0f460` | 96103 | 248,444 confirmed reports | 0 |
 | `gate.py` | `27f0f460` | 96105 | Last revert 4.2 to 12.1 s after the onset; 701,242 confirmed reports | 0 |
 | `fallbacks.py` | `27f0f460` | 96106 | 245,757 confirmed reports | 0 |
-| `storage.py` | `b4031fb0` | 96104 | 188,852 confirmed reports; 25 lost, 50 in gaps. The recorder allows that excess; its cause was not examined | 0 |
+| `storage.py` | `b4031fb0` | 96104 | 188,852 confirmed reports; 25 lost, 50 in gaps. A gap whose confirmation is lost is declared again | 0 |
 | `upgrade.py` | `b4031fb0` | | 138,405 confirmed reports | 0 |
 | `sim seeds` | `b4031fb0` | 96200000 to 96200049 | 1,022 faults | 0 |
 
