@@ -106,4 +106,4 @@ majority, harm that needs a probe waits for a majority, or for the lease.
 In 56 starts of the 50% stage, each at least 15 s before the harm, the gate made no false rollback.
 
 At `b4031fb0`, the four scenarios with a network partition (seeds 6417 to 6420, and 6441) ended with "No value present" while they created their six nodes,
-under a `KORU_PORT_RANGE` of 1,000 or 2,000 ports.
+under a `KORU_PORT_RANGE` of 1,000 or 2,000 ports. `LinkProxy.findUnusedBasePort` reserves seven port blocks for each of 30 routes and uses one, which exhausts such a range.
