@@ -275,7 +275,7 @@ Earlier runs that ended unchecked:
 ## Sixth check
 
 A sixth model that had written none of the code read the changes from `a0b73d0c` to `27f0f460`, except the gate's dense tests, its probes and
-the webhook links. It then wrote the two changes below, which nobody else has checked.
+the webhook links. It then wrote the two changes below, which another model reviewed.
 
 | Subject | Result |
 |---|---|
@@ -305,3 +305,6 @@ That was too much for those cores, and these runs ended unchecked:
 | `reverts.py 96102` at `27f0f460` | `cluster start` timed out in round 7 of 16, at the highest load. The restarted node needed over 2 minutes to listen, and no node logged an error |
 | The same at `b4031fb0` | Stopped in round 16, to free the machine |
 | 500 seeds from 96200000, and 50 from 96200050 | Stopped to leave the cores to the recorders. Neither had printed a failure |
+
+Both were then repeated with the same seeds and code, on 16 cores. `reverts.py` had 110,086 confirmed reports and no violation.
+All 500 seeds passed, with 11,457 faults.

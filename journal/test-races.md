@@ -31,3 +31,6 @@ The logs were gone, so the cause is inferred. Two were possible, and both are fi
 Maven builds with one thread per two cores, and a module runs one test JVM per two cores, so two cores still run everything in
 sequence. With one JVM per four cores, `verify` took 9:56 on 15 shared cores, against 8:48 on 16: most integration tests wait on timers.
 The integration tests' processes use the client compiler only.
+
+In a fresh clone on 16 reserved cores of a busy machine, `verify` took 8:50, against a target of 8 minutes. A module waits for the
+tests of those that it depends on, so the gate (63 s), the controller (56 s), the simulator (125 s) and the tools (232 s) run in sequence.
