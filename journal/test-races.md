@@ -26,6 +26,10 @@ The logs were gone, so the cause is inferred. Two were possible, and both are fi
 - `FreePorts` returned ports that were free at that moment. The test binds them a minute later, and other tests draw from the same
   range. A block is now reserved with a UDP socket until its process exits.
 
+With 16 test JVMs, a node of `CertificatesIT` still failed once to bind. The port's holder is unknown, so both possible causes are fixed.
+`FreePorts` probed a block by binding it before it checked the reservation. And a `cluster init` process releases its reservation
+before the cluster starts, so the tests and checks that run one now have their own ranges.
+
 ## Settings
 
 Maven builds with one thread per two cores, and a module runs one test JVM per two cores, so two cores still run everything in

@@ -34,17 +34,18 @@ public final class FreePorts {
                 .mapToObj(block -> firstPort + block * Port.COUNT)
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(basePorts);
-        return basePorts.stream()
-                .filter(basePort ->
-                        IntStream.range(basePort, basePort + Port.COUNT).allMatch(FreePorts::isFree))
-                .filter(FreePorts::tryReserve)
-                .limit(nodeCount)
-                .toList();
+        return basePorts.stream().filter(FreePorts::tryReserve).limit(nodeCount).toList();
     }
 
+    /** Reserves before it probes, because a probe binds the port, which would fail a node that is starting there. */
     private static boolean tryReserve(int basePort) {
         try {
-            return RESERVATIONS.add(new DatagramSocket(basePort, InetAddress.getLoopbackAddress()));
+            DatagramSocket reservation = new DatagramSocket(basePort, InetAddress.getLoopbackAddress());
+            if (IntStream.range(basePort, basePort + Port.COUNT).allMatch(FreePorts::isFree)) {
+                return RESERVATIONS.add(reservation);
+            }
+            reservation.close();
+            return false;
         } catch (IOException reserved) {
             return false;
         }

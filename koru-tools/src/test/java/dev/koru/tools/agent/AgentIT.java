@@ -291,6 +291,8 @@ class AgentIT {
                 new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
         builder.environment().keySet().removeIf(name -> name.startsWith("KORU_"));
         builder.environment().put("KORU_LIBRARY_DIRECTORY", System.getProperty("koru.libraries"));
+        // "cluster init" releases its ports when it exits, so concurrent tests must not select from the same range.
+        builder.environment().put("KORU_PORT_RANGE", "6100-6999");
         return builder;
     }
 
