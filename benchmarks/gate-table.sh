@@ -100,8 +100,12 @@ evaluate_scenarios life-5000 drawn/good-life.yaml 300 1 fleet.robots=5000
 evaluate_scenarios field-harm 'field-harm/*.yaml' 4 4
 evaluate_scenarios harm 'harm/!(late-*).yaml' 20 20 history.duration=1d
 
-for part in {1..300}; do
+for part in {1..480}; do
   evaluate_scenarios "life-42000.$part" drawn/good-life.yaml 1 1
+done
+for part in {1..120}; do
+  evaluate_scenarios "twelve-42000.$part" twelve-metrics.yaml 4 4 "${day[@]:1}"
+  evaluate_scenarios "twelve-42000-slower.$part" twelve-metrics.yaml 4 4 "${day[@]:1}" "$slower"
 done
 
 ((${#jobs[@]} == 0)) || printf '%s\n' "${jobs[@]}" |
