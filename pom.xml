@@ -192,6 +192,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
+          <argLine>-XX:+UseSerialGC</argLine>
           <systemPropertyVariables>
             <!-- Fault tests log expected errors. Set this property to info on the command line to see the logs. -->
             <org.slf4j.simpleLogger.defaultLogLevel>off</org.slf4j.simpleLogger.defaultLogLevel>
@@ -276,6 +277,9 @@
             <artifactId>maven-failsafe-plugin</artifactId>
             <version>3.5.4</version>
             <configuration>
+              <!-- These tests mostly wait on timers. In this order, the longest ones start first. -->
+              <forkCount>0.75C</forkCount>
+              <runOrder>reversealphabetical</runOrder>
               <reuseForks>false</reuseForks>
               <argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
               <environmentVariables>
