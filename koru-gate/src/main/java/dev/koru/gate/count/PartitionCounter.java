@@ -149,6 +149,11 @@ public final class PartitionCounter {
         return handlesByName.getOrDefault(name, UNDEFINED);
     }
 
+    /** Returns whether the counter with {@code handle} is defined, and its sum over any interval may be added at once. */
+    public boolean isAdditive(int handle) {
+        return handle != UNDEFINED && customMetrics.get(handle / 2).getKind() != MetricDefinition.Kind.KIND_VALUES;
+    }
+
     /** Returns the id of the metric of incidents or failures that has {@code name}. */
     public Optional<Integer> findEventMetricId(String name) {
         return Stream.concat(BuiltInMetrics.ALL.stream(), customMetrics.stream())

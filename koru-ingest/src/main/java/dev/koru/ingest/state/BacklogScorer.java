@@ -3,6 +3,7 @@ package dev.koru.ingest.state;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricTag;
 import dev.koru.protocol.report.ReportCursor;
 
@@ -15,6 +16,9 @@ final class BacklogScorer {
     private int intervalMillis;
     private int workingMillis;
     private int pickAttemptCount;
+
+    /** By name index. */
+    private final int[] counterSums = new int[MetricNames.MAX_COUNT];
 
     /** {@code recorder} must have selected the source of the reports. */
     BacklogScorer(EvidenceRecorder recorder) {
@@ -34,29 +38,28 @@ final class BacklogScorer {
             intervalMillis += report.intervalMillis();
             workingMillis += report.working() ? report.intervalMillis() : 0;
             pickAttemptCount += report.pickAttemptCount();
-            boolean summarized = scoreNamedEvents(cursor, report, endMillis);
-            if (!summarized && (hasEvents(report) || intervalMillis >= MAX_INTERVAL_MILLIS || !cursor.hasRemaining())) {
+            boolean hasNamedEvents = sumCounters(cursor);
+            if (hasNamedEvents
+                    || hasEvents(report)
+                    || intervalMillis >= MAX_INTERVAL_MILLIS
+                    || !cursor.hasRemaining()) {
                 addSummary(report, endMillis);
             }
         }
     }
 
-    /** Returns true if the report has such an event, and has therefore ended a summary. */
-    private boolean scoreNamedEvents(ReportCursor cursor, HealthReport report, long endMillis) {
-        boolean summarized = false;
+    /** Returns true if one of the report's counters has an event. */
+    private boolean sumCounters(ReportCursor cursor) {
+        boolean hasEvents = false;
         while (cursor.hasReading()) {
             int tag = cursor.readReading();
-            if (MetricTag.isCounter(tag)
-                    && cursor.getReadingCode() > 0
-                    && recorder.isIncident(MetricTag.getNameIndex(tag))) {
-                if (!summarized) {
-                    addSummary(report, endMillis);
-                }
-                summarized = true;
-                recorder.onCounter(MetricTag.getNameIndex(tag), cursor.getReadingCode());
+            int nameIndex = MetricTag.getNameIndex(tag);
+            if (MetricTag.isCounter(tag) && cursor.getReadingCode() > 0 && recorder.isAdditive(nameIndex)) {
+                counterSums[nameIndex] += cursor.getReadingCode();
+                hasEvents |= recorder.isIncident(nameIndex);
             }
         }
-        return summarized;
+        return hasEvents;
     }
 
     private void addSummary(HealthReport last, long endMillis) {
@@ -71,6 +74,12 @@ final class BacklogScorer {
                 last.pickFailureCount(),
                 pickAttemptCount,
                 0);
+        for (int nameIndex = 0; nameIndex < counterSums.length; nameIndex++) {
+            if (counterSums[nameIndex] > 0) {
+                recorder.onCounter(nameIndex, counterSums[nameIndex]);
+                counterSums[nameIndex] = 0;
+            }
+        }
         intervalMillis = 0;
         workingMillis = 0;
         pickAttemptCount = 0;

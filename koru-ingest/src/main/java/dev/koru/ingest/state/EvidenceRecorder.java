@@ -97,6 +97,11 @@ final class EvidenceRecorder implements MetricSummaryReader.Listener {
         recordEvents(BuiltInMetrics.CRASH, Integer.bitCount(flags & PartitionCounter.CRASHED));
     }
 
+    /** See {@link PartitionCounter#isAdditive}. */
+    boolean isAdditive(int nameIndex) {
+        return counter.isAdditive(handlesByNames[namesIndex][nameIndex]);
+    }
+
     boolean isIncident(int nameIndex) {
         return incidentMetricIdsByNames[namesIndex][nameIndex] != NO_METRIC;
     }

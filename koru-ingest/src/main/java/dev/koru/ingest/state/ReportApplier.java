@@ -36,6 +36,9 @@ final class ReportApplier {
     private final EvidenceRecorder recorder;
     private final ReadingSummer readings;
 
+    /** By model index. */
+    private final List<CriticalEventFilter> criticalFilters;
+
     ReportApplier(PartitionState state, Batch envelope, ReportBatch batch, BatchRows<ReportColumn> rows) {
         this.state = state;
         this.batch = batch;
@@ -44,6 +47,9 @@ final class ReportApplier {
         namesNumbers =
                 metricNames.stream().mapToInt(state.openSegment::getNamesNumber).toArray();
         readings = new ReadingSummer(state.metricTotals, metricNames, state.epochMillis);
+        criticalFilters = batch.getModelIdsList().stream()
+                .map(modelId -> new CriticalEventFilter(state, modelId))
+                .toList();
         robotRows = state.robots.rows;
         reports = rows.payload();
         columns = rows.columns();
@@ -103,7 +109,7 @@ final class ReportApplier {
                 && robotRows.get(slot, Field.TAIL_NEXT_SEQUENCE) == block.firstSequence()) {
             robotRows.set(slot, Field.TAIL_NEXT_SEQUENCE, block.getLastSequence() + 1);
             storeBlock(row, block, readTotals(row));
-            scoreIfLate(row, block);
+            scoreIfRequired(row, block);
             return true;
         }
         // A second instance lets the compiler remove the allocation of the first.
@@ -129,18 +135,27 @@ final class ReportApplier {
             storeBlock(row, block, totals);
         }
         if (!newRanges.isEmpty()) {
-            scoreIfLate(row, block);
+            scoreIfRequired(row, block);
         }
         return true;
     }
 
-    /** The summaries of a timely block are on their way. Those of a late one may have expired. */
-    private void scoreIfLate(int row, EncodedBlock block) {
+    /**
+     * The summaries of a late block may have expired. Those of a timely one are on their way, and only a failure loses them.
+     * The statistical tests can miss that second, but a critical event must count.
+     */
+    private void scoreIfRequired(int row, EncodedBlock block) {
         int slot = slots[row];
         long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
-        if (block.ageMillis() + columns.getInt(row, ReportColumn.SPAN_MILLIS) > getMaxTimelyAge(row)
+        boolean late = block.ageMillis() + columns.getInt(row, ReportColumn.SPAN_MILLIS) > getMaxTimelyAge(row);
+        CriticalEventFilter filter = criticalFilters.get(columns.getInt(row, ReportColumn.MODEL_INDEX));
+        if ((late || filter.hasMetrics())
                 && columns.getInt(row, ReportColumn.SCORABLE) != 0
                 && !robotRows.isScored(slot, bootId, block)
+                && (late
+                        || filter.containsEvent(
+                                readBlock(row, block.offset()),
+                                metricNames.get(columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX))))
                 && !state.robots.getRobot(slot).hasUnmatchedSummaries(bootId)) {
             scoreBlock(row, readBlock(row, block.offset()), bootId);
         }

@@ -149,6 +149,15 @@ final class RobotState {
         return newRanges;
     }
 
+    /** Does the same if the gate has counted no part of {@code range}, and returns whether it did. */
+    boolean markScoredIfNew(long bootId, RangeSet.Range range) {
+        BootState boot = useBoot(bootId);
+        mergeScoredTail();
+        return boot != null
+                && !boot.scoredSequences.overlapsRange(range.first(), range.last())
+                && !markScored(bootId, range).isEmpty();
+    }
+
     /** Returns true if an agent of the first release sent the boot's summaries, which do not name their reports. */
     boolean hasUnmatchedSummaries(long bootId) {
         return !rows.isCurrentBoot(slot, bootId)

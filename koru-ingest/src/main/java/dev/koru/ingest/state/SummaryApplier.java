@@ -200,21 +200,26 @@ final class SummaryApplier {
         return sequence;
     }
 
-    /** Returns false if the bulk lane has already scored the summary's reports. */
+    /** Returns false, and leaves the summary's other reports to the bulk lane, if that has already scored any of them. */
     private boolean markScored(int row) {
         int slot = slots[row];
         long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
         long first = columns.getLong(row, SummaryColumn.FIRST_REPORT_SEQUENCE);
         int reportCount = columns.getInt(row, SummaryColumn.REPORT_COUNT);
         if (first <= 0 || first > ReportApplier.MAX_SEQUENCE || reportCount <= 0) {
+            if ((getCounterFlags(row) & PartitionCounter.UNCLEAN_RESTART) != 0) {
+                // The first release has no such signal, so it must not make hasUnmatchedSummaries true.
+                state.robots.getRobotForChange(slot).markScored(bootId, new RangeSet.Range(0, 0));
+            }
             return true;
         }
         if (robotRows.isCurrentBoot(slot, bootId) && robotRows.get(slot, Field.SCORED_NEXT_SEQUENCE) == first) {
             robotRows.set(slot, Field.SCORED_NEXT_SEQUENCE, first + reportCount);
             return true;
         }
-        RangeSet.Range range = new RangeSet.Range(first, first + reportCount - 1);
-        return state.robots.getRobotForChange(slot).markScored(bootId, range).contains(range);
+        return state.robots
+                .getRobotForChange(slot)
+                .markScoredIfNew(bootId, new RangeSet.Range(first, first + reportCount - 1));
     }
 
     private void scoreSummary(int row, long endMillis) {

@@ -1,0 +1,178 @@
+package dev.koru.ingest.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.count.MetricSums;
+import dev.koru.ingest.ReportRow;
+import dev.koru.ingest.SummaryRow;
+import dev.koru.ingest.TestFleet;
+import dev.koru.ingest.encoding.Compression;
+import dev.koru.ingest.proto.PartitionConfiguration;
+import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.MetricReading;
+import dev.koru.protocol.report.MetricSummaryWriter;
+import dev.koru.protocol.report.ReportCodec;
+import dev.koru.protocol.wire.MetricDefinition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+
+/** Raw reports whose summaries are lost or arrive later. */
+class BacklogScorerTest {
+    private static final int CANARY = TestFleet.findCanaryRobot();
+    private static final int PARCELS_ID = TestFleet.CYCLE_TIME.getId() + 1;
+    private static final int GRASP_ID = PARCELS_ID + 1;
+
+    private final TestPartition partition = new TestPartition();
+
+    @BeforeEach
+    void defineMetrics() {
+        PartitionConfiguration.Builder configuration =
+                partition.stateMachine.getQueries().getConfiguration().toBuilder();
+        configuration
+                .addMetricsBuilder()
+                .setId(PARCELS_ID)
+                .setName("parcels")
+                .setKind(MetricDefinition.Kind.KIND_COMPLETIONS);
+        configuration.addMetricsBuilder().setId(GRASP_ID).setName("grasp").setKind(MetricDefinition.Kind.KIND_FAILURES);
+        for (int metricId : List.of(TestFleet.COLLISION.getId(), BuiltInMetrics.TAKEOVER)) {
+            configuration
+                    .addCriticalMetricsBuilder()
+                    .setModelId(TestFleet.CANDIDATE_ID)
+                    .setMetricId(metricId)
+                    .setCount(1);
+        }
+        partition.applyEntry(PartitionEntry.newBuilder()
+                .setConfiguration(Compression.compress(configuration.build().toByteString())));
+    }
+
+    @Test
+    void countsCriticalEventOfTimelyReportWhoseSummaryIsLost() {
+        partition.applySummaries(1, createSummary(1, List.of(createReport(0, 0))));
+
+        partition.applyReports(createBlock(2, List.of(createReport(0, 1)), 0));
+
+        assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(1);
+    }
+
+    /** A summary has three reports and a block has two, so they also overlap in part. */
+    @RepeatedTest(30)
+    void countsEachCriticalEventOnceInAnyOrderOfTheLanes(RepetitionInfo repetition) throws IOException {
+        Random random = new Random(repetition.getCurrentRepetition());
+        List<HealthReport> reports = new ArrayList<>(Collections.nCopies(40, createReport(0, 0)));
+        reports.addAll(Collections.nCopies(10, createReport(1, 0)));
+        reports.addAll(Collections.nCopies(10, createReport(0, 1)));
+        Collections.shuffle(reports, random);
+        int summaryIndex = 0;
+        int blockIndex = 0;
+        while (blockIndex < reports.size()) {
+            if (summaryIndex == reports.size() || blockIndex - summaryIndex < random.nextInt(-4, 5)) {
+                partition.applyReports(createBlock(1 + blockIndex, reports.subList(blockIndex, blockIndex + 2), 0));
+                blockIndex += 2;
+            } else {
+                if (random.nextInt(4) > 0) {
+                    partition.applySummaries(
+                            1, createSummary(1 + summaryIndex, reports.subList(summaryIndex, summaryIndex + 3)));
+                }
+                summaryIndex += 3;
+            }
+            if (random.nextInt(10) == 0) {
+                partition.restartFromSnapshot();
+            }
+        }
+
+        assertThat(countEvents(BuiltInMetrics.TAKEOVER)).isEqualTo(10);
+        assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(10);
+    }
+
+    @Test
+    void scoresRemainingReportsOfPartlyScoredSummary() {
+        List<HealthReport> reports = List.of(createReport(0, 0), createReport(0, 1));
+
+        partition.applyReports(createBlock(1, reports.subList(0, 1), 12_000));
+        partition.applySummaries(1, createSummary(1, reports));
+        partition.applyReports(createBlock(2, reports.subList(1, 2), 11_000));
+
+        assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(1);
+    }
+
+    @Test
+    void scoresEarlierBootThatDeliveredOnlyItsRestartSignal() {
+        SummaryRow.Builder signal = TestFleet.createSummaryFrame(CANARY, 1, 0);
+        signal.getSummariesBuilder(0).clearIntervalMillis().clearWorkingMillis().setUncleanRestart(true);
+        partition.applySummaries(
+                1, signal, TestFleet.createSummaryFrame(CANARY, 1, 0).setBootId(9));
+
+        partition.applyReports(createBlock(1, List.of(createReport(0, 1)), 0).setBootId(9));
+
+        assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(1);
+    }
+
+    @Test
+    void countsNamedCompletionsAndAttemptsWithTheirWorkingTime() {
+        List<HealthReport> reports = Collections.nCopies(
+                22,
+                createReport(0, 0)
+                        .withReadings(List.of(
+                                MetricReading.ofCount("parcels", 2),
+                                MetricReading.ofCount("grasp_attempts", 3),
+                                MetricReading.ofCount("cycle_time", 4))));
+        partition.applySummaries(1, createSummary(1, reports.subList(0, 1)));
+
+        partition.applyReports(createBlock(2, reports, 20_000));
+
+        MetricSums sums = getCohort().getSums();
+        assertThat(sums.getNumerator(PARCELS_ID)).isEqualTo(2 * 23);
+        assertThat(sums.getDenominator(PARCELS_ID)).isBetween(22.0, 23.0);
+        assertThat(sums.getDenominator(GRASP_ID)).isEqualTo(3 * 23);
+        assertThat(sums.getNumerator(TestFleet.CYCLE_TIME.getId()) / sums.getDenominator(TestFleet.CYCLE_TIME.getId()))
+                .isEqualTo(4);
+    }
+
+    private CohortCounts getCohort() {
+        return partition.readGateCounts().getCohort(TestFleet.CANARY_COHORT_ID);
+    }
+
+    private long countEvents(int metricId) {
+        return getCohort().getModel(TestFleet.CANDIDATE_ID).getTotalCount(metricId);
+    }
+
+    private static HealthReport createReport(int takeoverCount, int collisionCount) {
+        return new HealthReport(1000, true, 0, 0, takeoverCount, 0, 0)
+                .withReadings(List.of(MetricReading.ofCount("collision_count", collisionCount)));
+    }
+
+    private static ReportRow.Builder createBlock(int firstSequence, List<HealthReport> reports, int ageMillis) {
+        MetricNames names = MetricNames.EMPTY.withNamesOf(reports.get(0));
+        ReportRow.Builder row = TestFleet.createReportFrame(CANARY, firstSequence, reports.size());
+        row.getBlockBuilder()
+                .setModelId(TestFleet.CANDIDATE_ID)
+                .setScorable(true)
+                .setAgeMillis(ageMillis)
+                .setMetricNames(names.encoded())
+                .setReports(ReportCodec.encode(reports, names));
+        return row;
+    }
+
+    private static SummaryRow.Builder createSummary(int firstSequence, List<HealthReport> reports) {
+        SummaryRow.Builder row = TestFleet.createSummaryFrame(
+                CANARY,
+                firstSequence,
+                reports.stream().mapToInt(HealthReport::takeoverCount).sum());
+        MetricSummaryWriter writer = new MetricSummaryWriter(new Random(1));
+        reports.forEach(writer::addReadings);
+        writer.drainInto(
+                row.getSummariesBuilder(0).setFirstReportSequence(firstSequence).setReportCount(reports.size()));
+        return row;
+    }
+}
