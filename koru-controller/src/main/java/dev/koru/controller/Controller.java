@@ -120,7 +120,7 @@ public final class Controller {
 
         Replica replica = new Replica(context, replicaLoop);
         PartitionTracker tracker = new PartitionTracker(replicaLoop);
-        GateRunner gateRunner = new GateRunner(environment, replica, tracker);
+        GateRunner gateRunner = new GateRunner(context, replica, tracker);
         NodeCaller nodes = new NodeCaller(environment.getNetwork(), context.directory(), peerLoop);
         PartitionCaller partitions = new PartitionCaller(context, peerLoop, nodes);
         NodeService service = new NodeService(context, replica, gateRunner, nodes, partitions);

@@ -2,8 +2,6 @@ package dev.koru.controller.gate;
 
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
-import dev.koru.controller.state.Rollouts;
-import dev.koru.controller.state.StoredDocuments;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
@@ -65,7 +63,7 @@ final class AlarmDelegation {
     /** Passes {@code state} to the gates, at once unless the leader delegates. Call it on the replica's event loop. */
     void offerState(ControllerState state) {
         deferredState = state;
-        if (!replica.isLeaderDelegating() || hasWarmUp(state)) {
+        if (!replica.isLeaderDelegating()) {
             deliverState();
         } else if (!deferralTimer.isPending()) {
             deferralTimer.setDelay(MAX_DEFERRAL_MILLIS);
@@ -77,12 +75,6 @@ final class AlarmDelegation {
         if (!replica.isLeaderDelegating()) {
             deliverState();
         }
-    }
-
-    /** A gate that lacks the new stage would count the warm-up of its canaries as harm. */
-    private static boolean hasWarmUp(ControllerState state) {
-        return Rollouts.listMonitored(state).stream()
-                .anyMatch(rollout -> StoredDocuments.readSpec(rollout).warmUpSeconds() > 0);
     }
 
     private void deliverState() {

@@ -3,6 +3,7 @@ package dev.koru.controller.gate;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.api.ApiException;
 import dev.koru.api.rollout.Explanation;
+import dev.koru.cluster.NodeContext;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
@@ -46,10 +47,12 @@ public final class GateRunner {
     private final Replica replica;
     private final PartitionTracker partitions;
     private final EventLoop gateLoop;
+    private final RollbackWarmUp warmUp;
     private boolean stageAdopted;
-    private boolean warmedUp;
 
-    public GateRunner(Environment environment, Replica replica, PartitionTracker partitions) {
+    public GateRunner(NodeContext context, Replica replica, PartitionTracker partitions) {
+        Environment environment = context.environment();
+        warmUp = new RollbackWarmUp(context);
         this.replica = replica;
         this.partitions = partitions;
         gateLoop = environment.createEventLoop("controller-gate");
@@ -81,7 +84,7 @@ public final class GateRunner {
         long dataTimeMillis = sentTimeMillis - Integer.toUnsignedLong(update.getDataAgeMillis());
         partitions.recordUpdate(update, dataTimeMillis);
         inputs.replica().captureRole();
-        gateLoop.execute(() -> applyCounts(update, dataTimeMillis));
+        gateLoop.execute(() -> applyCounts(update, sentTimeMillis, dataTimeMillis));
     }
 
     /** Returns the command that starts the planned {@code rollout} with its first draw. Saves nothing. */
@@ -140,20 +143,18 @@ public final class GateRunner {
             drivers.computeIfAbsent(
                             rollout.getId(), id -> new RolloutDriver(inputs, new RolloutGate(inputs, state, rollout)))
                     .onState(state, rollout);
-        }
-        if (!warmedUp && !drivers.isEmpty()) {
-            warmedUp = true;
-            drivers.values().iterator().next().warmUpRollback();
+            warmUp.startOnce(state, rollout, inputs.clock());
         }
     }
 
-    private void applyCounts(PartitionUpdate update, long dataTimeMillis) {
+    private void applyCounts(PartitionUpdate update, long sentTimeMillis, long dataTimeMillis) {
         try {
             inputs.counts()
                     .applyUpdate(
                             update.getPartitionId(),
                             CountUpdate.parseFrom(update.getCounts()),
-                            inputs.clock().getTimeMillis());
+                            inputs.clock().getTimeMillis(),
+                            gateLoop.getTimeMillis() - sentTimeMillis);
             inputs.partitions().recordUpdate(update, dataTimeMillis);
             scheduleReview();
         } catch (InvalidProtocolBufferException | IllegalArgumentException e) {

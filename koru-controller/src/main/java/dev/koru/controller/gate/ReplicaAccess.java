@@ -45,10 +45,6 @@ final class ReplicaAccess {
                 .whenCompleteAsync((state, failure) -> {}, gateLoop);
     }
 
-    void warmUpReverts(Command command) {
-        replica.getEventLoop().execute(() -> replica.getReverter().warmUp(command));
-    }
-
     void revert(Command command) {
         replica.getEventLoop().execute(() -> replica.revert(command));
     }

@@ -5,14 +5,11 @@ import dev.koru.api.rollout.Decision;
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Rollouts;
-import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
-import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -98,27 +95,6 @@ final class RolloutDriver implements AutoCloseable {
                 .ifPresent(this::sendOrders);
     }
 
-    /** Runs the code from an alarm to its order on sample evidence. It sends and saves nothing. */
-    void warmUpRollback() {
-        Evidence.Arm arm = Evidence.Arm.newBuilder()
-                .setEventCount(1)
-                .setWorkingSeconds(1)
-                .setExpectedCount(1)
-                .build();
-        GateStep.Builder step = GateStep.newBuilder();
-        step.addRollbacksBuilder()
-                .getEvidenceBuilder()
-                .setScope(Scope.newBuilder().setKind(Scope.Kind.KIND_FLEET))
-                .setCanary(arm)
-                .setControl(arm)
-                .setOnsetMillis(0)
-                .setRatioSinceOnset(1)
-                .addWorstCohorts(Evidence.Contribution.getDefaultInstance())
-                .addSeries(Evidence.Point.getDefaultInstance());
-        replica.warmUpReverts(
-                createRollbackCommand(inputs.clock().toWallTime(step.build()).getRollbacks(0)));
-    }
-
     CompletableFuture<StepRollout.Builder> prepareAdvance() {
         return pendingStep.thenApply(finished -> {
             Rollouts.checkAdvance(gate.getRollout(), gate.getRollout().getRevision());
@@ -153,11 +129,15 @@ final class RolloutDriver implements AutoCloseable {
     private void saveStep(GateStep step) {
         sendOrders(step);
         StepRollout.Builder stepCommand = createStepCommand(step);
-        step.getRollbacksList().forEach(rollback -> stepCommand.addRollbackReasons(describeRollback(rollback)));
+        step.getRollbacksList()
+                .forEach(rollback ->
+                        stepCommand.addRollbackReasons(GateCommands.describeRollback(gate.getState(), rollback)));
         Command.Builder command = Commands.createCommand(Decision.GATE_ACTOR);
         if (step.hasAdvance() || step.getPromote()) {
-            command = createDecision(
-                    "rollout.advance", "Stage " + (gate.getRollout().getStageIndex() + 1) + " passed the gate.");
+            command = GateCommands.createDecision(
+                    gate.getRollout(),
+                    "rollout.advance",
+                    "Stage " + (gate.getRollout().getStageIndex() + 1) + " passed the gate.");
             stepCommand.setExpectedRevision(gate.getRollout().getRevision());
         }
         pendingStep = replica.propose(command.setStepRollout(stepCommand).build())
@@ -178,18 +158,9 @@ final class RolloutDriver implements AutoCloseable {
     private void sendOrders(GateStep step) {
         for (GateStep.Rollback rollback : step.getRollbacksList()) {
             if (!rollback.getUndecided() && orderedCohortLists.add(rollback.getCohortIdsList())) {
-                replica.revert(createRollbackCommand(rollback));
+                replica.revert(GateCommands.createRollback(gate.getState(), gate.getRollout(), rollback));
             }
         }
-    }
-
-    private Command createRollbackCommand(GateStep.Rollback rollback) {
-        return createDecision("rollout.rollback", describeRollback(rollback))
-                .addGateEvidence(rollback.getEvidence())
-                .setRollBack(RollBack.newBuilder()
-                        .setRollout(Rollouts.formatId(gate.getRollout()))
-                        .addAllCohortIds(rollback.getCohortIdsList()))
-                .build();
     }
 
     private Optional<GateStep> createFailurePage(long nowMillis) {
@@ -213,7 +184,7 @@ final class RolloutDriver implements AutoCloseable {
                 .ifPresent(message -> {
                     String key = "timeout:" + rollout.getStageIndex();
                     if (pendingNotice.isDone() && !rollout.getNoticeKeysList().contains(key)) {
-                        pendingNotice = replica.propose(createDecision("rollout.notice", message)
+                        pendingNotice = replica.propose(GateCommands.createDecision(rollout, "rollout.notice", message)
                                 .setChangeRollout(ChangeRollout.newBuilder()
                                         .setRollout(Rollouts.formatId(rollout))
                                         .setNoticeKey(key))
@@ -222,25 +193,10 @@ final class RolloutDriver implements AutoCloseable {
                 });
     }
 
-    private String describeRollback(GateStep.Rollback rollback) {
-        return (rollback.getUndecided()
-                        ? "A probe ended without a verdict, so its cohorts stay on the old model. "
-                        : "")
-                + EvidenceText.summarizeEvidence(
-                        new EvidenceDescriber(gate.getState().getInventory().getTable())
-                                .describeEvidence(rollback.getEvidence()));
-    }
-
     private StepRollout.Builder createStepCommand(GateStep step) {
         return StepRollout.newBuilder()
                 .setRolloutId(gate.getRollout().getId())
                 .setStep(step)
                 .setGateTimeMillis(inputs.clock().getTimeMillis());
-    }
-
-    private Command.Builder createDecision(String action, String reason) {
-        return Commands.createCommand(Decision.GATE_ACTOR)
-                .setOperation(Commands.createOperation(action, gate.getRollout().getName(), reason))
-                .setReason(reason);
     }
 }

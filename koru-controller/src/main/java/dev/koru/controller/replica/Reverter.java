@@ -40,9 +40,6 @@ public final class Reverter {
     /** Beyond this, a revert needs a majority. Orders from other nodes are still accepted. */
     private static final int MAX_ISSUED_ORDERS = 4096;
 
-    /** Each round applies the command twice, and JDK 17 generates a class at the 16th call of a reflective accessor. */
-    private static final int WARM_UP_ROUNDS = 8;
-
     /**
      * An order that is not settled yet.
      *
@@ -59,7 +56,6 @@ public final class Reverter {
     private final Set<Long> proposedOrderIds = new HashSet<>();
     private Consumer<RevertOrder> listener = order -> {};
     private long scannedIndex;
-    private boolean warmedUp;
 
     Reverter(NodeContext context, Replica replica) {
         this.context = context;
@@ -95,32 +91,6 @@ public final class Reverter {
             }
         }
         return issueOrder(state, command);
-    }
-
-    /**
-     * Creates the order for {@code command} on a worker and discards it, once per process. Loading that code would otherwise delay
-     * the first rollback. See journal/first-rollback.md.
-     */
-    public void warmUp(Command command) {
-        if (warmedUp) {
-            return;
-        }
-        warmedUp = true;
-        ControllerState state = replica.getState();
-        warmUpWorker.execute(() -> {
-            try {
-                for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-                    Policies.checkCommand(state, command);
-                    RevertOrder order = OrderSignatures.signAsNode(
-                            OrderControl.createOrder(state, command),
-                            context.credentials().identity());
-                    Commands.applyCommand(state, OrderControl.createCommand(state, order));
-                }
-            } catch (RuntimeException e) {
-                // A failure must not halt every replica at the start of a rollout.
-                LOG.debug("Skipping the warm-up of revert orders", e);
-            }
-        });
     }
 
     /** Accepts an order from another node, unless it is known or not authentic. */

@@ -7,6 +7,7 @@ import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.Rollouts;
+import dev.koru.gate.count.CriticalMetrics;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.MonitoredRollout;
@@ -54,13 +55,11 @@ final class ViewBuilder {
         return rollout.getSpec().getCriticalEventsList().stream()
                 .flatMap(event -> Metrics.listDefinitions(state).stream()
                         .filter(definition -> definition.getName().equals(event.getMetric()))
-                        .map(definition -> CriticalMetric.newBuilder()
-                                .setMetricId(definition.getId())
-                                .setModelId(ModelDigests.toModelId(
-                                        rollout.getModel().getDigest()))
-                                .setCount(event.getCount())
-                                .setPromoted(rollout.getState() == RolloutRecord.State.PROMOTED)
-                                .build()))
+                        .map(definition -> CriticalMetrics.createMetric(
+                                definition,
+                                event.getCount(),
+                                ModelDigests.toModelId(rollout.getModel().getDigest()),
+                                rollout.getState() == RolloutRecord.State.PROMOTED)))
                 .toList();
     }
 }

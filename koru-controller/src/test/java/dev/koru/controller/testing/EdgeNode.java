@@ -52,6 +52,7 @@ public final class EdgeNode implements ControllerClient.Listener {
     private IntToDoubleFunction takeoverFactors = cohortId -> 1;
     private Function<IngestRequest, IngestResponse.Builder> queryHandler = request -> IngestResponse.newBuilder();
     private boolean publishing = true;
+    private int nextSummaryFlags;
     private long secondCount;
     private long requestCount;
 
@@ -106,6 +107,11 @@ public final class EdgeNode implements ControllerClient.Listener {
 
     public void harmCanaries() {
         setTakeoverFactors(cohortId -> isCanary(cohortId) ? 30 : 1);
+    }
+
+    /** Reports one crash in the next summary. */
+    public void crashRobot() {
+        nextSummaryFlags = PartitionCounter.CRASHED;
     }
 
     public void setPublishing(boolean enabled) {
@@ -165,6 +171,9 @@ public final class EdgeNode implements ControllerClient.Listener {
                 .mapToObj(id -> new CountedCohort(id, CountedCohort.ANY_MODEL, robotIds.getOrDefault(id, List.of())))
                 .toList();
         counter.configure(cohorts, List.of());
+        counter.setCriticalMetrics(view.rollouts().getRolloutsList().stream()
+                .flatMap(rollout -> rollout.getCriticalMetricsList().stream())
+                .toList());
     }
 
     private IngestResponse.Builder answerRequest(IngestRequest request) {
@@ -205,7 +214,8 @@ public final class EdgeNode implements ControllerClient.Listener {
                         drawEvent(1),
                         drawEvent(1),
                         0,
-                        0);
+                        nextSummaryFlags);
+                nextSummaryFlags = 0;
             }
         }
         counter.advanceWatermark(nowMillis);

@@ -224,8 +224,12 @@ public final class CohortCounts {
         recentTotals.shiftClock(shiftMillis);
     }
 
-    /** Copies {@code row}, and announces what it adds. The first row is history, and announces no event. */
-    void applyRow(CountUpdate.Cohort row, long clockOffsetMillis) {
+    /**
+     * Copies {@code row}, and announces what it adds. The first row is history, and announces no event.
+     *
+     * @param gapSeconds what the caller passes to {@link #announceGap} next, which covers that much of the row's backlog
+     */
+    void applyRow(CountUpdate.Cohort row, long clockOffsetMillis, double gapSeconds) {
         if (row.getListsAllModels()) {
             models = Arrays.stream(models)
                     .filter(model ->
@@ -242,7 +246,9 @@ public final class CohortCounts {
             for (CountUpdate.Incidents incidents : modelRow.getIncidentsList()) {
                 applyIncidents(model, incidents, clockOffsetMillis, announces);
             }
-            announceBacklog(model.modelId, announces ? backlogSeconds : 0);
+            announceBacklog(
+                    model.modelId,
+                    announces ? backlogSeconds - gapSeconds * model.getRobotCount(RobotGauge.WORKING) : 0);
         }
         sums.applyRow(row, known, fleet.getTimeMillis());
         if (!known) {

@@ -3,16 +3,42 @@ package dev.koru.gate.count;
 import dev.koru.gate.proto.CounterSnapshot;
 import dev.koru.gate.proto.CounterSnapshot.TimedMetric;
 import dev.koru.protocol.wire.CriticalMetric;
+import dev.koru.protocol.wire.MetricDefinition;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Decides which events need an entry in {@link EventTimes}. */
-final class CriticalMetrics {
+public final class CriticalMetrics {
     /** Room for unread events of an earlier rollout, and for those between a promotion and its arrival here. */
     private static final int SPARE_ENTRY_COUNT = 1000;
 
     private static final int MAX_ENTRY_COUNT = 5000;
 
     private List<TimedMetric> metrics = List.of();
+
+    CriticalMetrics() {}
+
+    /** Describes one critical event of a rollout to the partitions. */
+    public static CriticalMetric createMetric(MetricDefinition definition, int count, long modelId, boolean promoted) {
+        return CriticalMetric.newBuilder()
+                .setMetricId(definition.getId())
+                .setModelId(modelId)
+                .setCount(count)
+                .setPromoted(promoted)
+                .build();
+    }
+
+    /** A model that is promoted in one rollout and active in another is omitted. */
+    List<Long> listUnpromotedModelIds() {
+        List<Long> modelIds = new ArrayList<>(0);
+        metrics.forEach(timed -> modelIds.add(timed.getMetric().getModelId()));
+        for (TimedMetric timed : metrics) {
+            if (timed.getMetric().getPromoted()) {
+                modelIds.removeIf(id -> id == timed.getMetric().getModelId());
+            }
+        }
+        return modelIds;
+    }
 
     /** Returns whether the metrics have changed. */
     boolean setMetrics(List<CriticalMetric> newMetrics, long nowMillis) {

@@ -17,18 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class FleetCounts {
     static final int FORMAT_VERSION = 1;
 
-    /** An update that covers more time than this is a backlog. */
-    private static final long MAX_UPDATE_INTERVAL_MILLIS = 1000;
-
-    /** For this long after an update, older ones come from a stale replica. Later, the partition's clock was reset. */
-    private static final long STALE_UPDATE_TIMEOUT_MILLIS = 60_000;
-
-    private static final class Partition {
-        final BitSet cohortIds = new BitSet();
-        long logMillis;
-        long arrivalMillis;
-    }
-
     final boolean extrapolates;
     final SumTable sums;
     final CriticalMetrics criticalMetrics = new CriticalMetrics();
@@ -39,7 +27,7 @@ public final class FleetCounts {
     /** The version of each cohort's latest change, so that an update visits only the cohorts that it lists. */
     private long[] versionsById = {};
 
-    private final Map<Integer, Partition> partitions = new HashMap<>();
+    private final Map<Integer, PartitionStream> partitions = new HashMap<>();
     private long timeMillis;
 
     public FleetCounts() {
@@ -51,29 +39,40 @@ public final class FleetCounts {
         sums = new SumTable(extrapolates);
     }
 
+    /** Applies an update that spent no time in transit. */
+    public void applyUpdate(int partitionId, CountUpdate update, long nowMillis) {
+        applyUpdate(partitionId, update, nowMillis, 0);
+    }
+
     /**
      * Applies the next update of a partition's stream, which must begin with a complete update.
      *
      * @param nowMillis the clock that the gates get
+     * @param ageMillis the time since the partition sent {@code update}, which dates its events
      * @throws IllegalArgumentException if {@code update} has another format version
      */
-    public void applyUpdate(int partitionId, CountUpdate update, long nowMillis) {
+    public void applyUpdate(int partitionId, CountUpdate update, long nowMillis, long ageMillis) {
         StoredFormat.checkVersion("count update", update.getFormatVersion(), FORMAT_VERSION);
         advanceTime(nowMillis);
-        Partition partition = partitions.computeIfAbsent(partitionId, id -> new Partition());
-        long intervalMillis = partition.cohortIds.isEmpty() ? 0 : update.getTimeMillis() - partition.logMillis;
-        if (intervalMillis < 0 && timeMillis - partition.arrivalMillis < STALE_UPDATE_TIMEOUT_MILLIS) {
+        PartitionStream partition = partitions.computeIfAbsent(partitionId, id -> new PartitionStream());
+        if (partition.isStale(update, timeMillis)) {
             return;
         }
-        partition.logMillis = update.getTimeMillis();
-        partition.arrivalMillis = timeMillis;
+        double gapSeconds = partition.recordUpdate(update, timeMillis);
         for (CountUpdate.Cohort row : update.getCohortsList()) {
-            partition.cohortIds.set(row.getCohortId());
-            getCohort(row.getCohortId()).applyRow(row, timeMillis - update.getTimeMillis());
+            if (partition.hasCohort(row.getCohortId()) || moveCohort(row.getCohortId(), partitionId, partition)) {
+                getCohort(row.getCohortId()).applyRow(row, timeMillis - ageMillis - update.getTimeMillis(), gapSeconds);
+            }
         }
-        if (intervalMillis > MAX_UPDATE_INTERVAL_MILLIS) {
-            partition.cohortIds.stream().forEach(id -> getCohort(id).announceGap((double) intervalMillis / 1000));
+        if (gapSeconds > 0) {
+            partition.streamCohortIds().forEach(id -> getCohort(id).announceGap(gapSeconds));
         }
+    }
+
+    /** Returns whether the cohort's partition knows {@code modelId} as an unpromoted candidate that has critical events. */
+    public boolean isUnpromoted(int cohortId, long modelId) {
+        return partitions.values().stream()
+                .anyMatch(partition -> partition.hasCohort(cohortId) && partition.isUnpromoted(modelId));
     }
 
     /** Returns the counts of a cohort, as a view that stays current. */
@@ -107,7 +106,7 @@ public final class FleetCounts {
     /** Sets the clock forward or back without any time passing. Close all gates first. */
     public void shiftClock(long shiftMillis) {
         timeMillis += shiftMillis;
-        partitions.values().forEach(partition -> partition.arrivalMillis += shiftMillis);
+        partitions.values().forEach(partition -> partition.shiftClock(shiftMillis));
         streamCohorts().forEach(cohort -> cohort.shiftClock(shiftMillis));
     }
 
@@ -129,14 +128,30 @@ public final class FleetCounts {
     }
 
     CountUpdate createUpdate(long sinceVersion) {
-        CountUpdate.Builder update =
-                CountUpdate.newBuilder().setFormatVersion(FORMAT_VERSION).setTimeMillis(timeMillis);
+        CountUpdate.Builder update = CountUpdate.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setTimeMillis(timeMillis)
+                .addAllUnpromotedModelIds(criticalMetrics.listUnpromotedModelIds());
         for (int id = 0; version > sinceVersion && id < versionsById.length; id++) {
             if (versionsById[id] > sinceVersion) {
                 update.addCohorts(getCohort(id).createRow(sinceVersion));
             }
         }
         return update.build();
+    }
+
+    /** Returns false for a row that its partition sent before a split. It would lower the counts, and repeat their events. */
+    private boolean moveCohort(int cohortId, int partitionId, PartitionStream partition) {
+        if (!partition.addCohort(cohortId, timeMillis)) {
+            return false;
+        }
+        partitions.forEach((otherId, other) -> {
+            if (otherId != partitionId) {
+                // The child of a split has the higher id.
+                other.removeCohort(cohortId, otherId < partitionId, timeMillis);
+            }
+        });
+        return true;
     }
 
     private Stream<CohortCounts> streamCohorts() {

@@ -71,6 +71,11 @@ public final class Observations {
         return cohorts[cohort].getModel(candidateModelId);
     }
 
+    /** See {@link FleetCounts#isUnpromoted}. */
+    public boolean isCandidateUnpromoted(int cohort) {
+        return counts.isUnpromoted(layout.getCohortId(cohort), candidateModelId);
+    }
+
     public int getWorkingCount(int cohort) {
         return cohorts[cohort].getRobotCount(RobotGauge.WORKING);
     }

@@ -1,6 +1,7 @@
 package dev.koru.gate.offline;
 
 import dev.koru.gate.count.CountedCohort;
+import dev.koru.gate.count.CriticalMetrics;
 import dev.koru.gate.count.EventCounter;
 import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.count.PartitionCounter;
@@ -282,12 +283,11 @@ public final class OfflineGate {
     private void configureCriticalMetrics() {
         GateSpec spec = rollout.getPlan().getSpec();
         List<CriticalMetric> criticalMetrics = spec.getCriticalEventsList().stream()
-                .map(event -> CriticalMetric.newBuilder()
-                        .setMetricId(event.getMetric().getId())
-                        .setModelId(spec.getCandidateModelId())
-                        .setCount(event.getCount())
-                        .setPromoted(rollout.getSaved().promoted())
-                        .build())
+                .map(event -> CriticalMetrics.createMetric(
+                        event.getMetric(),
+                        event.getCount(),
+                        spec.getCandidateModelId(),
+                        rollout.getSaved().promoted()))
                 .toList();
         if (events != null) {
             events.setCriticalMetrics(criticalMetrics);

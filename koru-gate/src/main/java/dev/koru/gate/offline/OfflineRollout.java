@@ -1,7 +1,7 @@
 package dev.koru.gate.offline;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.gate.StoredFormat;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.proto.TotalsRecord;
 import dev.koru.gate.rollout.Gate;
@@ -78,7 +78,8 @@ final class OfflineRollout {
     /** Takes everything from {@code followed} but the totals of its origins, so that both gates look at the same times. */
     void followRollout(SavedRollout followed) {
         Map<String, ByteString> ownOrigins = mergeRecords(Map.of(), saved.records(), Gate::isOriginKey);
-        ownOrigins.replaceAll((key, own) -> copyOriginTime(followed.records().getOrDefault(key, own), own));
+        ownOrigins.replaceAll((key, own) ->
+                Gate.isTotalsKey(key) ? copyOriginTime(followed.records().getOrDefault(key, own), own) : own);
         saved = copyRollout(
                 followed,
                 mergeRecords(ownOrigins, followed.records(), key -> !Gate.isOriginKey(key)),
@@ -98,18 +99,14 @@ final class OfflineRollout {
     }
 
     private static ByteString copyOriginTime(ByteString source, ByteString target) {
-        try {
-            // A record of critical events has no time, and another schema.
-            long timeMillis = TotalsRecord.parseFrom(source).getTimeMillis();
-            return timeMillis == 0
-                    ? target
-                    : TotalsRecord.parseFrom(target).toBuilder()
-                            .setTimeMillis(timeMillis)
-                            .build()
-                            .toByteString();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalArgumentException("an origin record is malformed", e);
-        }
+        return parseTotals(target).toBuilder()
+                .setTimeMillis(parseTotals(source).getTimeMillis())
+                .build()
+                .toByteString();
+    }
+
+    private static TotalsRecord parseTotals(ByteString bytes) {
+        return StoredFormat.parseMessage("origin record", TotalsRecord.parser(), bytes);
     }
 
     private static SavedRollout copyRollout(

@@ -22,7 +22,7 @@ final class Assignments {
     private static final long SWITCH_WINDOW_MILLIS = Duration.ofDays(7).toMillis();
 
     /** For this long after a switch, each robot that starts the candidate restarts its cohort's washout. */
-    private static final long MAX_SWITCH_MILLIS = Duration.ofHours(1).toMillis();
+    static final long MAX_SWITCH_MILLIS = Duration.ofHours(1).toMillis();
 
     private static final long MIN_PROBE_WASHOUT_MILLIS = 60_000;
 
@@ -68,6 +68,7 @@ final class Assignments {
     private final Observations observations;
     private final Records records;
     private final State[] states;
+    private final WarmUpTracker warmUps;
     private final BitSet changedCohorts = new BitSet();
     private IntConsumer listener = cohort -> {};
 
@@ -75,6 +76,7 @@ final class Assignments {
         layout = observations.getLayout();
         this.observations = observations;
         this.records = records;
+        warmUps = new WarmUpTracker(observations);
         states = layout.streamCohorts().mapToObj(cohort -> new State()).toArray(State[]::new);
     }
 
@@ -118,7 +120,12 @@ final class Assignments {
     }
 
     boolean isInWashout(int cohort) {
-        return observations.getTimeMillis() < states[cohort].washoutEndMillis;
+        return observations.getTimeMillis() < states[cohort].washoutEndMillis || isWarmingUp(cohort);
+    }
+
+    /** Returns whether robots of {@code cohort} have just started the candidate, whatever its assignment. */
+    boolean isWarmingUp(int cohort) {
+        return warmUps.isWarmingUp(cohort);
     }
 
     long getProbeWashoutMillis() {
@@ -232,6 +239,7 @@ final class Assignments {
 
     /** Makes the washout follow the robots, which may switch long after the decision. */
     void extendWashout(int cohort) {
+        warmUps.updateCohort(cohort);
         State state = states[cohort];
         if (state.onCandidate && getMillisSinceSwitch(cohort) < MAX_SWITCH_MILLIS) {
             int robotCount = observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING);

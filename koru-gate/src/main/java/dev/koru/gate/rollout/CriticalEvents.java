@@ -1,6 +1,5 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.proto.CriticalEventsRecord;
 import dev.koru.gate.proto.GateSpec;
 import dev.koru.protocol.wire.Evidence;
@@ -9,9 +8,12 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Counts one metric's raw events on the candidate that occurred before its promotion, however late they arrive. */
 final class CriticalEvents {
+    static final String KEY_PREFIX = "critical/";
+
     private final RolloutContext context;
     private final GateSpec.CriticalEvent spec;
     private final String key;
@@ -21,7 +23,7 @@ final class CriticalEvents {
     CriticalEvents(RolloutContext context, GateSpec.CriticalEvent spec) {
         this.context = context;
         this.spec = spec;
-        key = "critical/" + spec.getMetric().getId() + Gate.ORIGIN_KEY_SUFFIX;
+        key = KEY_PREFIX + spec.getMetric().getId() + Gate.ORIGIN_KEY_SUFFIX;
         changedCohorts.set(0, context.layout.getCohortCount());
     }
 
@@ -31,17 +33,27 @@ final class CriticalEvents {
 
     /** Saves the events that have arrived. */
     void readChangedCohorts() {
-        for (int cohort = changedCohorts.nextSetBit(0); cohort >= 0; cohort = changedCohorts.nextSetBit(cohort + 1)) {
-            readCohort(cohort);
-        }
+        CriticalEventsRecord next = addUnreadEvents(cohort -> true);
         changedCohorts.clear();
+        if (!next.equals(record)) {
+            record = next;
+            context.records.writeRecord(key, record);
+        }
     }
 
-    /** Returns the evidence if there are enough events for a rollback. */
+    /**
+     * Returns the evidence if there are enough events for a rollback, and saves nothing. A replica without a leader may lack
+     * the promotion, so until it has that, it counts an unsaved event only if the event's partition knows of none either.
+     */
     Optional<Evidence> findEvidence() {
-        long eventCount = record.getEventCountsCount() == 0
+        return findEvidence(addUnreadEvents(
+                cohort -> context.stage.isPromoted() || context.observations.isCandidateUnpromoted(cohort)));
+    }
+
+    private Optional<Evidence> findEvidence(CriticalEventsRecord events) {
+        long eventCount = events.getEventCountsCount() == 0
                 ? 0
-                : record.getEventCountsMap().values().stream()
+                : events.getEventCountsMap().values().stream()
                         .mapToLong(Long::longValue)
                         .sum();
         if (eventCount < spec.getCount()) {
@@ -55,7 +67,7 @@ final class CriticalEvents {
                 .setHarmProgress(1)
                 .setCanary(Evidence.Arm.newBuilder().setEventCount(eventCount).setRawEventCount(eventCount))
                 .addNotes("The rollout stops at " + spec.getCount() + " such event(s).");
-        record.getEventCountsMap().entrySet().stream()
+        events.getEventCountsMap().entrySet().stream()
                 .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
                 .limit(EvidenceBuilder.MAX_WORST_COUNT)
                 .forEach(entry -> evidence.addWorstCohorts(Evidence.Contribution.newBuilder()
@@ -73,25 +85,32 @@ final class CriticalEvents {
         }
     }
 
-    private void readCohort(int cohort) {
-        ModelCounts candidate = context.observations.getCandidate(cohort);
-        int metricId = spec.getMetric().getId();
-        long readCount = record.getReadCountsOrDefault(cohort, 0);
-        if (candidate.getTotalCount(metricId) <= readCount) {
-            return;
+    private CriticalEventsRecord addUnreadEvents(IntPredicate cohortFilter) {
+        CriticalEventsRecord.Builder next = null;
+        for (int cohort = changedCohorts.nextSetBit(0); cohort >= 0; cohort = changedCohorts.nextSetBit(cohort + 1)) {
+            long totalCount = context.observations
+                    .getCandidate(cohort)
+                    .getTotalCount(spec.getMetric().getId());
+            if (totalCount > record.getReadCountsOrDefault(cohort, 0) && cohortFilter.test(cohort)) {
+                next = (next == null ? record.toBuilder() : next).putReadCounts(cohort, totalCount);
+                long eventCount = countUnreadEvents(cohort);
+                if (eventCount > 0) {
+                    next.putEventCounts(cohort, record.getEventCountsOrDefault(cohort, 0) + eventCount);
+                }
+            }
         }
-        // Counts by model outlive a rollout, so a retry finds those of the earlier attempt.
+        return next == null ? record : next.build();
+    }
+
+    /** Counts by model outlive a rollout, so a retry finds those of the earlier attempt. */
+    private long countUnreadEvents(int cohort) {
         StageState stage = context.stage;
-        long eventCount = candidate.countEventsBetween(
-                metricId,
-                readCount,
-                stage.getIndex() >= 0 ? stage.getRecord().getRolloutStartMillis() : Long.MAX_VALUE,
-                stage.isPromoted() ? stage.getRecord().getPromotionMillis() : Long.MAX_VALUE);
-        CriticalEventsRecord.Builder next = record.toBuilder().putReadCounts(cohort, candidate.getTotalCount(metricId));
-        if (eventCount > 0) {
-            next.putEventCounts(cohort, record.getEventCountsOrDefault(cohort, 0) + eventCount);
-        }
-        record = next.build();
-        context.records.writeRecord(key, record);
+        return context.observations
+                .getCandidate(cohort)
+                .countEventsBetween(
+                        spec.getMetric().getId(),
+                        record.getReadCountsOrDefault(cohort, 0),
+                        stage.getIndex() >= 0 ? stage.getRecord().getRolloutStartMillis() : Long.MAX_VALUE,
+                        stage.isPromoted() ? stage.getRecord().getPromotionMillis() : Long.MAX_VALUE);
     }
 }

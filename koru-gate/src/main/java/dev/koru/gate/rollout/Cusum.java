@@ -64,6 +64,11 @@ final class Cusum {
         return score - getRecentDrainRate();
     }
 
+    /** Returns the score at the last update. */
+    double getRawScore() {
+        return score;
+    }
+
     /** When robots leave the candidate, their last events arrive with or after the news that they have left. */
     private float getRecentDrainRate() {
         return Math.max(peakDrainRate, previousPeakDrainRate);

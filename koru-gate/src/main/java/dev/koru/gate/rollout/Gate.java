@@ -76,6 +76,11 @@ public final class Gate implements AutoCloseable {
         return key.endsWith(ORIGIN_KEY_SUFFIX);
     }
 
+    /** Returns whether a record is an origin with the schema {@code TotalsRecord}. */
+    public static boolean isTotalsKey(String key) {
+        return isOriginKey(key) && !key.startsWith(CriticalEvents.KEY_PREFIX);
+    }
+
     /** Sets a task that {@link #decide} runs before it leaves a stage, which is its longest computation. */
     public void setAdvanceListener(Runnable listener) {
         advanceListener = listener;
@@ -154,7 +159,7 @@ public final class Gate implements AutoCloseable {
 
     /**
      * Returns the rollbacks that {@link #decide} would make for the alarms raised since {@code sinceMillis} on which no step
-     * of this replica has acted, and for saved critical events. It changes nothing, and also works on a follower.
+     * of this replica has acted, and for critical events. It changes nothing, and also works on a follower.
      */
     public List<GateStep.Rollback> listRollbacks(long sinceMillis) {
         if (ended || context.layout.getSpec().getShadow()) {

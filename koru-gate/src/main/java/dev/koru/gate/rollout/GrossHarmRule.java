@@ -29,6 +29,7 @@ final class GrossHarmRule {
 
     private final class Detector {
         final Cusum cusum = new Cusum();
+        final BacklogDrain backlog = new BacklogDrain(cusum);
 
         /** By site: the run in which it last had an event, and its events in that run. A run ends at a score of 0. */
         final int[] siteCounts = new int[2 * layout.getSiteCount()];
@@ -101,7 +102,7 @@ final class GrossHarmRule {
             if (siteCount < MIN_SITE_EVENT_LIMIT || siteCount < computeSiteEventLimit(detector.cusum)) {
                 detector.siteCounts[siteIndex] = detector.runNumber;
                 detector.siteCounts[siteIndex + 1] = siteCount + 1;
-                detector.cusum.addEvent(context.getTimeSeconds());
+                detector.backlog.addEvent(context.getTimeSeconds());
                 if (detector.cusum.getScore() >= Cusum.THRESHOLD) {
                     alarms.add(getIndex(scopes[position], metric));
                 }
@@ -118,7 +119,7 @@ final class GrossHarmRule {
         int[] scopes = layout.getScopes(cohort);
         for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
             Detector detector = detectors[getIndex(scopes[position], metric)];
-            detector.cusum.drainScore(NULL_RATIO * detector.level * expectedCount);
+            detector.backlog.drainBacklog(NULL_RATIO * detector.level * expectedCount, context.getTimeSeconds());
         }
     }
 
@@ -158,7 +159,7 @@ final class GrossHarmRule {
                             metric,
                             "The rate rose to several times its recent level at four or more sites."));
                 }
-                detector.cusum.resetScore();
+                detector.backlog.resetScore();
             }
         }
         alarms.clear();
@@ -188,7 +189,7 @@ final class GrossHarmRule {
             detector.updateDrainRate();
             // A rise that takes this long is not sudden, and may be an error in a rare metric's baseline.
             if (detector.cusum.getDurationSeconds() * 1000 > 2 * Detectors.WINDOW_MILLIS) {
-                detector.cusum.resetScore();
+                detector.backlog.resetScore();
             }
         }
     }

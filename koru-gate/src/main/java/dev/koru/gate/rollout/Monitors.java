@@ -63,7 +63,9 @@ final class Monitors implements CountListener {
         // Robots that are about to leave the candidate are in no warm-up.
         boolean inWashout = context.assignments.isInWashout(cohort)
                 && !context.layout.isAvailability(metric)
-                && (!onCandidate || context.assignments.isOnCandidate(cohort));
+                && (!onCandidate
+                        || context.assignments.isOnCandidate(cohort)
+                        || context.assignments.isWarmingUp(cohort));
         if (onCandidate
                 && burstWeights.addEvent(cohort, metric, kind)
                 && !inWashout
