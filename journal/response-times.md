@@ -78,3 +78,21 @@ mutations still search the keys linearly.
   client. We did not optimize it.
 - The test of the Grafana queries required only that series exist, and so missed a counter that was never incremented. It now
   connects robots and requires values above zero. The panel of sealed segments is exempt, since the first is sealed after 10 minutes.
+
+## Earlier runs
+
+These used a 32-vCPU AMD EPYC virtual machine. Cells are the median (worst).
+
+During 8 exports, 50 dashboards' polls and a 1 GiB upload, freshness p99 of evidence rose from 145 ms to 411 ms in its worst 5 s,
+against a target of 500 ms. An explanation then took 65 ms, and up to 4.9 s among 250 new connections. That run was at `1f9f400`, with
+the clients on three cores of their own. On the servers' cores, they delayed the simulated robots, and freshness p99 reached 5.6 s.
+
+These figures are from the first release, with 1,000,000 offline robots in 60,000 cohorts on that machine when idle:
+
+| | Time |
+|---|---|
+| `koru fleet import`, with a target of 10 s; one that moves every robot | 5.4 (5.5); 4.2 (4.6) s |
+| A decision during that import | 19 (216) ms |
+| `koru fleet import-history`, 420,000 rows | 12.3 (13.0) s |
+| `koru rollout start`; a rollback | 6.9 (7.5) s; 50 (53) ms |
+| Rollout page | 0.79 (1.78) s |
