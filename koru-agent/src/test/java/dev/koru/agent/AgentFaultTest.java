@@ -136,8 +136,8 @@ class AgentFaultTest {
                 case 13 -> cluster.acknowledging = random.nextBoolean();
                 case 14, 15 ->
                     cluster.publishDirective(cluster.directive.toBuilder()
-                            .setSiteId(random.nextInt(4))
-                            .setCohortId(random.nextInt(4)));
+                            .setStableSiteId(random.nextInt(4))
+                            .setStableCohortId(random.nextInt(4)));
                 default -> {}
             }
         }

@@ -39,7 +39,7 @@ public final class FakeCluster {
             .setClusterId(CLUSTER_ID)
             .setStamp(Stamp.newBuilder().setGeneration(1).setEpoch(2))
             .setDesired(createStableState(MODEL_A))
-            .setSiteId(3)
+            .setStableSiteId(3)
             .setGrantTtlMillis(1000)
             .setLeaseMillis(120_000)
             .build();

@@ -1,7 +1,7 @@
 package dev.koru.gateway;
 
 import dev.koru.cluster.ClusterView;
-import dev.koru.protocol.CohortKeys;
+import dev.koru.protocol.StableIds;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ClusterSettings;
@@ -56,7 +56,7 @@ final class FleetView {
                                 .orElse(-1))));
         states = previous != null && hasSameStates(previous)
                 ? previous.states
-                : new CohortStates(clusterView.assignments(), orders);
+                : new CohortStates(clusterView.fleet(), clusterView.assignments(), orders);
     }
 
     /** Returns a view with those of {@code knownOrders} that {@code next} has not settled. */
@@ -128,12 +128,13 @@ final class FleetView {
         return hasSameStates(other)
                 && clusterView.settings().equals(other.clusterView.settings())
                 && clusterView.topology().equals(other.clusterView.topology())
-                && clusterView.revocations().equals(other.clusterView.revocations())
-                && clusterView.fleet().equals(other.clusterView.fleet());
+                && clusterView.revocations().equals(other.clusterView.revocations());
     }
 
     private boolean hasSameStates(FleetView other) {
-        return clusterView.assignments().equals(other.clusterView.assignments()) && orders.equals(other.orders);
+        return clusterView.assignments().equals(other.clusterView.assignments())
+                && orders.equals(other.orders)
+                && clusterView.fleet().equals(other.clusterView.fleet());
     }
 
     boolean isOlderThan(Stamp stamp) {
@@ -161,10 +162,10 @@ final class FleetView {
                 .setClusterId(settings.getClusterId())
                 .setStamp(clusterView.stamp())
                 .setDesired(desired)
-                .setSiteId(cohort.getSiteId())
+                .setStableSiteId(StableIds.getStableSiteId(clusterView.fleet(), cohort.getSiteId()))
                 .setCohortId(cohortId)
                 .setSiteName(clusterView.fleet().getSites(cohort.getSiteId()).getNameBytes())
-                .setCohortKey(CohortKeys.computeKey(clusterView.fleet(), cohortId))
+                .setStableCohortId(StableIds.getStableCohortId(clusterView.fleet(), cohortId))
                 .setHardwareRevisionBytes(cohort.getHardwareRevisionBytes())
                 .setGrantTtlMillis(settings.getGrantTtlMillis())
                 .setLeaseMillis(settings.getLeaseMillis())

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.StableIds;
 import dev.koru.protocol.report.BlockTotals;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportBatchWriter;
@@ -77,7 +78,7 @@ final class ReportForwarder {
                     "the cost of the unacknowledged blocks", unacknowledgedBytes, RobotLimits.BULK_WINDOW_BYTES);
             shard.getServices()
                     .partitions()
-                    .getSiteLink(block.getSiteId())
+                    .getSiteLink(StableIds.toSiteId(block.getSiteId()))
                     .selectBlockLane(block.getAgeMillis())
                     .addItem(new BlockItem(markRemovedSite(block, viewIsCurrent), blockTotals.get(index), nowMillis));
         }
@@ -121,10 +122,11 @@ final class ReportForwarder {
         ReportFrame remainder = frame;
         for (int index = 0; index < frame.getSummariesCount(); index++) {
             Summary summary = frame.getSummaries(index);
-            if (summary.getSiteId() == siteId || summary.getSiteId() < 0) {
+            int summarySiteId = StableIds.toSiteId(summary.getSiteId());
+            if (summarySiteId == siteId || summary.getSiteId() < 0) {
                 continue;
             }
-            PartitionLink owner = shard.getServices().partitions().getSiteLink(summary.getSiteId());
+            PartitionLink owner = shard.getServices().partitions().getSiteLink(summarySiteId);
             if (!owner.equals(getPartition())) {
                 owner.getSummaryLane().addItem(new ReroutedItem(summary, nowMillis));
                 unstoredReroutedCount++;
@@ -148,18 +150,29 @@ final class ReportForwarder {
                 || summary.getSelfReverted();
     }
 
+    /** Labels the block by name if a restore has removed or reassigned its site's id. */
     private ReportBlock markRemovedSite(ReportBlock block, boolean viewIsCurrent) {
         FleetTable fleet = shard.getView().getClusterView().fleet();
-        if (block.getSiteId() < fleet.getSitesCount()) {
-            if (block.getSiteName().isEmpty()
-                    || block.getSiteName()
-                            .equals(fleet.getSites(block.getSiteId()).getNameBytes())) {
+        int blockSiteId = StableIds.toSiteId(block.getSiteId());
+        if (blockSiteId < fleet.getSitesCount()) {
+            if (isFromSite(block, fleet, blockSiteId)) {
                 return block;
             }
         } else if (!viewIsCurrent) {
-            throw new IllegalArgumentException("the gateway does not know site " + block.getSiteId() + " yet");
+            throw new IllegalArgumentException("the gateway does not know site " + blockSiteId + " yet");
         }
-        return block.toBuilder().setSiteId(ReportBatchWriter.REMOVED_SITE_ID).build();
+        ReportBlock.Builder marked = block.toBuilder().setSiteId(ReportBatchWriter.REMOVED_SITE_ID);
+        if (siteId < fleet.getSitesCount() && isFromSite(block, fleet, siteId)) {
+            marked.setSiteName(fleet.getSites(siteId).getNameBytes());
+        }
+        return marked.build();
+    }
+
+    /** The blocks of the first release's agents have no site name. */
+    private static boolean isFromSite(ReportBlock block, FleetTable fleet, int siteId) {
+        return block.getSiteName().isEmpty()
+                ? StableIds.isSameSite(block.getSiteId(), StableIds.getStableSiteId(fleet, siteId))
+                : block.getSiteName().equals(fleet.getSites(siteId).getNameBytes());
     }
 
     private final class SummaryItem extends LaneItem<SummaryBatchWriter> {

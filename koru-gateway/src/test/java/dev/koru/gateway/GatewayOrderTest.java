@@ -16,6 +16,7 @@ import dev.koru.security.Credentials;
 import dev.koru.security.OrderSignatures;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,13 +56,29 @@ class GatewayOrderTest {
     void sendsAnOrderOnlyToTheCohortsThatItNames() {
         GatewayFixture.Robot canary = fixture.connectAgent("canary", Hello.newBuilder());
         GatewayFixture.Robot control = fixture.connectAgent("control", Hello.newBuilder());
-        RevertOrder order = ORDER.toBuilder().addCohortIds(0).addCohortIds(99).build();
+        RevertOrder order =
+                ORDER.toBuilder().addStableCohortIds(0).addStableCohortIds(99).build();
 
         fixture.sendFromController(order);
         control.sendEverySecond(1, 1);
 
         assertThat(canary.getLastUpdate().getRevertOrdersList()).containsExactly(order);
         assertThat(control.getDirectiveUpdates()).hasSize(1);
+    }
+
+    @Test
+    void limitsTheTotalSizeOfTheOrdersInOneUpdate() {
+        RevertOrder.Builder order = ORDER.toBuilder()
+                .addAllStableCohortIds(IntStream.range(0, 2700).boxed().toList());
+        assertThat(order.build().getSerializedSize()).isLessThan(RevertOrders.MAX_ORDER_BYTES);
+        IntStream.rangeClosed(1, 128)
+                .forEach(orderId ->
+                        fixture.sendFromController(order.setOrderId(orderId).build()));
+
+        DirectiveUpdate update =
+                fixture.connectAgent("canary", Hello.newBuilder()).getLastUpdate();
+
+        assertThat(update.getSerializedSize()).isBetween(512 * 1024, 1024 * 1024);
     }
 
     @Test

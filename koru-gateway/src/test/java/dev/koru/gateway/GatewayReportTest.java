@@ -2,11 +2,15 @@ package dev.koru.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.koru.protocol.StableIds;
 import dev.koru.protocol.report.ColumnReader;
+import dev.koru.protocol.report.ReportBatchWriter;
 import dev.koru.protocol.report.ReportColumn;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.Acknowledgement;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportFrame;
@@ -282,12 +286,53 @@ class GatewayReportTest {
         assertThat(fixture.connectRobot("canary").getRejections()).containsExactly("robot canary is revoked");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void blockWithoutASiteNameIsNotAttributedToTheSiteThatTookItsId(boolean robotReimported) throws IOException {
+        publishSites("lost", "kept");
+        int spooledSiteId =
+                fixture.connectRobot("canary").getLastUpdate().getDirective().getStableSiteId();
+        publishSites("other", robotReimported ? "lost" : "kept");
+        ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(1);
+        frame.getBlocksBuilder(0).setSiteId(spooledSiteId);
+
+        fixture.connectRobot("control").sendFrame(frame);
+        fixture.runForMillis(500);
+
+        ReportBatch batch = ReportBatch.parseFrom(fixture.ingestRequests.stream()
+                .filter(IngestRequest::hasReportBatch)
+                .findFirst()
+                .orElseThrow()
+                .getReportBatch()
+                .getBody());
+        ColumnReader<ReportColumn> columns = new ColumnReader<>(ReportColumn.class);
+        columns.unpackColumns(batch.getColumns());
+        assertThat(columns.getLong(0, ReportColumn.SITE_ID))
+                .isEqualTo(robotReimported ? ReportBatchWriter.FIRST_NAMED_SITE_ID : ReportBatchWriter.REMOVED_SITE_ID);
+        assertThat(batch.getSiteNamesList())
+                .map(ByteString::toStringUtf8)
+                .isEqualTo(robotReimported ? List.of("lost") : List.of());
+    }
+
     @Test
     void closesAnIdleConnection() {
         fixture.runForMillis(7000);
         assertThat(robot.connection.isOpen()).isTrue();
         fixture.runForMillis(2000);
         assertThat(robot.connection.isOpen()).isFalse();
+    }
+
+    private void publishSites(String canarySite, String controlSite) {
+        FleetTable.Builder table = FleetTable.newBuilder()
+                .addAllRobotNames(List.of("canary", "control"))
+                .addAllRobotCohortIds(List.of(0, 1));
+        for (String name : List.of(canarySite, controlSite)) {
+            table.addCohorts(FleetTable.Cohort.newBuilder().setSiteId(table.getSitesCount()))
+                    .addSites(FleetTable.Site.newBuilder().setName(name));
+        }
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setFleet(StableIds.assignStableIds(table.build(), FleetTable.getDefaultInstance())));
+        fixture.runForMillis(50);
     }
 
     private List<Long> listSummarySequences(int partitionId) throws IOException {

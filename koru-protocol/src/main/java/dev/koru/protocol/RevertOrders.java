@@ -9,7 +9,7 @@ import java.util.Collections;
 /** The scope of a revert order. Agents, gateways and the history checker share it; {@code specs/revert-scope.pml} checks it. */
 public final class RevertOrders {
     /** The largest order without its command. A robot's message has room for the orders that it may carry. */
-    public static final int MAX_ORDER_BYTES = 6 * 1024;
+    public static final int MAX_ORDER_BYTES = 12 * 1024;
 
     private RevertOrders() {}
 
@@ -18,7 +18,7 @@ public final class RevertOrders {
         try {
             RevertOrder unused = RevertOrder.parseFrom(RevertOrder.newBuilder()
                     .setDigest("digest")
-                    .addCohortIds(1)
+                    .addStableCohortIds(1)
                     .build()
                     .toByteArray());
         } catch (InvalidProtocolBufferException e) {
@@ -26,8 +26,9 @@ public final class RevertOrders {
         }
     }
 
-    public static boolean coversCohort(RevertOrder order, int cohortId) {
-        return order.getCohortIdsCount() == 0 || Collections.binarySearch(order.getCohortIdsList(), cohortId) >= 0;
+    public static boolean coversCohort(RevertOrder order, int stableCohortId) {
+        return order.getStableCohortIdsCount() == 0
+                || Collections.binarySearch(order.getStableCohortIdsList(), stableCohortId) >= 0;
     }
 
     /** Returns whether {@code order} forbids the model {@code digest} that {@code rolloutId} assigned or promoted. */
@@ -50,7 +51,7 @@ public final class RevertOrders {
         RevertOrder request = RevertOrder.newBuilder()
                 .setDigest(order.getDigest())
                 .setRolloutId(order.getRolloutId())
-                .addAllCohortIds(order.getCohortIdsList())
+                .addAllStableCohortIds(order.getStableCohortIdsList())
                 .setActor(order.getActor())
                 .setIdempotencyKey(order.getIdempotencyKey())
                 .build();

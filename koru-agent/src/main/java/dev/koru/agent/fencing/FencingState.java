@@ -92,13 +92,11 @@ final class FencingState {
         AgentState.Builder next = state.toBuilder();
         boolean accepted = update.hasDirective() && isAcceptable(directive);
         if (accepted) {
-            ModelSlots.translateCohortIds(next, directive);
             next.setClusterId(directive.getClusterId())
                     .setHighestStamp(directive.getStamp())
-                    .setSiteId(directive.getSiteId())
+                    .setSiteId(directive.getStableSiteId())
                     .setSiteName(directive.getSiteName())
-                    .setCohortId(directive.getCohortId())
-                    .setCohortKey(directive.getCohortKey());
+                    .setCohortId(directive.getStableCohortId());
             recordRevocations(next, directive.getDesired());
             ModelSlots.applyDirective(next, directive);
         }

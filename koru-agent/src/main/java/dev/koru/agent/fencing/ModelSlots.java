@@ -8,7 +8,6 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -17,38 +16,14 @@ import java.util.stream.Stream;
 
 /** The rules by which directives and revert orders change the models that a robot may run without a grant. */
 final class ModelSlots {
-    private static final int UNKNOWN_COHORT_ID = -1;
-
     private ModelSlots() {}
-
-    /** Keeps each slot with its cohort if a restore has reassigned the ids. Call it before {@code state} takes the directive's. */
-    static void translateCohortIds(AgentState.Builder state, Directive directive) {
-        boolean restored = state.getCohortKey() != 0
-                && state.getHighestStamp().getGeneration()
-                        != directive.getStamp().getGeneration();
-        List<ModelSlot.Builder> slots = new ArrayList<>(state.getFallbacksBuilderList());
-        if (state.hasKnownGood()) {
-            slots.add(state.getKnownGoodBuilder());
-        }
-        if (state.hasPrevious()) {
-            slots.add(state.getPreviousBuilder());
-        }
-        for (ModelSlot.Builder slot : slots) {
-            if (restored && slot.hasCohortId() && slot.getCohortId() == state.getCohortId()) {
-                slot.setCohortId(UNKNOWN_COHORT_ID).setCohortKey(state.getCohortKey());
-            }
-            if (slot.getCohortId() == UNKNOWN_COHORT_ID && slot.getCohortKey() == directive.getCohortKey()) {
-                slot.setCohortId(directive.getCohortId()).clearCohortKey();
-            }
-        }
-    }
 
     static void applyDirective(AgentState.Builder state, Directive directive) {
         DesiredState desired = directive.getDesired();
         // After a move, a stored fallback remains usable if the new cohort has it too.
         state.getFallbacksBuilderList().stream()
                 .filter(slot -> listFallbackDigests(desired).contains(slot.getDigest()))
-                .forEach(slot -> slot.setCohortId(directive.getCohortId()));
+                .forEach(slot -> slot.setCohortId(directive.getStableCohortId()));
         List<String> revokedDigests = desired.getRevokedDigestsList();
         if (revokedDigests.contains(state.getPrevious().getDigest())) {
             state.clearPrevious();
@@ -80,7 +55,7 @@ final class ModelSlots {
         }
         if (isKnownGood(state.getKnownGood(), desired)) {
             state.getKnownGoodBuilder()
-                    .setCohortId(directive.getCohortId())
+                    .setCohortId(directive.getStableCohortId())
                     .setRolloutId(getPromotingRolloutId(desired));
         }
         updateFallbacks(state, directive, "");
@@ -96,7 +71,7 @@ final class ModelSlots {
                     .map(digest -> ModelSlot.newBuilder()
                             .setDigest(digest)
                             .setRolloutId(RevertOrders.getFallbackRolloutId(directive.getDesired(), digest))
-                            .setCohortId(directive.getCohortId())
+                            .setCohortId(directive.getStableCohortId())
                             .build())
                     .toList();
             state.clearFallbacks().addAllFallbacks(fallbacks);

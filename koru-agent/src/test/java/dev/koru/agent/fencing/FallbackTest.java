@@ -63,7 +63,7 @@ class FallbackTest extends SingleRobotFixture {
                 createStableState(MODEL_B).toBuilder().addFallbacks(MODEL_A).build());
         cluster.runSeconds(2);
         cluster.granting = false;
-        cluster.directive = cluster.directive.toBuilder().setCohortId(5).build();
+        cluster.directive = cluster.directive.toBuilder().setStableCohortId(5).build();
 
         cluster.publishState(createStableState(MODEL_C, MODEL_B).toBuilder()
                 .addFallbacks(MODEL_A)
@@ -172,7 +172,7 @@ class FallbackTest extends SingleRobotFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void fallbackBelongsToItsCohortAfterARestoreReassignsTheIds(boolean sameCohort) {
-        cluster.publishDirective(cluster.directive.toBuilder().setCohortKey(100));
+        cluster.publishDirective(cluster.directive.toBuilder().setStableCohortId(100));
         promoteCandidate();
         cluster.granting = false;
         robot.switchedDigests.clear();
@@ -180,7 +180,7 @@ class FallbackTest extends SingleRobotFixture {
         cluster.publishDirective(cluster.directive.toBuilder()
                 .setStamp(cluster.directive.getStamp().toBuilder().setGeneration(2))
                 .setCohortId(sameCohort ? 5 : 0)
-                .setCohortKey(sameCohort ? 100 : 200)
+                .setStableCohortId(sameCohort ? 100 : 200)
                 .setDesired(createStableState(MODEL_C, MODEL_B)));
         cluster.runSeconds(1);
 

@@ -88,7 +88,8 @@ class ModelSlotTest extends SingleRobotFixture {
     @Test
     void leavesServiceInsteadOfRunningTheModelOfItsFormerCohort() {
         promoteCandidate();
-        cluster.publishDirective(cluster.directive.toBuilder().setCohortId(1).setDesired(createStableState(MODEL_A)));
+        cluster.publishDirective(
+                cluster.directive.toBuilder().setStableCohortId(1).setDesired(createStableState(MODEL_A)));
         robot.waitForModel(MODEL_A, 2);
         cluster.granting = false;
         cluster.publishState(createStableState(MODEL_C, MODEL_A));

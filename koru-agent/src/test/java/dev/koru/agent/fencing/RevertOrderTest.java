@@ -97,7 +97,7 @@ class RevertOrderTest extends SingleRobotFixture {
     void ignoresOrdersOfOtherRolloutsCohortsAndClusters() {
         activateCandidate();
         sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setRolloutId(ROLLOUT_ID - 1)), cluster.directive);
-        sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setOrderId(2).addCohortIds(5)), cluster.directive);
+        sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setOrderId(2).addStableCohortIds(5)), cluster.directive);
         sendOrder(FakeCluster.signOrder(ORDER.toBuilder().setOrderId(3).setClusterId("other")), cluster.directive);
         robot.assertSwitches(MODEL_A, MODEL_B);
 

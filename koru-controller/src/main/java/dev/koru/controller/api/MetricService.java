@@ -14,10 +14,15 @@ import dev.koru.api.report.MetricTotal;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Metrics;
 import dev.koru.gate.count.PartitionCounter;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.wire.IngestRequest;
+import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.MetricDefinition;
+import dev.koru.protocol.wire.MetricIdQuery;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -39,11 +44,28 @@ public final class MetricService implements MetricApi {
         Command.Builder command = requests.createCommand(
                         context, "metric.define", spec.name(), new String(Json.encode(spec), UTF_8))
                 .setDefineMetric(toDefinition(spec));
-        return requests.checkAndSave(
-                        command,
-                        state -> PartitionCounter.listReportedNames(command.getDefineMetric())
-                                .forEach(MetricService::checkName))
+        return requests.prepareAndSave(command, state -> {
+                    PartitionCounter.listReportedNames(command.getDefineMetric())
+                            .forEach(MetricService::checkName);
+                    return readMinimumId(state)
+                            .thenApply(id -> command.setDefineMetric(
+                                    command.getDefineMetric().toBuilder().setId(id)));
+                })
                 .thenApply(state -> spec);
+    }
+
+    /** Partitions keep the counts and history of the definitions that a restore has lost, so a new id must follow theirs. */
+    private CompletableFuture<Integer> readMinimumId(ControllerState state) {
+        if (state.getStamp().getGeneration() == 1) {
+            return CompletableFuture.completedFuture(BuiltInMetrics.FIRST_CUSTOM_ID);
+        }
+        return partitions
+                .sendToAll(state, IngestRequest.newBuilder().setMetricIdQuery(MetricIdQuery.getDefaultInstance()))
+                .thenApply(responses -> BuiltInMetrics.FIRST_CUSTOM_ID
+                        + responses.stream()
+                                .mapToInt(IngestResponse::getIssuedMetricIdCount)
+                                .max()
+                                .orElse(0));
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.koru.controller.service;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
-import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.PartitionRecoveries;
 import dev.koru.controller.state.RecoveryControl;
@@ -33,11 +32,6 @@ public final class RecoveryHandler {
     void checkPartition(PartitionUpdate update) {
         proposeIfDue(
                 state -> PartitionRecoveries.createCommand(state, update.getPartitionId(), update.getGeneration()));
-        proposeIfDue(state -> update.getIssuedMetricIdCount() <= state.getIssuedMetricIdCount()
-                ? Optional.empty()
-                : Optional.of(Commands.createCommand(Commands.SYSTEM_ACTOR)
-                        .setReserveMetricIds(update.getIssuedMetricIdCount())
-                        .build()));
     }
 
     void createAdminToken(NodeSession session, String secretSha256) {

@@ -71,7 +71,9 @@ final class CohortInheritance {
         Lineage initial = createInitialLineage();
         cohortIds.stream().forEach(cohortId -> {
             boolean existed = cohortId < lineages.getCohortLineageIndexesCount();
-            Lineage own = existed ? Lineages.getLineage(lineages, cohortId) : initial;
+            Lineage own = existed
+                    ? Lineages.getLineage(lineages, cohortId)
+                    : LostCohorts.applyDeferredRevocations(state, cohortId, initial);
             Lineage inherited = findTemplate(cohortId)
                     .map(template -> mergeRevocations(template, own))
                     .orElse(own);

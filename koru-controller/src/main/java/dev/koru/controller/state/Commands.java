@@ -64,6 +64,7 @@ public final class Commands {
     }
 
     private static void applyBody(Transaction transaction, Command command) {
+        LostCohorts.deferRevocation(transaction.getState(), command.getRevertOrder());
         if (OrderControl.trySaveByDigest(transaction, command)) {
             return;
         }
@@ -92,7 +93,6 @@ public final class Commands {
             case SAVE_WEBHOOK_CURSOR -> WebhookControl.saveCursor(transaction, command.getSaveWebhookCursor());
             case DEFINE_METRIC -> MetricControl.defineMetric(transaction, command.getDefineMetric());
             case DELETE_METRIC -> MetricControl.deleteMetric(transaction, command.getDeleteMetric());
-            case RESERVE_METRIC_IDS -> MetricControl.reserveIds(transaction, command.getReserveMetricIds());
             case PREPARE_SPLIT -> SplitControl.prepareSplit(transaction, command.getPrepareSplit());
             case COMMIT_SPLIT -> SplitControl.commitSplit(transaction, command.getCommitSplit());
             case CHANGE_NODES -> ClusterControl.changeNodes(transaction, command.getChangeNodes());

@@ -7,6 +7,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.InventoryFragment;
+import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.Arrays;
 
@@ -29,6 +30,8 @@ final class InventoryControl {
         ControllerState.Builder state = transaction.getState();
         Inventory previous = state.getInventory();
         applyFragments(state, commit);
+        state.setInventory(state.getInventory().toBuilder()
+                .setTable(StableIds.assignStableIds(state.getInventory().getTable(), previous.getTable())));
         CohortInheritance.assignLineages(state, previous);
         recordDepartures(state, previous.getTable());
         RolloutReconciler.reconcileRollouts(transaction);

@@ -2,10 +2,12 @@ package dev.koru.controller.state;
 
 import dev.koru.cluster.SitePartitions;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.DeferredRevocation;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
-import dev.koru.protocol.CohortKeys;
+import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.Collections;
@@ -16,7 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
-/** Translates the cohort ids of an earlier generation. After a restore, imports assign the ids that the backup lacks again. */
+/** Keeps what gateways and robots return about the sites and cohorts that a restore has erased. */
 final class LostCohorts {
     private LostCohorts() {}
 
@@ -33,7 +35,9 @@ final class LostCohorts {
         for (int cohortId = 0; cohortId < earlier.getCohortsCount(); cohortId++) {
             if (!knownNames.contains(Cohorts.getNames(earlier, cohortId))) {
                 FleetTable.Cohort cohort = earlier.getCohorts(cohortId);
-                table.addCohorts(cohort.toBuilder().setSiteId(siteIds[cohort.getSiteId()]));
+                table.addCohorts(cohort.toBuilder()
+                        .setSiteId(siteIds[cohort.getSiteId()])
+                        .setStableId(StableIds.getStableCohortId(earlier, cohortId)));
             }
         }
         int addedCount = table.getCohortsCount() - inventory.getTable().getCohortsCount();
@@ -42,38 +46,43 @@ final class LostCohorts {
         }
         state.setInventory(inventory.toBuilder()
                 .setRevision(inventory.getRevision() + 1)
-                .setTable(table)
+                .setTable(StableIds.assignStableIds(table.build(), inventory.getTable()))
                 .addAllCohortRobotCounts(Collections.nCopies(addedCount, 0)));
-        LineageTable lineages = state.getLineages();
-        state.setLineages(lineages.toBuilder()
-                .addAllCohortLineageIndexes(Collections.nCopies(addedCount, lineages.getLineagesCount()))
-                .addLineages(Lineage.newBuilder().addAllRevokedDigests(Models.listRecalledDigests(state))));
+        LineageTable.Builder lineages = state.getLineages().toBuilder();
+        Lineage initial = Lineage.newBuilder()
+                .addAllRevokedDigests(Models.listRecalledDigests(state))
+                .build();
+        for (int cohortId = inventory.getTable().getCohortsCount(); cohortId < table.getCohortsCount(); cohortId++) {
+            lineages.addCohortLineageIndexes(lineages.getLineagesCount())
+                    .addLineages(applyDeferredRevocations(state, cohortId, initial));
+        }
+        state.setLineages(lineages);
         // The identity change removes duplicate lineages.
         Lineages.changeAllCohorts(state, UnaryOperator.identity());
     }
 
-    /** Returns the ids in {@code table} of the cohorts that {@code order} lists, in ascending order. Omits the absent ones. */
-    static List<Integer> resolveCohortIds(FleetTable table, RevertOrder order) {
-        Set<Integer> cohortIds = new TreeSet<>();
-        Set<Integer> unresolvedKeys = new TreeSet<>();
-        int firstKeyedIndex = order.getCohortIdsCount() - order.getCohortKeysCount();
-        for (int index = 0; index < order.getCohortIdsCount(); index++) {
-            int cohortId = order.getCohortIds(index);
-            if (index < firstKeyedIndex
-                    || (cohortId < table.getCohortsCount()
-                            && CohortKeys.computeKey(table, cohortId)
-                                    == order.getCohortKeys(index - firstKeyedIndex))) {
-                cohortIds.add(cohortId);
-            } else {
-                unresolvedKeys.add(order.getCohortKeys(index - firstKeyedIndex));
+    /** Keeps the revocation of {@code order} for those of its cohorts that the inventory lacks. */
+    static void deferRevocation(ControllerState.Builder state, RevertOrder order) {
+        FleetTable table = state.getInventory().getTable();
+        Set<Integer> absentIds = new TreeSet<>(order.getStableCohortIdsList());
+        StableIds.findCohortIds(table, absentIds)
+                .forEach(cohortId -> absentIds.remove(StableIds.getStableCohortId(table, cohortId)));
+        if (!absentIds.isEmpty()) {
+            state.addDeferredRevocations(
+                    DeferredRevocation.newBuilder().setDigest(order.getDigest()).addAllStableCohortIds(absentIds));
+        }
+    }
+
+    /** Returns {@code initial} with the deferred revocations of the new cohort {@code cohortId}. */
+    static Lineage applyDeferredRevocations(ControllerStateOrBuilder state, int cohortId, Lineage initial) {
+        int stableId = StableIds.getStableCohortId(state.getInventory().getTable(), cohortId);
+        Lineage lineage = initial;
+        for (DeferredRevocation deferred : state.getDeferredRevocationsList()) {
+            if (Collections.binarySearch(deferred.getStableCohortIdsList(), stableId) >= 0) {
+                lineage = Lineages.revokeModel(lineage, deferred.getDigest());
             }
         }
-        for (int cohortId = 0; !unresolvedKeys.isEmpty() && cohortId < table.getCohortsCount(); cohortId++) {
-            if (unresolvedKeys.contains(CohortKeys.computeKey(table, cohortId))) {
-                cohortIds.add(cohortId);
-            }
-        }
-        return List.copyOf(cohortIds);
+        return lineage;
     }
 
     /** Returns the id in {@code table} of each site of {@code earlier}. */
@@ -86,6 +95,7 @@ final class LostCohorts {
             siteIds[earlierId] = idsByName.getOrDefault(site.getName(), table.getSitesCount());
             if (siteIds[earlierId] == table.getSitesCount()) {
                 table.addSites(site.toBuilder()
+                        .setStableId(StableIds.getStableSiteId(earlier, earlierId))
                         .setPartitionId(SitePartitions.getPartitionId(siteIds[earlierId], partitionCount)));
             }
         }

@@ -16,7 +16,7 @@ final class MetricControl {
 
     private MetricControl() {}
 
-    /** Counts belong to an id, so a definition that counts differently gets a new one. */
+    /** Counts belong to an id, so a definition that counts differently gets a new one, which is at least that of {@code definition}. */
     static void defineMetric(Transaction transaction, MetricDefinition definition) {
         ControllerState.Builder state = transaction.getState();
         Optional<MetricDefinition> existing = Metrics.findDefinition(state, definition.getName());
@@ -25,8 +25,8 @@ final class MetricControl {
             id = existing.get().getId();
         } else {
             existing.ifPresent(replaced -> checkRemovable(state, replaced));
-            id = BuiltInMetrics.FIRST_CUSTOM_ID + state.getIssuedMetricIdCount();
-            state.setIssuedMetricIdCount(state.getIssuedMetricIdCount() + 1);
+            id = Math.max(definition.getId(), BuiltInMetrics.FIRST_CUSTOM_ID + state.getIssuedMetricIdCount());
+            state.setIssuedMetricIdCount(id - BuiltInMetrics.FIRST_CUSTOM_ID + 1);
         }
         removeDefinition(state, definition.getName());
         state.setSettings(state.getSettings().toBuilder()
@@ -36,12 +36,6 @@ final class MetricControl {
             throw ApiException.conflict("a cluster can have %d metrics of its own at a time, and %d in total"
                     .formatted(MetricNames.MAX_COUNT, MAX_ISSUED_ID_COUNT));
         }
-    }
-
-    /** Skips the ids of definitions that a restore has lost, because partitions still have their counts and history. */
-    static void reserveIds(Transaction transaction, int issuedIdCount) {
-        ControllerState.Builder state = transaction.getState();
-        state.setIssuedMetricIdCount(Math.max(state.getIssuedMetricIdCount(), issuedIdCount));
     }
 
     static void deleteMetric(Transaction transaction, String name) {

@@ -7,23 +7,19 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
-import dev.koru.protocol.CohortKeys;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.RevertOrders;
-import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /** Converts between commands and revert orders, and saves orders. {@code specs/revert-scope.pml} checks the rules. */
 public final class OrderControl {
     /** Robots receive this much of a reason, so that an order and its directive fit in one packet. */
     private static final int MAX_REASON_CODE_POINTS = 120;
-
-    /** Cohort keys fill an order up to this size, which leaves room for its certificate and signature. */
-    private static final int MAX_KEYED_ORDER_BYTES = RevertOrders.MAX_ORDER_BYTES - 2048;
 
     private OrderControl() {}
 
@@ -56,8 +52,12 @@ public final class OrderControl {
             resolved.getRollBackBuilder().setRollout(Rollouts.formatId(rollout));
             order.setDigest(rollout.getModel().getDigest())
                     .setRolloutId(rollout.getId())
-                    .addAllCohortIds(new TreeSet<>(command.getRollBack().getCohortIdsList()));
-            addCohortKeys(order, state.getInventory().getTable());
+                    .addAllStableCohortIds(command.getRollBack().getCohortIdsList().stream()
+                            .map(cohortId -> StableIds.getStableCohortId(
+                                    state.getInventory().getTable(), cohortId))
+                            .distinct()
+                            .sorted()
+                            .toList());
         } else {
             order.setDigest(Models.getModel(state, command.getRecallModel())
                     .getManifest()
@@ -108,12 +108,12 @@ public final class OrderControl {
                 state.getLineages(),
                 lineage ->
                         ClearedHistories.hasModelFromOtherDecision(lineage, order.getDigest(), order.getRolloutId()));
-        BitSet listed =
-                Cohorts.toSet(LostCohorts.resolveCohortIds(state.getInventory().getTable(), order));
+        BitSet listed = Cohorts.toSet(findCohortIds(state, order));
         revokeUnassignedModel(
                 state,
                 order.getDigest(),
-                cohortId -> (order.getCohortIdsCount() == 0 || listed.get(cohortId)) && !earlierHolders.get(cohortId));
+                cohortId -> (order.getStableCohortIdsCount() == 0 || listed.get(cohortId))
+                        && !earlierHolders.get(cohortId));
         return true;
     }
 
@@ -127,10 +127,10 @@ public final class OrderControl {
 
     /** Returns the rollback of {@code command} with the current ids of its order's cohorts, or empty if a restore has erased them all. */
     static Optional<RollBack> resolveRollback(ControllerStateOrBuilder state, Command command) {
-        if (command.getRevertOrder().getCohortKeysCount() == 0) {
+        if (command.getRevertOrder().getStableCohortIdsCount() == 0) {
             return Optional.of(command.getRollBack());
         }
-        return Optional.of(LostCohorts.resolveCohortIds(state.getInventory().getTable(), command.getRevertOrder()))
+        return Optional.of(findCohortIds(state, command.getRevertOrder()))
                 .filter(cohortIds -> !cohortIds.isEmpty())
                 .map(cohortIds -> command.getRollBack().toBuilder()
                         .clearCohortIds()
@@ -138,14 +138,8 @@ public final class OrderControl {
                         .build());
     }
 
-    /** Prefers the highest ids, which a backup is most likely to lack. */
-    private static void addCohortKeys(RevertOrder.Builder order, FleetTable table) {
-        int maxKeyCount = (MAX_KEYED_ORDER_BYTES - order.build().getSerializedSize()) / Integer.BYTES;
-        for (int index = Math.max(0, order.getCohortIdsCount() - maxKeyCount);
-                index < order.getCohortIdsCount();
-                index++) {
-            order.addCohortKeys(CohortKeys.computeKey(table, order.getCohortIds(index)));
-        }
+    private static List<Integer> findCohortIds(ControllerStateOrBuilder state, RevertOrder order) {
+        return StableIds.findCohortIds(state.getInventory().getTable(), order.getStableCohortIdsList());
     }
 
     private static Optional<Command.Builder> parseIssuedCommand(RevertOrder order) {
@@ -177,7 +171,7 @@ public final class OrderControl {
                         order.getReason()))
                 .setRollBack(RollBack.newBuilder()
                         .setRollout(rolloutId)
-                        .addAllCohortIds(order.getCohortIdsList())
+                        .addAllCohortIds(findCohortIds(state, order))
                         .setSuspend(suspension));
     }
 

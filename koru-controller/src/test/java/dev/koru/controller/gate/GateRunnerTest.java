@@ -125,8 +125,8 @@ class GateRunnerTest {
         cluster.runSeconds(60);
 
         assertThat(edge.getReceivedOrders())
-                .anyMatch(order ->
-                        order.getDigest().equals(ControllerCluster.getDigest("v2")) && order.getCohortIdsCount() == 0);
+                .anyMatch(order -> order.getDigest().equals(ControllerCluster.getDigest("v2"))
+                        && order.getStableCohortIdsCount() == 0);
     }
 
     @Test

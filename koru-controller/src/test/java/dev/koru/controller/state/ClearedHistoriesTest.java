@@ -116,6 +116,9 @@ class ClearedHistoriesTest {
 
         saveOrder(order);
         assertThat(fixture.getState().getLineages()).isEqualTo(withoutSite.getLineages());
+        fixture.addSite("c", "tote", "pick");
+        assertThat(fixture.getDesiredState(9).getRevokedDigestsList()).isEmpty();
+        assertThat(fixture.getDesiredState(10).getRevokedDigestsList()).containsExactly("v3");
 
         fixture.setState(withoutSite);
         fixture.addSite("c", "pick");

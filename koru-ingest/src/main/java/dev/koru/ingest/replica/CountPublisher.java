@@ -87,7 +87,6 @@ final class CountPublisher {
         PartitionUpdate.Builder header = PartitionUpdate.newBuilder()
                 .setPartitionId(context.partitionId())
                 .setGeneration(log.getPosition().generation())
-                .setIssuedMetricIdCount(state.getConfiguration().getIssuedMetricIdCount())
                 .setDataAgeMillis((int) Math.min(dataAgeMillis, Integer.MAX_VALUE));
         if (nowMillis >= nextObservedModelsMillis) {
             nextObservedModelsMillis = nowMillis + OBSERVED_MODELS_PERIOD_MILLIS;

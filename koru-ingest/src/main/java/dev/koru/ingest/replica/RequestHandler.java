@@ -146,6 +146,9 @@ final class RequestHandler {
                         .thenCompose(history -> exportWorker.submitTask(() ->
                                 UnsafeByteOperations.unsafeWrap(history.get().toBytes())))
                         .thenApply(response::setHistory);
+            case METRIC_ID_QUERY ->
+                readState(state ->
+                        response.setIssuedMetricIdCount(state.getConfiguration().getIssuedMetricIdCount()));
             case TOTALS_QUERY ->
                 readState(state -> response.setTotals(state.getRobots().getTotals(request.getTotalsQuery())));
             case ROBOT_STATUS_QUERY ->

@@ -1,6 +1,7 @@
 package dev.koru.protocol.report;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportBatchOrBuilder;
 import dev.koru.protocol.wire.ReportBlock;
@@ -34,7 +35,6 @@ public final class ReportBatchWriter extends BatchWriter {
     }
 
     public void addBlock(int robotId, long currentBootId, int waitMillis, ReportBlock block, BlockTotals totals) {
-
         columns.addRow()
                 .set(ReportColumn.ROBOT_ID, robotId)
                 .set(ReportColumn.EARLIER_BOOT, block.getBootId() == currentBootId ? 0 : 1)
@@ -76,7 +76,7 @@ public final class ReportBatchWriter extends BatchWriter {
 
     private int encodeSite(ReportBlock block) {
         return block.getSiteId() != REMOVED_SITE_ID || block.getSiteName().isEmpty()
-                ? block.getSiteId()
+                ? StableIds.toSiteId(block.getSiteId())
                 : namedSiteIds.computeIfAbsent(
                         block.getSiteName(), absent -> FIRST_NAMED_SITE_ID - namedSiteIds.size());
     }

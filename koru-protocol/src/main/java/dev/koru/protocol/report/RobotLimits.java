@@ -14,7 +14,7 @@ public final class RobotLimits {
     public static final int MAX_REPORTS_PER_BLOCK = 4096;
 
     /** The largest number of revert orders in one message. */
-    public static final int MAX_CARRIED_ORDERS = 8;
+    public static final int MAX_CARRIED_ORDERS = 4;
 
     /** The credit of the bulk lane: the largest sum of {@link #getBlockCost} over a connection's unacknowledged blocks. */
     public static final int BULK_WINDOW_BYTES = 16 * 1024;

@@ -17,7 +17,9 @@ import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ final class RobotRecorder {
     /** Beyond this many unanswered messages of one kind, the oldest send time is forgotten. */
     private static final int MAX_SEND_TIMES = 512;
 
+    /** In a recorded order, stands for the cohorts in which the robot never was. */
+    private static final int OTHER_COHORT_ID = -1;
+
     private record SendTime(long key, long timeMillis) {}
 
     private final LongSupplier clock;
@@ -37,6 +42,7 @@ final class RobotRecorder {
     private final Deque<SendTime> grantNonces = new ArrayDeque<>(1);
     private final Deque<SendTime> leaseNonces = new ArrayDeque<>(2);
     private final Deque<SendTime> summaries = new ArrayDeque<>(2);
+    private final Map<Integer, Integer> cohortIdsByStableId = new HashMap<>(2);
     private @Nullable ReceivedDirective lastDirective;
     private List<Long> lastOrderIds = List.of();
     private long lastRequestedModelId;
@@ -55,6 +61,12 @@ final class RobotRecorder {
 
     RobotHistory getHistory() {
         RobotHistory.Builder result = history.clone().setReports(reports.getCounts());
+        for (int index = 0; index < result.getEventsCount(); index++) {
+            RobotEvent event = result.getEvents(index);
+            if (event.getOrder().getCohortIdsCount() > 0) {
+                result.setEvents(index, event.toBuilder().setOrder(resolveCohortIds(event.getOrder())));
+            }
+        }
         return result.addEvents(createEvent().setContactLostSinceMillis(lastContactMillis))
                 .build();
     }
@@ -149,7 +161,7 @@ final class RobotRecorder {
                         .setOrder(ReceivedOrder.newBuilder()
                                 .setModelId(ModelDigests.toModelId(order.getDigest()))
                                 .setRolloutId(order.getRolloutId())
-                                .addAllCohortIds(order.getCohortIdsList())
+                                .addAllCohortIds(order.getStableCohortIdsList())
                                 .setIdempotencyKey(order.getIdempotencyKey())));
             }
         }
@@ -219,7 +231,19 @@ final class RobotRecorder {
         return RobotEvent.newBuilder().setTimeMillis(clock.getAsLong());
     }
 
-    private static ReceivedDirective summarizeDirective(Directive directive) {
+    /** Replaces the order's stable cohort ids by those of the API. */
+    private ReceivedOrder resolveCohortIds(ReceivedOrder order) {
+        return order.toBuilder()
+                .clearCohortIds()
+                .addAllCohortIds(order.getCohortIdsList().stream()
+                        .map(stableId -> cohortIdsByStableId.getOrDefault(stableId, OTHER_COHORT_ID))
+                        .distinct()
+                        .toList())
+                .build();
+    }
+
+    private ReceivedDirective summarizeDirective(Directive directive) {
+        cohortIdsByStableId.put(directive.getStableCohortId(), directive.getCohortId());
         DesiredState desired = directive.getDesired();
         return ReceivedDirective.newBuilder()
                 .setStamp(directive.getStamp())

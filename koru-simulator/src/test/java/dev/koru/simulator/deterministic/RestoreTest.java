@@ -3,6 +3,7 @@ package dev.koru.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.fleet.Selector;
@@ -267,6 +268,45 @@ class RestoreTest {
         assertThat(offline.isRunning(model.getDigest())).isFalse();
     }
 
+    @Test
+    void returnedOrderNeverRevertsTheCohortThatTookItsId() throws IOException {
+        VirtualModel model = loseCohortRollback();
+        moveRobot("robot-1", "other-site");
+        VirtualRobot unaffected = fleet.robots().get(1);
+
+        fleet.robots().get(0).getRobot().setLinkUp(true);
+        runSeconds(60);
+
+        assertThat(unaffected.getRobot().getHistory().getEventsList()).noneMatch(event -> event.hasOrder());
+        assertThat(unaffected.isRunning(model.getDigest())).isTrue();
+    }
+
+    @Test
+    void returnedOrderAppliesToACohortThatIsImportedLater() throws IOException {
+        VirtualModel model = loseCohortRollback();
+        fleet.robots().get(0).getRobot().setLinkUp(true);
+        runSeconds(60);
+
+        moveRobot("robot-1", "lost-site");
+
+        assertThat(fleet.robots().get(1).isRunning(model.getDigest())).isFalse();
+    }
+
+    /** Returns a promoted model whose rollback in the erased site "lost-site" is known only to the offline robot-0. */
+    private VirtualModel loseCohortRollback() throws IOException {
+        VirtualModel model = promoteModel();
+        byte[] backup = createBackup();
+        moveRobot("robot-0", "lost-site");
+        RollbackRequest request = new RollbackRequest(List.of(), null, List.of("lost-site/r1/pick"), null);
+        client.mutate((api, context) -> api.rollouts().rollBack(context, model.getName(), request));
+        runSeconds(5);
+        fleet.robots().get(0).getRobot().setLinkUp(false);
+        restoreBackup(backup, true);
+        client.mutate((api, context) ->
+                api.models().setBaseline(context, model.getName(), BaselineRequest.of(Selector.ALL, true)));
+        return model;
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void robotKeepsItsFallbackWhenALostMoveIsRepeated(boolean disksLost) throws IOException {
@@ -309,6 +349,22 @@ class RestoreTest {
         restoreBackup(backup, false);
 
         assertThat(defineMetric("drop")).isGreaterThan(lostId);
+    }
+
+    @Test
+    void noMetricIsDefinedAfterARestoreUntilEveryPartitionAnswers() throws IOException {
+        byte[] backup = createBackup();
+        defineMetric("collision");
+        for (VirtualNode node : fleet.cluster().listNodes()) {
+            node.getMachine().losePower();
+            node.getMachine().getDisk().getRoot().delete("ingest");
+        }
+        restoreBackup(backup, false);
+
+        assertThatThrownBy(() -> defineMetric("drop")).isInstanceOf(ApiException.class);
+        runSeconds(15);
+        List<MetricSpec> definitions = client.call(api -> api.metrics().listCustomDefinitions());
+        assertThat(definitions).isEmpty();
     }
 
     /** Returns the metric's id. */
