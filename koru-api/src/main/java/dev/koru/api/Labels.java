@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 /** A label of a cohort or a model is the text {@code key=value}. */
 public final class Labels {
     public static final int MAX_KEY_COUNT = 32;
+    public static final int MAX_VALUES_PER_COHORT = 8;
     private static final Pattern FORMAT =
             Pattern.compile("[^=\\p{Cc}\\p{Cf}]{1,64}=[^\\p{Cc}\\p{Cf}]{1," + Validation.MAX_LABEL_LENGTH + "}");
 

@@ -1,5 +1,7 @@
 package dev.koru.api.csv;
 
+import dev.koru.api.fleet.ImportOptions;
+import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,14 +28,18 @@ public final class InventoryCsv {
 
     /** Reads an inventory. Throws {@link ApiException} with the line and the cause if it is invalid. */
     public static List<InventoryRow> read(InputStream input) throws IOException {
-        return read(input, Long.MAX_VALUE);
+        return readImport(input, Long.MAX_VALUE, new ImportOptions(false, false))
+                .robots();
     }
 
     /** Reads an upload, and stops at the first row beyond {@code maxRowCount}. */
-    public static List<InventoryRow> read(InputStream input, long maxRowCount) throws IOException {
+    public static InventoryImport readImport(InputStream input, long maxRowCount, ImportOptions options)
+            throws IOException {
         InventoryCsv reader = new InventoryCsv();
         List<InventoryRow> rows = CsvTable.read(input, COLUMNS, maxRowCount, reader::parseRow);
-        return Objects.requireNonNull(reader.labelColumns).labelRows(rows);
+        LabelColumns labels = Objects.requireNonNull(reader.labelColumns);
+        return new InventoryImport(
+                labels.labelRows(rows), options.replace(), options.confirm(), labels.listIgnoredColumns());
     }
 
     /** Writes the required columns only. */

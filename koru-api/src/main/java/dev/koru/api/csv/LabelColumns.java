@@ -14,12 +14,12 @@ import java.util.TreeSet;
  * number or a comment, is dropped as a whole.
  */
 final class LabelColumns {
-    private static final int MAX_VALUES_PER_COHORT = 8;
-
+    private final List<String> extraColumns;
     private final List<String> keys;
     private final Map<String, Map<List<String>, Set<String>>> labelsByKeyAndCohort = new TreeMap<>();
 
     LabelColumns(List<String> extraColumns) {
+        this.extraColumns = extraColumns;
         keys = extraColumns.stream()
                 .filter(column -> !column.contains("="))
                 .distinct()
@@ -34,7 +34,7 @@ final class LabelColumns {
             if (labelsByCohort != null && !row.getText(key).isEmpty()) {
                 String label = key + "=" + row.getText(key);
                 Set<String> labels = labelsByCohort.computeIfAbsent(cohortKey, absent -> new TreeSet<>());
-                if (labels.add(label) && (labels.size() > MAX_VALUES_PER_COHORT || !Labels.isValid(label))) {
+                if (labels.add(label) && (labels.size() > Labels.MAX_VALUES_PER_COHORT || !Labels.isValid(label))) {
                     labelsByKeyAndCohort.remove(key);
                 }
             }
@@ -54,6 +54,12 @@ final class LabelColumns {
                         row.hardwareRevision(),
                         row.task(),
                         labelsByCohort.computeIfAbsent(row.toCohortKey(), this::listLabels)))
+                .toList();
+    }
+
+    List<String> listIgnoredColumns() {
+        return extraColumns.stream()
+                .filter(column -> !labelsByKeyAndCohort.containsKey(column))
                 .toList();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.fleet.ImportOptions;
 import dev.koru.api.fleet.InventoryRow;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -92,9 +93,12 @@ class InventoryCsvTest {
 
     @Test
     void enforcesTheRowLimit() throws IOException {
-        assertThat(InventoryCsv.read(new ByteArrayInputStream(CLEAN.getBytes(UTF_8)), 2))
+        assertThat(InventoryCsv.readImport(
+                                new ByteArrayInputStream(CLEAN.getBytes(UTF_8)), 2, new ImportOptions(false, false))
+                        .robots())
                 .isEqualTo(EXPECTED);
-        assertThatThrownBy(() -> InventoryCsv.read(new ByteArrayInputStream(CLEAN.getBytes(UTF_8)), 1))
+        assertThatThrownBy(() -> InventoryCsv.readImport(
+                        new ByteArrayInputStream(CLEAN.getBytes(UTF_8)), 1, new ImportOptions(false, false)))
                 .hasMessageContaining("more than 1 rows");
     }
 

@@ -66,6 +66,7 @@ final class InventoryDiff {
     /** Returns at least one fragment, or throws {@link ApiException} for a duplicate robot or an exceeded limit. */
     static List<InventoryFragment> computeFragments(
             Inventory inventory, int partitionCount, InventoryImport request, long importId, long maxHeapBytes) {
+        checkIgnoredColumns(inventory, request.ignoredColumns());
         FleetTable saved = inventory.getTable();
         InventoryDiff diff = new InventoryDiff(saved, importId);
         diff.addSites(partitionCount, request.robots());
@@ -189,6 +190,25 @@ final class InventoryDiff {
                 }
             }
         }
+    }
+
+    /** Ignoring the column of a saved label would leave new cohorts without it, so that an exclusion would miss them. */
+    private static void checkIgnoredColumns(Inventory inventory, List<String> ignoredColumns) {
+        Set<String> ignoredKeys = Set.copyOf(ignoredColumns);
+        inventory.getCohortLabelsMap().values().stream()
+                .flatMap(labels -> labels.getLabelsList().stream())
+                .map(Labels::getKey)
+                .filter(ignoredKeys::contains)
+                .findFirst()
+                .ifPresent(key -> {
+                    throw ApiException.invalid(
+                            "column %s is a label in the inventory, so it must be one of the first %d extra columns, with at most %d values per cohort, each of one line and at most %d characters; correct or omit it"
+                                    .formatted(
+                                            Validation.quote(key),
+                                            Labels.MAX_KEY_COUNT,
+                                            Labels.MAX_VALUES_PER_COHORT,
+                                            Validation.MAX_LABEL_LENGTH));
+                });
     }
 
     /** Replaces the keys that the import has in each cohort that it lists completely, and adds to them in the others. */

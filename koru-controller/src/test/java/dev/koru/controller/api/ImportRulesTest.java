@@ -4,7 +4,9 @@ import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
+import dev.koru.api.csv.InventoryCsv;
 import dev.koru.api.fleet.FleetSummary;
+import dev.koru.api.fleet.ImportOptions;
 import dev.koru.api.fleet.ImportPreview;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
@@ -13,6 +15,9 @@ import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.testing.ControllerCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -87,6 +92,22 @@ class ImportRulesTest {
         assertThat(listLabels()).containsExactly("region=eu", "shift=day", "shift=night");
         importRows(false, false, createLabelledRows(10, "shift=late"));
         assertThat(listLabels()).containsExactly("region=eu", "shift=late");
+    }
+
+    @Test
+    void invalidColumnIsRefusedOnlyIfItIsASavedLabel() throws IOException {
+        String csv =
+                "robot_id,site,hardware_revision,task,cold_store\nnew-0,oslo,rev-0,pick,yes\nnew-1,oslo,rev-0,pick,\"a\nb\"\n";
+        InventoryImport request = InventoryCsv.readImport(
+                new ByteArrayInputStream(csv.getBytes(StandardCharsets.UTF_8)), 2, new ImportOptions(false, true));
+        ImportPreview preview = cluster.call(api -> api.fleet().previewImport(request));
+        assertThat(preview).isNotNull();
+        importRows(false, false, createLabelledRows(10, "cold_store=yes"));
+
+        assertFails(
+                ErrorCode.INVALID,
+                "column 'cold_store' is a label",
+                () -> cluster.mutate((api, context) -> api.fleet().importInventory(context, request)));
     }
 
     private List<String> listLabels() {

@@ -65,10 +65,7 @@ final class UploadHandlers {
     }
 
     private static InventoryImport readImport(ApiCall<ImportOptions> call) throws IOException {
-        return new InventoryImport(
-                InventoryCsv.read(call.body(), MAX_INVENTORY_ROW_COUNT),
-                call.request().replace(),
-                call.request().confirm());
+        return InventoryCsv.readImport(call.body(), MAX_INVENTORY_ROW_COUNT, call.request());
     }
 
     private static void copyContent(InputStream body, ModelUpload upload, long sizeBytes) throws IOException {
