@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -38,6 +39,9 @@ final class PartitionState {
     static final long MAX_DELAY_MILLIS = 2000;
 
     private static final long SILENCE_MASK_MILLIS = 20_000;
+
+    /** A posted incident can be this old when its retention starts, and needs the cohort that its robot had then. */
+    private static final long MAX_ARRIVAL_DELAY_DAYS = 30;
 
     final RobotTable robots;
     /** In the order of {@link ReportCounters}. */
@@ -227,7 +231,10 @@ final class PartitionState {
     }
 
     private void indexInventory(PartitionInventory inventory) {
-        robots.assignIds(inventory, epochMillis);
+        robots.assignIds(
+                inventory,
+                epochMillis,
+                TimeUnit.DAYS.toMillis(configuration.getRetentionDays() + MAX_ARRIVAL_DELAY_DAYS));
         cohortIdsBySite.clear();
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {
             cohortIdsBySite

@@ -41,7 +41,7 @@ final class RobotState {
     /** Longer than the default lease, after which an agent without contact has left its candidate. */
     private static final long CONCURRENT_BOOT_TIMEOUT_MILLIS = 300_000;
 
-    private static final int MAX_DEPARTURE_COUNT = 16;
+    private static final int MIN_KEPT_DEPARTURE_COUNT = 16;
 
     final String name;
     int slot = RobotRows.NO_SLOT;
@@ -90,14 +90,18 @@ final class RobotState {
         return boot;
     }
 
-    /** Records that the robot leaves its current cohort. */
-    void recordDeparture(long epochMillis) {
+    /** Records that the robot leaves its current cohort. Drops surplus departures that are older than {@code maxAgeMillis}. */
+    void recordDeparture(long epochMillis, long maxAgeMillis) {
         CohortDeparture departure = CohortDeparture.newBuilder()
                 .setCohortId(cohortId)
                 .setEpochMillis(epochMillis)
                 .build();
+        long expiredCount = departures.stream()
+                .limit(Math.max(0, departures.size() + 1 - MIN_KEPT_DEPARTURE_COUNT))
+                .takeWhile(earlier -> epochMillis - earlier.getEpochMillis() > maxAgeMillis)
+                .count();
         departures = Stream.concat(departures.stream(), Stream.of(departure))
-                .skip(departures.size() / MAX_DEPARTURE_COUNT)
+                .skip(expiredCount)
                 .toList();
         hasOtherSites = true;
     }

@@ -55,7 +55,7 @@ final class RobotTable {
         changedSlots.set(robot.slot);
     }
 
-    void assignIds(PartitionInventory inventory, long epochMillis) {
+    void assignIds(PartitionInventory inventory, long epochMillis, long maxDepartureAgeMillis) {
         identifiedRobots.forEach(robot -> robot.id = RobotState.NO_ID);
         int robotCount = inventory.getRobotIdsCount();
         slotsById = new int[robotCount == 0 ? 0 : inventory.getRobotIds(robotCount - 1) + 1];
@@ -71,7 +71,7 @@ final class RobotTable {
             if (robot.slot != RobotRows.NO_SLOT
                     && robot.cohortId != RobotState.NO_COHORT
                     && robot.cohortId != inventory.getRobotCohortIds(index)) {
-                getRobotForChange(robot.slot).recordDeparture(epochMillis);
+                getRobotForChange(robot.slot).recordDeparture(epochMillis, maxDepartureAgeMillis);
             }
             robot.departures.forEach(departure ->
                     lastDepartureEpochMillis = Math.max(lastDepartureEpochMillis, departure.getEpochMillis()));

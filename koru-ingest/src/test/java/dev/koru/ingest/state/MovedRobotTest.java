@@ -16,6 +16,7 @@ import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,19 @@ class MovedRobotTest {
         assertThat(readCandidateCounts(TestFleet.CANARY_COHORT_ID).getEventCount(BuiltInMetrics.TAKEOVER))
                 .isEqualTo(1);
         assertThat(partition.countScoredEvents()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"29, 0", "71, 10"})
+    void dailyMovesAreKeptForTheRetentionPlusThirtyDays(int moveCount, int oldestKeptDay) throws IOException {
+        for (int day = 0; day < moveCount; day++) {
+            partition.moveRobot(ROBOT_ID, day % 2 == 0 ? OTHER_COHORT_ID : TestFleet.CANARY_COHORT_ID);
+            partition.clockMillis += TimeUnit.DAYS.toMillis(1);
+        }
+        partition.restartFromSnapshot();
+
+        assertThat(describeIncident(createIncident(10_000)).getDeparture().getEpochMillis())
+                .isEqualTo(1_060_000 + TimeUnit.DAYS.toMillis(oldestKeptDay));
     }
 
     @Test
