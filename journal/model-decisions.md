@@ -94,7 +94,9 @@ only if no gateway keeps the order.
 ## Caveats in the manual
 
 Rereading them found two more to fix. An hourly export put all of a moved robot's hours under its current task, and `/metrics` named
-rollouts without a token. These remain:
+rollouts without a token. A second reading found the [reissued ids](restores.md#stable-ids) and two more. One invalid value dropped a
+label's whole column, so a new cohort escaped an exclusion. From a robot's 17th move on, exports and posted incidents used a later cohort.
+These remain:
 
 | Caveat | Why |
 |---|---|
@@ -104,6 +106,9 @@ rollouts without a token. These remain:
 | A full spool turns its oldest reports into a counted gap | Any disk is finite, and the alternative drops the newest |
 | A restore or forced recovery loses what no surviving node or robot has | No copy exists |
 | A restore under a clock that is behind an earlier restore is ignored | After a loss of all servers, only a clock orders two restores of one backup |
+| Reports of the first release's agents can lack the name of a site that a restore erased | They carry 31 bits, and no server has the name until the next import |
+| Those agents do not keep unsaved orders, or measure the time in transit | Their code is released. Upgrading them fixes it |
+| A gap is an upper bound | The control process cannot tell a lost report from a lost confirmation |
 | A backup has webhook secrets | A restored cluster must sign with them. The download needs its own role or an admin, and the file has mode 600 |
 
 ## Empty selector lists

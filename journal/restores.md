@@ -86,10 +86,40 @@ stored under another site's name. A search for other holders of such ids found f
 | Only take the ids back from a gateway | A rebuild has none. It remains as the only help for agents of the first release |
 | Names in orders | At about 25 bytes each, an order would hold 200 cohorts instead of 1,800. Hashes fill only the space that is left, so that limit is unchanged |
 
-Gateways and robots still match an unsettled order by id. Robots of the cohort that took the id can therefore leave that
-rollout's model until the leader has settled the order, as with any rejected order.
+After these changes (`5971bd0d`), `OperatorHistoryTest` passed 100,000 new histories (seeds 7300000 to 7399999).
 
-After these changes, `OperatorHistoryTest` passed 100,000 new histories (seeds 7300000 to 7399999).
+## Stable ids
+
+Repairing each holder left four wrong results. Gateways and robots matched an unsettled order by index, and reverted the cohort that
+had taken it. An order that returned before its cohort's import was settled without effect, so the import gave that cohort the
+rolled-back model. Agents of the first release got another site's name. A metric defined before the partitions reconnected reused an id.
+
+The common cause was that indexes left the cluster.
+
+| Option | Verdict |
+|---|---|
+| Skip every id that could have been issued | 100,000 empty cohorts per restore in every array, and two restores of one backup skip to the same id |
+| Put the generation in the ids | Exact, but a cohort that is imported again gets a new id, so its rollback and its robots' fallbacks still need keys |
+| Match by key in gateways and agents too | Two identifiers in every holder, and none beyond the 500 keys that fitted into an order |
+| **Store a hash of the names with each site and cohort, and send only that to robots** | Chosen |
+
+We had rejected hashes because the first release stored indexes. That was a wrong guess: its agents only compare and echo
+ids. Its cohorts keep their index as their stable id, so an upgrade costs no robot its fallback, and hashes start above the largest index. The cohort keys
+of orders, directives and agents are gone, with the agent's translation of its slots. A hash is computed once, at the import, which also
+resolves collisions. Between a lost cohort and a new one it cannot, and their chance is 1 in 2.1 billion per pair.
+
+A site's stable id must still select its partition after any split, so it keeps the index in 17 bits and has 14 for the hash. Current
+agents therefore still send the name, which also labels reports that arrive before the site is imported again.
+
+A cohort now takes 4 bytes of an order instead of 1 to 3. The limit for an order went from 6 to 12 KiB, so that no rollback newly needs a majority.
+A site id takes up to 5 bytes of each summary and block instead of 1 or 2.
+
+Metric ids never reach robots, but index the partitions' arrays. A definition after a restore now asks every partition for its highest id,
+once that has applied the new generation. This replaced a command that the leader proposed in the background. Rollout ids are random, model ids are digests, and
+robot ids are valid only with their batch's generation, so these needed no change.
+
+The change altered the seeded runs. `SeedRunTest` then had no violation, but 10 probes where it requires 11. It passed after a rebase onto
+changes to the gate, so that bound has little margin.
 
 ## Forced recovery of a partition
 
