@@ -49,13 +49,26 @@ all cohorts, each through several objects per cohort. Only the last option was b
 | Followers act whenever the leader's gate lags | Looks and explanations lag too, and followers that always act add a third to the false alarms |
 | **Followers act during a slow stage start, and adopt the stage after the leader** | Chosen. They have the evidence already. A flag in the heartbeat carries it |
 
-A follower that lacks the new stage would count its canaries' declared warm-up as harm, so it does not defer then. From reading the code, a
-follower that is cut off while the majority advances has that weakness too; it was not tested.
-
 A temporary log line after each review gave the gaps, on three nodes with 1,000,000 robots in the inventory and none connected. In three
 runs with a start and three advances each, the leader's longest gap was 264 to 585 ms, and a second one followed it. The longest gap of all replicas that
 could act was under 90 ms in four of the 12, and 94 to 165 ms in the others. An earlier attempt ended with `not_leader` at the start of the rollout, and its logs were
 not kept. The next had collector pauses of up to 0.7 s. An explanation with evidence still takes 190 to 280 ms at this size, and is not delegated.
+
+## A replica that is behind
+
+Each fault was reproduced before its fix, by `RolloutDriverTest`, `GrossHarmRuleTest` or `FleetCountsTest`.
+
+| Fault | Fix | Rejected, without being built |
+|---|---|---|
+| A cut-off follower ordered a rollback for the declared warm-up of a stage that it lacked | Warm-ups follow the models that robots report. Followers can now defer a stage that has one | Silencing a follower that is behind: the last survivor of a crash often is |
+| After a 60 s stall of the gate's thread, the queued updates rolled back a good promoted model. None of them was a gap by itself | The times of updates that arrive together add up | |
+| With evidence every 3 s, tenfold harm raised no gross harm alarm in 18 s. The clock drained the score during each gap, and the backlog drained it again | What a gap has drained is a credit for its backlog | A credit for any recent drain: a burst over several updates would earn its own. Stopping the drain of a late partition: the peak rate continues for two seconds |
+| Without a majority, a critical event sent no order, because only saved ones counted | Unsaved events count while their partition knows the rollout as active | Counting all: a follower that lacks the promotion then reverts for an event in the watch. A mutation shows that |
+| A forced promotion overtook an update that was 6 s in transit, and its critical event was dated after the promotion | Events are dated from the update's sending | |
+| After a split, a delayed row of the parent lowered a cohort's counts, so the child's next row repeated its events. The parent's gaps also drained the child's cohorts | A cohort belongs to one partition's stream | |
+
+The credit needs a second without any event of the scope. So the gap of one partition among several busy ones still drains
+twice, as does every gap for the fast detectors. Both can delay an alarm, and neither can cause one.
 
 ## Wrong guesses
 

@@ -24,3 +24,21 @@ still see them, and can start a probe. A limit of 2.5 s was considered and not t
 a storm makes the lag vary.
 
 Both faults passed every unit test, and showed only in a live run with a replay. `CountingTest` now has each.
+
+## A timely report without its summary
+
+A raw report that was stored in time was never scored, since its summary was on its way. A gateway's crash and 15 s offline then
+lost a critical event. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Keep uncovered events for 15 s, and score them then | More replicated state, in snapshots and splits |
+| Score every block that overtakes its summary, or each one with an event | The summary is then discarded with its measured values, and the cost follows a storm |
+| **Score a block at once if it has a critical event** | Chosen. The statistical tests lose a second's events together with its working time, on either model |
+
+`BacklogScorerTest` has that case, and three more that were found by reading:
+
+- A summary that overlapped scored reports in part was discarded, but marked its other reports as counted.
+- A boot that had delivered only its restart signal passed for one of the first release, so its spool was never scored.
+- Late reports added their working time to a named metric of completions, but not their completions, and no named attempts. An outage
+  thus lowered that metric.
