@@ -70,6 +70,10 @@ Each fault was reproduced before its fix, by `RolloutDriverTest`, `GrossHarmRule
 The credit needs a second without any event of the scope. So the gap of one partition among several busy ones still drains
 twice, as does every gap for the fast detectors. Both can delay an alarm, and neither can cause one.
 
+The credit matters only for repeated gaps. Trials had 4,000 robots, a 5 s stall every 10 minutes and seed 771000, 60 for each case, before and after
+the change. Tenfold harm that began 2 s before the 40th minute alarmed after a median of 3 s both times (p95 118 and 119 s). A fourfold surge on both models
+caused no rollback in either.
+
 ## Wrong guesses
 
 - The gates first shared the replica's event loop. With 250,000 robots in 60,000 cohorts they kept it 27% busy and stalled it
