@@ -106,16 +106,25 @@ public final class CountSample {
     /** Returns the log payoff of a bet on each of the rate {@code ratios}, tempered for the drift of a long period. */
     public double[] computeStagePayoffs(double... ratios) {
         return Arrays.stream(ratios)
-                .map(ratio -> computeLogPayoff(ratio, Baselines.PRIOR_EVENT_COUNT, slotCount -> 1, true))
+                .map(ratio -> computeLogPayoff(ratio, Baselines.PRIOR_EVENT_COUNT, slotCount -> 1, true, Draw.HEDGE))
                 .toArray();
     }
 
     /** Returns the same for a probe, in which both arms together have had {@code level} times their expected events. */
     public double[] computeProbePayoffs(double level, double... ratios) {
         return Arrays.stream(ratios)
-                .map(ratio -> computeLogPayoff(
-                        ratio, PROBE_PRIOR_EVENT_COUNT, slotCount -> level / (1 + (ratio - 1) / slotCount), false))
+                .map(ratio -> computeProbePayoff(level, ratio, Draw.HEDGE))
                 .toArray();
+    }
+
+    /** Returns the same for one bet, which keeps the share {@code hedge} of its wealth out of each block. */
+    public double computeProbePayoff(double level, double ratio, double hedge) {
+        return computeLogPayoff(
+                ratio,
+                PROBE_PRIOR_EVENT_COUNT,
+                slotCount -> level / (1 + (ratio - 1) * (draw.isInverted() ? slotCount - 1 : 1) / slotCount),
+                false,
+                hedge);
     }
 
     /**
@@ -123,7 +132,7 @@ public final class CountSample {
      * priorCount} events around {@code oldModelLevel}, a function of the block's slot count.
      */
     private double computeLogPayoff(
-            double candidateRatio, double priorCount, IntToDoubleFunction oldModelLevel, boolean tempered) {
+            double candidateRatio, double priorCount, IntToDoubleFunction oldModelLevel, boolean tempered, double hedge) {
         double ratio = draw.isInverted() ? 1 / candidateRatio : candidateRatio;
         double logRatio = Math.log(ratio);
         double[] logLikelihoods = new double[members.length];
@@ -148,6 +157,6 @@ public final class CountSample {
                 }
             }
         }
-        return draw.computeLogPayoff(logLikelihoods);
+        return draw.computeLogPayoff(logLikelihoods, hedge);
     }
 }

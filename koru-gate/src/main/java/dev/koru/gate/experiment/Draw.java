@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class Draw {
     /** The share of its wealth that a bet keeps out of each block, so that one odd block costs a bounded amount. */
-    private static final double HEDGE = 0.05;
+    static final double HEDGE = 0.05;
 
     /** Up to this many cohorts per canary, blocks are pairs within a site. */
     private static final double MAX_PAIRED_BLOCK_SIZE = 2.3;
@@ -256,6 +256,11 @@ public final class Draw {
      * the likelihoods do not depend on the draw, the payoff has mean 1. An empty slot has likelihood 1.
      */
     double computeLogPayoff(double[] logLikelihoods) {
+        return computeLogPayoff(logLikelihoods, HEDGE);
+    }
+
+    /** Returns the same for a bet that keeps the share {@code hedge} of its wealth out of each block. */
+    double computeLogPayoff(double[] logLikelihoods, double hedge) {
         double logPayoff = 0;
         for (int block = 0; block < getBlockCount(); block++) {
             double sum = getSlotCount(block) - getBlockSize(block);
@@ -270,7 +275,7 @@ public final class Draw {
             }
             logPayoff += drawn == 1 && sum == getSlotCount(block)
                     ? 0
-                    : Math.log(HEDGE + (1 - HEDGE) * drawn * getSlotCount(block) / sum);
+                    : Math.log(hedge + (1 - hedge) * drawn * getSlotCount(block) / sum);
         }
         return logPayoff;
     }

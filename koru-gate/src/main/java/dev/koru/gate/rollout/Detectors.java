@@ -26,6 +26,9 @@ final class Detectors {
     /** The fast test also tolerates this many times the rate of the scope's largest site, for a shock there. */
     private static final double SHOCK_EXCESS = 4;
 
+    /** An alarm is about the fleet if the rate outside its scope is above this ratio, which a busy shift does not reach. */
+    private static final double MIN_FLEET_RISE_RATIO = 1.7;
+
     private static final double SHARE_THRESHOLD = 12;
     private static final double COHORT_SHARE_THRESHOLD = 8;
 
@@ -100,7 +103,7 @@ final class Detectors {
             grossHarm.addCandidateEvent(cohort, metric);
         }
         if (watched[cohort] && kind != IncidentKind.RECOUNT) {
-            repeats.addEvent(metric);
+            repeats.addEvent(cohort, metric, kind.isCounted());
         }
         if (!watched[cohort] || !obstructions.acceptEvent(cohort, metric, kind)) {
             return;
@@ -233,7 +236,7 @@ final class Detectors {
         getDetector(scope, metric).share.resetScore();
         slow.resetScore(scope, metric);
         if (layout.isPooled(scope)) {
-            repeats.resetScore(metric);
+            repeats.resetScore(scope, metric);
         }
     }
 
@@ -336,7 +339,7 @@ final class Detectors {
         }
     }
 
-    /** Suspects one site or cohort of the scope instead, if it explains the events since {@code sinceMillis} better. */
+    /** Suspects the fleet, or one site or cohort of the scope, instead, if it explains the events since {@code sinceMillis} better. */
     private void raiseSuspicion(int scope, int metric, double observedCount, double expectedCount, long sinceMillis) {
         // Robots that halt for good have events but no working time.
         Alarm best = Alarm.ofSuspicion(scope, metric, observedCount, Math.max(expectedCount, 1e-3));
@@ -379,7 +382,7 @@ final class Detectors {
             counts[layout.getSite(cohort)] += counts[cohort];
         }
         double seconds = suspicion.expectedCount() / getDetector(suspicion.scope(), metric).rate;
-        Alarm best = suspicion;
+        Alarm best = widenSuspicion(suspicion, counts, seconds);
         for (int cohort : layout.getMembers(suspicion.scope())) {
             for (int local : new int[] {cohort, layout.getSite(cohort)}) {
                 if (Alarm.computeStrength(counts[local], rates[local] * seconds) > best.getStrength()) {
@@ -388,5 +391,20 @@ final class Detectors {
             }
         }
         return best;
+    }
+
+    /** Suspects the fleet instead if the rest of it has risen too. Probes of its parts would each have too few events. */
+    private Alarm widenSuspicion(Alarm suspicion, int[] cohortCounts, double seconds) {
+        Alarm fleet = Alarm.ofSuspicion(
+                layout.getFleetScope(),
+                suspicion.metric(),
+                Arrays.stream(cohortCounts, 0, layout.getCohortCount()).sum(),
+                getDetector(layout.getFleetScope(), suspicion.metric()).rate * seconds);
+        return context.stage.getSchedule().isLast()
+                        && fleet.getStrength() > suspicion.getStrength()
+                        && fleet.observedCount() - suspicion.observedCount()
+                                > MIN_FLEET_RISE_RATIO * (fleet.expectedCount() - suspicion.expectedCount())
+                ? fleet
+                : suspicion;
     }
 }

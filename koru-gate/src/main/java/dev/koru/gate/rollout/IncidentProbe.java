@@ -19,9 +19,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
-/** A probe of one incident metric. Its first period runs all of its cohorts on the old model, which cuts the exposure. */
+/**
+ * A probe of one incident metric. Its first period runs all of its cohorts on the old model, which cuts the exposure. That
+ * also ends harm which grows with the model's age, such as a leak. A probe of such harm is a <em>withdrawal</em> instead: each
+ * period moves a random part of the cohorts that still run the candidate to the old model, and compares them with the rest.
+ */
 final class IncidentProbe extends Probe {
     private static final double[] LOCAL_BETS = {9, 3};
     private static final double[] POOLED_BETS = {9, 3, Math.sqrt(3)};
@@ -50,11 +55,22 @@ final class IncidentProbe extends Probe {
     private static final long OFFSET_LIFETIME_MILLIS = Duration.ofHours(6).toMillis();
     private static final long MAX_OFFSET_LIFETIME_MILLIS = Duration.ofDays(7).toMillis();
     private static final long RECURRENCE_WINDOW_MILLIS = Duration.ofHours(4).toMillis();
-    private static final long SLOW_RECURRENCE_WINDOW_MILLIS = Duration.ofDays(1).toMillis();
 
-    // If only the old arm restarts, the candidate may be this much worse, and the period is this many times as long.
+    /** In a withdrawal only the old arm restarts, so the candidate may be this much worse. */
     private static final double RESTART_BENEFIT = 1.5;
-    private static final int AGED_PERIOD_FACTOR = 4;
+
+    // A cohort is withdrawn only once, so a period needs this many events per cohort, up to this many in all.
+    private static final double WITHDRAWAL_COHORT_EVENT_COUNT = 15;
+    private static final double MAX_WITHDRAWAL_EVENT_COUNT = 400;
+
+    /** Of fewer cohorts, a period withdraws a third instead of half, which gives more evidence per withdrawn cohort. */
+    private static final int MIN_HALVED_COHORT_COUNT = 60;
+
+    /**
+     * A pooled probe repeats its middle bet with this share of the wealth kept out of each block. The others lose if many
+     * blocks point the wrong way, as they do if obstructions dominate a rare metric, or a frequent one saturates the debounce.
+     */
+    private static final double ROBUST_HEDGE = 0.6;
 
     private static final long MIN_LONG_WASHOUT_MILLIS = Duration.ofMinutes(15).toMillis();
 
@@ -62,8 +78,8 @@ final class IncidentProbe extends Probe {
     private static final double LARGE_RISE_RATIO = 2.8;
     private static final long MAX_LONG_WASHOUT_MILLIS = Duration.ofHours(8).toMillis();
 
-    // A large probe shrinks its candidate arm to this many events per third of a washout, or to this many cohorts.
-    private static final double CANDIDATE_ARM_EVENT_COUNT = 30;
+    // A large probe shrinks its candidate arm to this many events per washout, or to this many cohorts.
+    private static final double CANDIDATE_ARM_EVENT_COUNT = 90;
     private static final double MIN_CANDIDATE_ARM_SIZE = 25;
 
     /** Above this level over both arms, a probe that clears has seen a rise on both models. */
@@ -86,32 +102,33 @@ final class IncidentProbe extends Probe {
 
     @Override
     void startFirstPeriod(Decision decision) {
-        List<Double> zeros = Collections.nCopies(context.layout.getIncidentMetricCount(), 0.0);
-        state.addHarmTests(Wealth.createTest(state.getScope(), state.getMetric()))
-                .addAllObservedCounts(zeros)
-                .addAllExpectedCounts(zeros);
+        state.addHarmTests(Wealth.createTest(state.getScope(), state.getMetric()));
+        resetTotals();
         // Harm that needs a while to build up, such as a leak, vanishes with each switch and returns after the probe.
         long gapMillis = context.getTimeMillis() - getOffset().getProvisionalMillis();
+        boolean recurs = getOffset().hasProvisionalMillis() && gapMillis < RECURRENCE_WINDOW_MILLIS;
         if (hasAcceptedLargeRise()) {
-            state.setLongWashoutMillis(Math.round(Math.min(
+            state.clearModelAgeMillis().setLongWashoutMillis(Math.round(Math.min(
                     (double) MAX_LONG_WASHOUT_MILLIS, (double) MIN_LONG_WASHOUT_MILLIS * BACKOFF * getBackoff())));
             drawSample(decision.getRandom());
-        } else if (getOffset().hasProvisionalMillis() && gapMillis < RECURRENCE_WINDOW_MILLIS) {
+        } else if (recurs && getOffset().getSharedRise()) {
             // After a rise on both models, only harm that outlasts a switch remains possible. A sample can show that.
-            boolean shared = getOffset().getSharedRise();
-            state.setLongWashoutMillis(Math.max(shared ? 0 : gapMillis, MIN_LONG_WASHOUT_MILLIS));
-            if (shared) {
-                drawSample(decision.getRandom());
-            }
-        } else if (context.layout.isPooled(state.getScope())
-                && getOffset().hasProvisionalMillis()
-                && !getOffset().getSharedRise()
-                && gapMillis < SLOW_RECURRENCE_WINDOW_MILLIS) {
-            // The last probe's switches ended the rise on both arms. A washout of that many hours would cost too much.
-            state.setKeepsModelAge(true);
+            state.clearModelAgeMillis().setLongWashoutMillis(MIN_LONG_WASHOUT_MILLIS);
+            drawSample(decision.getRandom());
+        } else if (isWithdrawing()) {
+            streamSample()
+                    .filter(cohort -> context.assignments.getMillisSinceSwitch(cohort) < state.getModelAgeMillis())
+                    .forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
             startPeriod(decision);
             return;
+        } else if (recurs) {
+            state.setLongWashoutMillis(Math.max(gapMillis, MIN_LONG_WASHOUT_MILLIS));
         }
+        assignOldModel();
+    }
+
+    /** Starts a short period that is not scored. */
+    private void assignOldModel() {
         streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         state.setNextDrawMillis(context.getTimeMillis() + FIRST_PERIOD_MILLIS);
         saveState();
@@ -141,7 +158,7 @@ final class IncidentProbe extends Probe {
 
     private double computeBlockSize(int cohortCount) {
         return Math.floor(Math.min(
-                computeSuspectedRate() * (double) getWashoutMillis() / 3000 / CANDIDATE_ARM_EVENT_COUNT,
+                computeSuspectedRate(streamSample()) * (double) getWashoutMillis() / 1000 / CANDIDATE_ARM_EVENT_COUNT,
                 cohortCount / MIN_CANDIDATE_ARM_SIZE));
     }
 
@@ -150,12 +167,35 @@ final class IncidentProbe extends Probe {
     void startPeriod(Decision decision) {
         if (context.layout.isAvailability(state.getMetric())) {
             streamSample()
-                    .filter(cohort -> !isActive(cohort)
+                    .filter(cohort -> context.observations.getWorkingCount(cohort) == 0
                             && context.observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT) > 0
                             && decision.canRedraw(cohort))
                     .forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         }
-        super.startPeriod(decision);
+        if (isWithdrawing() && !isWithdrawalPromising()) {
+            endWithdrawal();
+        } else {
+            super.startPeriod(decision);
+        }
+    }
+
+    /** Returns whether cohorts remain to be withdrawn, and the periods after the first two have gained evidence. */
+    private boolean isWithdrawalPromising() {
+        return streamSample().filter(this::isActive).count() >= 2
+                && getHarmProgress() >= MIN_SUSPECT_PROGRESS * (state.getFinishedPeriodCount() - 2);
+    }
+
+    /** Continues with ordinary periods. If the withdrawal points to the candidate, each waits until that is as old again. */
+    private void endWithdrawal() {
+        if (pointsToCandidate()) {
+            state.setLongWashoutMillis(Math.min(TIMEOUT_MILLIS, state.getModelAgeMillis()));
+        } else {
+            // A rise that has ended would delay the clearing by many periods. The wealth stays, so the test remains exact.
+            resetTotals();
+        }
+        state.clearModelAgeMillis();
+        experiment.endPeriod();
+        assignOldModel();
     }
 
     @Override
@@ -163,13 +203,10 @@ final class IncidentProbe extends Probe {
         int scope = state.getScope();
         long washoutMillis = context.assignments.getProbeWashoutMillis();
         double blockSize = state.getSampleSize() > 0 ? 2 : computeBlockSize(cohorts.length);
-        state.setPeriodMillis((isCandidateArmAged() ? AGED_PERIOD_FACTOR : 1)
-                * Math.max(
-                        computePeriodMillis(),
-                        Math.max(blockSize > 2 ? washoutMillis / 3 : washoutMillis, state.getLongWashoutMillis() / 3)));
-        Draw draw = blockSize <= 2 && getHarmProgress() > MIN_SUSPECT_PROGRESS
-                ? Draw.drawThird(context.layout, cohorts, random)
-                : Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
+        state.setPeriodMillis(Math.max(
+                isWithdrawing() ? computeWithdrawalMillis(cohorts) : computePeriodMillis(),
+                Math.max(washoutMillis, state.getLongWashoutMillis() / 3)));
+        Draw draw = drawArms(cohorts, blockSize, random);
         if (context.layout.isCohort(scope)) {
             draw = draw.addReferences(Arrays.stream(context.layout.getMembers(context.layout.getSite(scope)))
                     .filter(cohort -> cohort != scope));
@@ -182,9 +219,19 @@ final class IncidentProbe extends Probe {
                 draw);
     }
 
+    private Draw drawArms(int[] cohorts, double blockSize, RandomGenerator random) {
+        if (isWithdrawing()) {
+            return Draw.drawShare(context.layout, cohorts, cohorts.length < MIN_HALVED_COHORT_COUNT ? 2.0 / 3 : 0.5, random);
+        }
+        return blockSize <= 2 && getHarmProgress() > MIN_SUSPECT_PROGRESS
+                ? Draw.drawThird(context.layout, cohorts, random)
+                : Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
+    }
+
     @Override
     boolean isActive(int cohort) {
-        return context.observations.getWorkingCount(cohort) > 0;
+        return context.observations.getWorkingCount(cohort) > 0
+                && (!isWithdrawing() || context.assignments.isOnCandidate(cohort));
     }
 
     @Override
@@ -217,16 +264,14 @@ final class IncidentProbe extends Probe {
                 row -> origin.getIncrease(Field.DEBOUNCED, metric, row) + countRecounts(origin, metric, row),
                 row -> referenceLevel * period.getDebouncedRate(metric, row) * origin.getWorkingSeconds(row));
         double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(metric));
-        sample.cancelRatio(toleratedRatio * (isCandidateArmAged() ? RESTART_BENEFIT : 1), random);
+        sample.cancelRatio(toleratedRatio * (isWithdrawing() ? RESTART_BENEFIT : 1), random);
         sample.equalizeWork(period.compareExposure(metric, origin, origin::getWorkingSeconds), random);
-        double[] bets = getBets();
-        double observedCount = state.getObservedCounts(metric);
-        double expectedCount = state.getExpectedCounts(metric) + 1e-9;
-        state.setHarmTests(
-                0,
-                Wealth.addPayoffs(
-                        state.getHarmTests(0),
-                        sample.computeProbePayoffs((observedCount + 2) / (expectedCount + 1), bets)));
+        double level = (state.getObservedCounts(metric) + 2) / (state.getExpectedCounts(metric) + 1);
+        DoubleStream payoffs = Arrays.stream(sample.computeProbePayoffs(level, getBets()));
+        if (context.layout.isPooled(state.getScope())) {
+            payoffs = DoubleStream.concat(payoffs, DoubleStream.of(sample.computeProbePayoff(level, POOLED_BETS[1], ROBUST_HEDGE)));
+        }
+        state.setHarmTests(0, Wealth.addPayoffs(state.getHarmTests(0), payoffs.toArray()));
         return computeLogLikelihoodRatio() <= LOG_CLEAR_LEVEL;
     }
 
@@ -276,8 +321,8 @@ final class IncidentProbe extends Probe {
         return state.getCandidateObservedCount() * Math.log(bet) - Math.max(baselineCost, armCost);
     }
 
-    private boolean isCandidateArmAged() {
-        return state.getKeepsModelAge() && state.getFinishedPeriodCount() == 0;
+    private boolean isWithdrawing() {
+        return state.getModelAgeMillis() > 0;
     }
 
     private double[] getBets() {
@@ -287,10 +332,9 @@ final class IncidentProbe extends Probe {
     /** Makes the detectors accept the level that the probe saw, unless this is the scope's first, provisional clear. */
     void saveOffset(boolean cleared) {
         OffsetRecord.Builder offset = getOffset().toBuilder().clearFactors();
-        if (cleared && state.getLongWashoutMillis() == 0 && offset.getClearCount() == 0) {
-            offset.setProvisionalMillis(state.getStartMillis())
-                    .setSharedRise(state.getObservedCounts(state.getMetric())
-                            > SHARED_RISE_RATIO * state.getExpectedCounts(state.getMetric()));
+        boolean shared = state.getObservedCounts(state.getMetric()) > SHARED_RISE_RATIO * state.getExpectedCounts(state.getMetric());
+        if (cleared && state.getLongWashoutMillis() == 0 && (offset.getClearCount() == 0 || (!shared && context.layout.isPooled(state.getScope())))) {
+            offset.setProvisionalMillis(state.getStartMillis()).setProvisionalMetric(state.getMetric()).setSharedRise(shared);
         } else {
             for (int metric = 0; metric < state.getObservedCountsCount(); metric++) {
                 double count =
@@ -330,18 +374,23 @@ final class IncidentProbe extends Probe {
                         / (expectedCount + Baselines.PRIOR_EVENT_COUNT / state.getSuspectedRatio()));
     }
 
-    /** Returns the debounced events per second if all of the probe's cohorts had the estimated ratio. */
-    private double computeSuspectedRate() {
+    /** Returns the debounced events per second if all of {@code cohorts} had the estimated ratio. */
+    private double computeSuspectedRate(IntStream cohorts) {
         int metric = state.getMetric();
         return 1e-9
                 + estimateRatio()
-                        * streamSample()
+                        * cohorts
                                 .mapToDouble(cohort -> context.offsets.getRate(metric, cohort)
                                         * context.baselines.getDebouncedRatio(metric, cohort)
                                         * Math.max(
                                                 context.observations.getWorkingCount(cohort),
                                                 context.observations.getUsualWorkingCount(cohort)))
                                 .sum();
+    }
+
+    private long computeWithdrawalMillis(int[] cohorts) {
+        double eventCount = Math.min(MAX_WITHDRAWAL_EVENT_COUNT, WITHDRAWAL_COHORT_EVENT_COUNT * cohorts.length);
+        return Math.min(StageSchedule.MAX_PERIOD_MILLIS, Math.round(1000 * eventCount / computeSuspectedRate(Arrays.stream(cohorts))));
     }
 
     /** A period is longer for a smaller ratio, and for cohorts that have fewer switches left. */
@@ -363,7 +412,7 @@ final class IncidentProbe extends Probe {
                 : Double.POSITIVE_INFINITY;
         return Math.round(Math.min(
                 Math.min(maxMillis, (double) StageSchedule.MAX_PERIOD_MILLIS),
-                1000 * eventCount / computeSuspectedRate()));
+                1000 * eventCount / computeSuspectedRate(streamSample())));
     }
 
     private double countRecounts(Origin origin, int metric, int row) {
@@ -392,11 +441,22 @@ final class IncidentProbe extends Probe {
         return observedCount / expectedCount;
     }
 
+    private void resetTotals() {
+        List<Double> zeros = Collections.nCopies(context.layout.getIncidentMetricCount(), 0.0);
+        state.clearObservedCounts()
+                .addAllObservedCounts(zeros)
+                .clearExpectedCounts()
+                .addAllExpectedCounts(zeros)
+                .clearRecountCount()
+                .clearCandidateObservedCount()
+                .clearCandidateExpectedCount();
+    }
+
     private void addTotals(Origin origin, int metric) {
         Period period = experiment.getPeriod();
         double referenceLevel = computeReferenceLevel(origin, metric);
-        // A probe of the fleet must see what the RepeatDetector saw.
-        boolean withRepeats = state.getScope() == context.layout.getFleetScope();
+        // A pooled probe must see what the RepeatDetector saw.
+        boolean withRepeats = context.layout.isPooled(state.getScope());
         for (int row = 0; row < period.getDraw().getDrawnCount(); row++) {
             double recountCount = countRecounts(origin, metric, row);
             double observedCount =
