@@ -120,11 +120,7 @@ public final class CountSample {
     /** Returns the same for one bet, which keeps the share {@code hedge} of its wealth out of each block. */
     public double computeProbePayoff(double level, double ratio, double hedge) {
         return computeLogPayoff(
-                ratio,
-                PROBE_PRIOR_EVENT_COUNT,
-                slotCount -> level / (1 + (ratio - 1) * (draw.isInverted() ? slotCount - 1 : 1) / slotCount),
-                false,
-                hedge);
+                ratio, PROBE_PRIOR_EVENT_COUNT, slotCount -> level / (1 + (ratio - 1) / slotCount), false, hedge);
     }
 
     /**
@@ -132,7 +128,11 @@ public final class CountSample {
      * priorCount} events around {@code oldModelLevel}, a function of the block's slot count.
      */
     private double computeLogPayoff(
-            double candidateRatio, double priorCount, IntToDoubleFunction oldModelLevel, boolean tempered, double hedge) {
+            double candidateRatio,
+            double priorCount,
+            IntToDoubleFunction oldModelLevel,
+            boolean tempered,
+            double hedge) {
         double ratio = draw.isInverted() ? 1 / candidateRatio : candidateRatio;
         double logRatio = Math.log(ratio);
         double[] logLikelihoods = new double[members.length];

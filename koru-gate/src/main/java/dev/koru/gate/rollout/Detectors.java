@@ -382,7 +382,7 @@ final class Detectors {
             counts[layout.getSite(cohort)] += counts[cohort];
         }
         double seconds = suspicion.expectedCount() / getDetector(suspicion.scope(), metric).rate;
-        Alarm best = widenSuspicion(suspicion, counts, seconds);
+        Alarm best = widenSuspicion(suspicion, counts, sinceMillis);
         for (int cohort : layout.getMembers(suspicion.scope())) {
             for (int local : new int[] {cohort, layout.getSite(cohort)}) {
                 if (Alarm.computeStrength(counts[local], rates[local] * seconds) > best.getStrength()) {
@@ -394,16 +394,23 @@ final class Detectors {
     }
 
     /** Suspects the fleet instead if the rest of it has risen too. Probes of its parts would each have too few events. */
-    private Alarm widenSuspicion(Alarm suspicion, int[] cohortCounts, double seconds) {
+    private Alarm widenSuspicion(Alarm suspicion, int[] cohortCounts, long sinceMillis) {
+        WorkLog.Interval interval = context.workLog.getInterval(sinceMillis);
         Alarm fleet = Alarm.ofSuspicion(
                 layout.getFleetScope(),
                 suspicion.metric(),
                 Arrays.stream(cohortCounts, 0, layout.getCohortCount()).sum(),
-                getDetector(layout.getFleetScope(), suspicion.metric()).rate * seconds);
+                layout.streamCohorts()
+                        .filter(cohort -> watched[cohort])
+                        .mapToDouble(cohort ->
+                                getRobotRate(suspicion.metric(), cohort) * interval.getModelSeconds(cohort, true))
+                        .sum());
+        double restCount = fleet.observedCount() - suspicion.observedCount();
+        double restExpectedCount = fleet.expectedCount() - suspicion.expectedCount();
         return context.stage.getSchedule().isLast()
                         && fleet.getStrength() > suspicion.getStrength()
-                        && fleet.observedCount() - suspicion.observedCount()
-                                > MIN_FLEET_RISE_RATIO * (fleet.expectedCount() - suspicion.expectedCount())
+                        && restCount > MIN_FLEET_RISE_RATIO * restExpectedCount
+                        && Alarm.computeStrength(restCount, restExpectedCount) >= Cusum.THRESHOLD
                 ? fleet
                 : suspicion;
     }

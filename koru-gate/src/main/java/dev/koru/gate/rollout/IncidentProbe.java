@@ -22,11 +22,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
-/**
- * A probe of one incident metric. Its first period runs all of its cohorts on the old model, which cuts the exposure. That
- * also ends harm which grows with the model's age, such as a leak. A probe of such harm is a <em>withdrawal</em> instead: each
- * period moves a random part of the cohorts that still run the candidate to the old model, and compares them with the rest.
- */
+/** A probe of one incident metric. Its first period runs all but its {@link AgedCohorts} on the old model, which cuts the exposure. */
 final class IncidentProbe extends Probe {
     private static final double[] LOCAL_BETS = {9, 3};
     private static final double[] POOLED_BETS = {9, 3, Math.sqrt(3)};
@@ -36,6 +32,12 @@ final class IncidentProbe extends Probe {
     private static final double MAX_LEAVING_LOG_RATIO = 5;
     private static final double E_VALUE_WEIGHT = 4;
     private static final double LEAVING_LOG_RATIO_MILLIS = 3.0 * TIMEOUT_MILLIS;
+
+    /**
+     * Leaving a share of the fleet on the old model needs an e-value of that share over this. By Ville's inequality, one probe
+     * of a good model then leaves at most this share on average.
+     */
+    private static final double MAX_MEAN_LEFT_SHARE = 0.003;
 
     /** From this age, a probe ends as soon as it points to the candidate. A quiet cohort needs days for a proof. */
     private static final long MIN_TIMEOUT_MILLIS = Duration.ofHours(12).toMillis();
@@ -56,15 +58,11 @@ final class IncidentProbe extends Probe {
     private static final long MAX_OFFSET_LIFETIME_MILLIS = Duration.ofDays(7).toMillis();
     private static final long RECURRENCE_WINDOW_MILLIS = Duration.ofHours(4).toMillis();
 
-    /** In a withdrawal only the old arm restarts, so the candidate may be this much worse. */
-    private static final double RESTART_BENEFIT = 1.5;
+    /** Weak evidence from the aged cohorts delays a clear for up to this many periods. */
+    private static final int MAX_AGED_PERIOD_COUNT = 3;
 
-    // A cohort is withdrawn only once, so a period needs this many events per cohort, up to this many in all.
-    private static final double WITHDRAWAL_COHORT_EVENT_COUNT = 15;
-    private static final double MAX_WITHDRAWAL_EVENT_COUNT = 400;
-
-    /** Of fewer cohorts, a period withdraws a third instead of half, which gives more evidence per withdrawn cohort. */
-    private static final int MIN_HALVED_COHORT_COUNT = 60;
+    /** After a long washout, a pooled period needs no more than this many events per cohort. */
+    private static final double MAX_COHORT_EVENT_COUNT = 30;
 
     /**
      * A pooled probe repeats its middle bet with this share of the wealth kept out of each block. The others lose if many
@@ -102,36 +100,34 @@ final class IncidentProbe extends Probe {
 
     @Override
     void startFirstPeriod(Decision decision) {
-        state.addHarmTests(Wealth.createTest(state.getScope(), state.getMetric()));
-        resetTotals();
-        // Harm that needs a while to build up, such as a leak, vanishes with each switch and returns after the probe.
-        long gapMillis = context.getTimeMillis() - getOffset().getProvisionalMillis();
-        boolean recurs = getOffset().hasProvisionalMillis() && gapMillis < RECURRENCE_WINDOW_MILLIS;
-        if (hasAcceptedLargeRise()) {
-            state.clearModelAgeMillis().setLongWashoutMillis(Math.round(Math.min(
+        List<Double> zeros = Collections.nCopies(context.layout.getIncidentMetricCount(), 0.0);
+        state.addHarmTests(Wealth.createTest(state.getScope(), state.getMetric()))
+                .addAllObservedCounts(zeros)
+                .addAllExpectedCounts(zeros);
+        if (getOffset().getRiseAgeMillis() > 0) {
+            state.setLongWashoutMillis(Math.min(TIMEOUT_MILLIS, getOffset().getRiseAgeMillis()));
+        } else if (hasAcceptedLargeRise()) {
+            state.setLongWashoutMillis(Math.round(Math.min(
                     (double) MAX_LONG_WASHOUT_MILLIS, (double) MIN_LONG_WASHOUT_MILLIS * BACKOFF * getBackoff())));
             drawSample(decision.getRandom());
-        } else if (recurs && getOffset().getSharedRise()) {
+        } else if (isRecurrence() && getOffset().getSharedRise()) {
             // After a rise on both models, only harm that outlasts a switch remains possible. A sample can show that.
-            state.clearModelAgeMillis().setLongWashoutMillis(MIN_LONG_WASHOUT_MILLIS);
+            state.setLongWashoutMillis(MIN_LONG_WASHOUT_MILLIS);
             drawSample(decision.getRandom());
-        } else if (isWithdrawing()) {
-            streamSample()
-                    .filter(cohort -> context.assignments.getMillisSinceSwitch(cohort) < state.getModelAgeMillis())
-                    .forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
-            startPeriod(decision);
-            return;
-        } else if (recurs) {
-            state.setLongWashoutMillis(Math.max(gapMillis, MIN_LONG_WASHOUT_MILLIS));
+        } else if (!omitAgedCohorts(decision.getRandom()) && isRecurrence()) {
+            // Harm that needs a while to build up, such as a leak, vanishes with each switch and returns after the
+            // probe.
+            state.setLongWashoutMillis(
+                    Math.max(state.getStartMillis() - getOffset().getProvisionalMillis(), MIN_LONG_WASHOUT_MILLIS));
         }
-        assignOldModel();
-    }
-
-    /** Starts a short period that is not scored. */
-    private void assignOldModel() {
         streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         state.setNextDrawMillis(context.getTimeMillis() + FIRST_PERIOD_MILLIS);
         saveState();
+    }
+
+    private boolean isRecurrence() {
+        return getOffset().hasProvisionalMillis()
+                && state.getStartMillis() - getOffset().getProvisionalMillis() < RECURRENCE_WINDOW_MILLIS;
     }
 
     /** Returns whether the last probe of a pooled scope cleared it at a level that little but a model would explain. */
@@ -156,9 +152,24 @@ final class IncidentProbe extends Probe {
         }
     }
 
+    /** Returns whether the probe has any such cohorts. Before 100% it has none, because further cohorts may join it. */
+    private boolean omitAgedCohorts(RandomGenerator random) {
+        List<Integer> aged = context.layout.isPooled(state.getScope())
+                        && context.stage.getSchedule().isLast()
+                ? AgedCohorts.selectCohorts(context, streamCohorts().toArray(), random)
+                : List.of();
+        if (aged.isEmpty()) {
+            return false;
+        }
+        List<Integer> sample =
+                streamCohorts().boxed().filter(cohort -> !aged.contains(cohort)).toList();
+        state.clearCohorts().addAllCohorts(sample).addAllCohorts(aged).setSampleSize(sample.size());
+        return true;
+    }
+
     private double computeBlockSize(int cohortCount) {
         return Math.floor(Math.min(
-                computeSuspectedRate(streamSample()) * (double) getWashoutMillis() / 1000 / CANDIDATE_ARM_EVENT_COUNT,
+                computeSuspectedRate() * (double) getWashoutMillis() / 1000 / CANDIDATE_ARM_EVENT_COUNT,
                 cohortCount / MIN_CANDIDATE_ARM_SIZE));
     }
 
@@ -166,47 +177,25 @@ final class IncidentProbe extends Probe {
     @Override
     void startPeriod(Decision decision) {
         if (context.layout.isAvailability(state.getMetric())) {
-            streamSample()
-                    .filter(cohort -> context.observations.getWorkingCount(cohort) == 0
+            streamCohorts()
+                    .filter(cohort -> !isActive(cohort)
                             && context.observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT) > 0
                             && decision.canRedraw(cohort))
                     .forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         }
-        if (isWithdrawing() && !isWithdrawalPromising()) {
-            endWithdrawal();
-        } else {
-            super.startPeriod(decision);
-        }
-    }
-
-    /** Returns whether cohorts remain to be withdrawn, and the periods after the first two have gained evidence. */
-    private boolean isWithdrawalPromising() {
-        return streamSample().filter(this::isActive).count() >= 2
-                && getHarmProgress() >= MIN_SUSPECT_PROGRESS * (state.getFinishedPeriodCount() - 2);
-    }
-
-    /** Continues with ordinary periods. If the withdrawal points to the candidate, each waits until that is as old again. */
-    private void endWithdrawal() {
-        if (pointsToCandidate()) {
-            state.setLongWashoutMillis(Math.min(TIMEOUT_MILLIS, state.getModelAgeMillis()));
-        } else {
-            // A rise that has ended would delay the clearing by many periods. The wealth stays, so the test remains exact.
-            resetTotals();
-        }
-        state.clearModelAgeMillis();
-        experiment.endPeriod();
-        assignOldModel();
+        super.startPeriod(decision);
     }
 
     @Override
     Period drawPeriod(int[] cohorts, RandomGenerator random) {
         int scope = state.getScope();
         long washoutMillis = context.assignments.getProbeWashoutMillis();
-        double blockSize = state.getSampleSize() > 0 ? 2 : computeBlockSize(cohorts.length);
-        state.setPeriodMillis(Math.max(
-                isWithdrawing() ? computeWithdrawalMillis(cohorts) : computePeriodMillis(),
-                Math.max(washoutMillis, state.getLongWashoutMillis() / 3)));
-        Draw draw = drawArms(cohorts, blockSize, random);
+        double blockSize =
+                state.getSampleSize() > 0 && state.getLongWashoutMillis() > 0 ? 2 : computeBlockSize(cohorts.length);
+        state.setPeriodMillis(Math.max(computePeriodMillis(), Math.max(washoutMillis, computeLongPeriodMillis())));
+        Draw draw = blockSize <= 2 && getHarmProgress() > MIN_SUSPECT_PROGRESS
+                ? Draw.drawThird(context.layout, cohorts, random)
+                : Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
         if (context.layout.isCohort(scope)) {
             draw = draw.addReferences(Arrays.stream(context.layout.getMembers(context.layout.getSite(scope)))
                     .filter(cohort -> cohort != scope));
@@ -219,19 +208,9 @@ final class IncidentProbe extends Probe {
                 draw);
     }
 
-    private Draw drawArms(int[] cohorts, double blockSize, RandomGenerator random) {
-        if (isWithdrawing()) {
-            return Draw.drawShare(context.layout, cohorts, cohorts.length < MIN_HALVED_COHORT_COUNT ? 2.0 / 3 : 0.5, random);
-        }
-        return blockSize <= 2 && getHarmProgress() > MIN_SUSPECT_PROGRESS
-                ? Draw.drawThird(context.layout, cohorts, random)
-                : Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
-    }
-
     @Override
     boolean isActive(int cohort) {
-        return context.observations.getWorkingCount(cohort) > 0
-                && (!isWithdrawing() || context.assignments.isOnCandidate(cohort));
+        return context.observations.getWorkingCount(cohort) > 0;
     }
 
     @Override
@@ -263,16 +242,21 @@ final class IncidentProbe extends Probe {
                 context.selectTested(state.getScope()),
                 row -> origin.getIncrease(Field.DEBOUNCED, metric, row) + countRecounts(origin, metric, row),
                 row -> referenceLevel * period.getDebouncedRate(metric, row) * origin.getWorkingSeconds(row));
-        double toleratedRatio = Tolerances.getToleratedRatio(context.layout.getMetric(metric));
-        sample.cancelRatio(toleratedRatio * (isWithdrawing() ? RESTART_BENEFIT : 1), random);
+        sample.cancelRatio(Tolerances.getToleratedRatio(context.layout.getMetric(metric)), random);
         sample.equalizeWork(period.compareExposure(metric, origin, origin::getWorkingSeconds), random);
-        double level = (state.getObservedCounts(metric) + 2) / (state.getExpectedCounts(metric) + 1);
-        DoubleStream payoffs = Arrays.stream(sample.computeProbePayoffs(level, getBets()));
+        DoubleStream payoffs = Arrays.stream(sample.computeProbePayoffs(computeLevel(), getBets()));
         if (context.layout.isPooled(state.getScope())) {
-            payoffs = DoubleStream.concat(payoffs, DoubleStream.of(sample.computeProbePayoff(level, POOLED_BETS[1], ROBUST_HEDGE)));
+            payoffs = DoubleStream.concat(
+                    payoffs, DoubleStream.of(sample.computeProbePayoff(computeLevel(), POOLED_BETS[1], ROBUST_HEDGE)));
         }
         state.setHarmTests(0, Wealth.addPayoffs(state.getHarmTests(0), payoffs.toArray()));
-        return computeLogLikelihoodRatio() <= LOG_CLEAR_LEVEL;
+        if (computeLogLikelihoodRatio() > LOG_CLEAR_LEVEL) {
+            return false;
+        }
+        double ageEvidence = computeAgeEvidence();
+        return ageEvidence <= 0
+                || ageEvidence >= AgedCohorts.MIN_EVIDENCE
+                || state.getFinishedPeriodCount() >= MAX_AGED_PERIOD_COUNT;
     }
 
     /**
@@ -283,8 +267,17 @@ final class IncidentProbe extends Probe {
         if (isAwaitingRobots()) {
             return getElapsedMillis() >= TIMEOUT_MILLIS;
         }
-        return computeEvidence()
-                > Math.min(MAX_LEAVING_LOG_RATIO, LEAVING_LOG_RATIO_MILLIS / (double) Math.max(1, getElapsedMillis()));
+        double robotShare =
+                (double) streamCohorts().map(context.layout::getRobotCount).sum()
+                        / context.layout
+                                .streamCohorts()
+                                .map(context.layout::getRobotCount)
+                                .sum();
+        return getLogEValue() >= Math.log(robotShare / MAX_MEAN_LEFT_SHARE)
+                && computeEvidence()
+                        > Math.min(
+                                MAX_LEAVING_LOG_RATIO,
+                                LEAVING_LOG_RATIO_MILLIS / (double) Math.max(1, getElapsedMillis()));
     }
 
     @Override
@@ -306,7 +299,11 @@ final class IncidentProbe extends Probe {
 
     /** Returns the log likelihood ratio, as far as the e-value supports it. One shock in one period inflates only the former. */
     private double computeEvidence() {
-        return Math.min(computeLogLikelihoodRatio(), -E_VALUE_WEIGHT * getHarmProgress() * Math.log(state.getLevel()));
+        return Math.min(computeLogLikelihoodRatio(), E_VALUE_WEIGHT * getLogEValue());
+    }
+
+    private double getLogEValue() {
+        return -getHarmProgress() * Math.log(state.getLevel());
     }
 
     /** Weighs the smallest bet against no harm. This is no exact test: it uses both the old arm and the baseline. */
@@ -321,20 +318,42 @@ final class IncidentProbe extends Probe {
         return state.getCandidateObservedCount() * Math.log(bet) - Math.max(baselineCost, armCost);
     }
 
-    private boolean isWithdrawing() {
-        return state.getModelAgeMillis() > 0;
+    /** With a long washout, the cohorts outside the sample are random ones instead. */
+    private int[] listAgedCohorts() {
+        return IntStream.range(getSampleSize(), state.getLongWashoutMillis() > 0 ? 0 : state.getCohortsCount())
+                .map(state::getCohorts)
+                .filter(context.assignments::isOnCandidate)
+                .toArray();
+    }
+
+    private double computeAgeEvidence() {
+        return AgedCohorts.computeEvidence(
+                context, listAgedCohorts(), state.getMetric(), state.getStartMillis(), Math.max(1, computeLevel()));
+    }
+
+    /** Returns the observed over the expected events of both arms. */
+    private double computeLevel() {
+        return (state.getObservedCounts(state.getMetric()) + 2) / (state.getExpectedCounts(state.getMetric()) + 1);
     }
 
     private double[] getBets() {
         return context.layout.isPooled(state.getScope()) ? POOLED_BETS : LOCAL_BETS;
     }
 
-    /** Makes the detectors accept the level that the probe saw, unless this is the scope's first, provisional clear. */
+    /**
+     * Makes the detectors accept the level that the probe saw, unless this is the scope's first, provisional clear.
+     * If the rise lasts on the aged cohorts alone, a further probe follows at once.
+     */
     void saveOffset(boolean cleared) {
-        OffsetRecord.Builder offset = getOffset().toBuilder().clearFactors();
-        boolean shared = state.getObservedCounts(state.getMetric()) > SHARED_RISE_RATIO * state.getExpectedCounts(state.getMetric());
-        if (cleared && state.getLongWashoutMillis() == 0 && (offset.getClearCount() == 0 || (!shared && context.layout.isPooled(state.getScope())))) {
-            offset.setProvisionalMillis(state.getStartMillis()).setProvisionalMetric(state.getMetric()).setSharedRise(shared);
+        OffsetRecord.Builder offset = getOffset().toBuilder().clearFactors().clearRiseAgeMillis();
+        if (cleared && computeAgeEvidence() >= AgedCohorts.MIN_EVIDENCE) {
+            offset.setRiseAgeMillis(AgedCohorts.computeMedianAgeMillis(context, listAgedCohorts()));
+            context.alarms.raiseAlarm(
+                    Alarm.ofSuspicion(state.getScope(), state.getMetric(), state.getSuspectedRatio(), 1));
+        } else if (cleared && state.getLongWashoutMillis() == 0 && !isRecurrence() && offset.getClearCount() == 0) {
+            offset.setProvisionalMillis(state.getStartMillis())
+                    .setSharedRise(state.getObservedCounts(state.getMetric())
+                            > SHARED_RISE_RATIO * state.getExpectedCounts(state.getMetric()));
         } else {
             for (int metric = 0; metric < state.getObservedCountsCount(); metric++) {
                 double count =
@@ -374,12 +393,12 @@ final class IncidentProbe extends Probe {
                         / (expectedCount + Baselines.PRIOR_EVENT_COUNT / state.getSuspectedRatio()));
     }
 
-    /** Returns the debounced events per second if all of {@code cohorts} had the estimated ratio. */
-    private double computeSuspectedRate(IntStream cohorts) {
+    /** Returns the debounced events per second if all of the probe's cohorts had the estimated ratio. */
+    private double computeSuspectedRate() {
         int metric = state.getMetric();
         return 1e-9
                 + estimateRatio()
-                        * cohorts
+                        * streamSample()
                                 .mapToDouble(cohort -> context.offsets.getRate(metric, cohort)
                                         * context.baselines.getDebouncedRatio(metric, cohort)
                                         * Math.max(
@@ -388,9 +407,13 @@ final class IncidentProbe extends Probe {
                                 .sum();
     }
 
-    private long computeWithdrawalMillis(int[] cohorts) {
-        double eventCount = Math.min(MAX_WITHDRAWAL_EVENT_COUNT, WITHDRAWAL_COHORT_EVENT_COUNT * cohorts.length);
-        return Math.min(StageSchedule.MAX_PERIOD_MILLIS, Math.round(1000 * eventCount / computeSuspectedRate(Arrays.stream(cohorts))));
+    /** Returns the least length of a period that follows a long washout, and is therefore costly to repeat. */
+    private long computeLongPeriodMillis() {
+        double maxMillis =
+                context.layout.isPooled(state.getScope()) && !context.layout.isAvailability(state.getMetric())
+                        ? 1000 * MAX_COHORT_EVENT_COUNT * getSampleSize() / computeSuspectedRate()
+                        : Double.POSITIVE_INFINITY;
+        return Math.round(Math.min(maxMillis, (double) state.getLongWashoutMillis() / 3));
     }
 
     /** A period is longer for a smaller ratio, and for cohorts that have fewer switches left. */
@@ -412,7 +435,7 @@ final class IncidentProbe extends Probe {
                 : Double.POSITIVE_INFINITY;
         return Math.round(Math.min(
                 Math.min(maxMillis, (double) StageSchedule.MAX_PERIOD_MILLIS),
-                1000 * eventCount / computeSuspectedRate(streamSample())));
+                1000 * eventCount / computeSuspectedRate()));
     }
 
     private double countRecounts(Origin origin, int metric, int row) {
@@ -439,17 +462,6 @@ final class IncidentProbe extends Probe {
             expectedCount += period.getCountedRate(metric, row) * origin.getWorkingSeconds(row);
         }
         return observedCount / expectedCount;
-    }
-
-    private void resetTotals() {
-        List<Double> zeros = Collections.nCopies(context.layout.getIncidentMetricCount(), 0.0);
-        state.clearObservedCounts()
-                .addAllObservedCounts(zeros)
-                .clearExpectedCounts()
-                .addAllExpectedCounts(zeros)
-                .clearRecountCount()
-                .clearCandidateObservedCount()
-                .clearCandidateExpectedCount();
     }
 
     private void addTotals(Origin origin, int metric) {

@@ -3,14 +3,12 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.proto.OffsetRecord;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
 
 /** The rises that probes have shown to be no fault of the candidate. Detectors accept them until they expire. */
 final class Offsets {
     private static final String KEY_PREFIX = "offset/";
-    private static final long MAX_RECURRENCE_MILLIS = Duration.ofDays(3).toMillis();
 
     private final Layout layout;
     private final Baselines baselines;
@@ -46,15 +44,6 @@ final class Offsets {
 
     OffsetRecord getOffset(int scope) {
         return offsets[scope];
-    }
-
-    /** Returns whether a recent probe of any pooled scope saw no rise of {@code metric} on either model. */
-    boolean hasRiseEndedWithProbe(int metric, long nowMillis) {
-        return Arrays.stream(offsets, layout.getFirstPooledScope(), offsets.length)
-                .anyMatch(offset -> offset.hasProvisionalMillis()
-                        && !offset.getSharedRise()
-                        && offset.getProvisionalMetric() == metric
-                        && nowMillis - offset.getProvisionalMillis() < MAX_RECURRENCE_MILLIS);
     }
 
     void setOffset(int scope, OffsetRecord offset) {

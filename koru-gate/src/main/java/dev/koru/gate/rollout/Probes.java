@@ -30,7 +30,6 @@ final class Probes {
     private final Layout layout;
     private final Assignments assignments;
     private final Detectors detectors;
-    private final SpreadDetector spread;
     private final EvidenceBuilder evidence;
     private final Map<Integer, Probe> probes = new TreeMap<>();
 
@@ -46,7 +45,6 @@ final class Probes {
         this.evidence = evidence;
         layout = context.layout;
         assignments = context.assignments;
-        spread = new SpreadDetector(context);
     }
 
     Collection<Probe> getProbes() {
@@ -201,7 +199,6 @@ final class Probes {
                     if (!known && probe instanceof IncidentProbe) {
                         detectors.resetScores(record.getScope(), record.getMetric());
                         detectors.onProbeStarted(record.getScope(), record.getCohortsList());
- spread.addProbe(record.getScope(), record.getMetric(), record.getStartMillis());
                     }
                 });
     }
@@ -301,21 +298,11 @@ final class Probes {
                 .sum();
         Probe probe = Probe.fromRecord(context, number, state);
         probes.put(number, probe);
-        if (probe instanceof IncidentProbe && mayDependOnModelAge(suspicion)) {
-            state.setModelAgeMillis(ModelAges.estimateOnsetAgeMillis(context, suspicion, cohorts));
-        }
         probe.startFirstPeriod(decision);
         if (probe instanceof IncidentProbe) {
             detectors.onProbeStarted(state.getScope(), state.getCohortsList());
- spread.addProbe(state.getScope(), state.getMetric(), state.getStartMillis());
         }
         return probe;
-    }
-
-    private boolean mayDependOnModelAge(Alarm suspicion) {
-        return layout.isPooled(suspicion.scope())
-                && (spread.isSuspected(suspicion.scope(), suspicion.metric())
-                        || context.offsets.hasRiseEndedWithProbe(suspicion.metric(), context.getTimeMillis()));
     }
 
     private ErrorBudget.ProbeTier getTier(Alarm suspicion) {

@@ -30,8 +30,8 @@ final class RepeatDetector {
 
         /** A rise on all robots raises the counted events as much as the repeats, and is left to the other detectors. */
         void finishWindow() {
-            double level = (countedCount + Baselines.PRIOR_EVENT_COUNT)
-                    / (expectedCountedCount + Baselines.PRIOR_EVENT_COUNT);
+            double level =
+                    (countedCount + Baselines.PRIOR_EVENT_COUNT) / (expectedCountedCount + Baselines.PRIOR_EVENT_COUNT);
             score += SlowDetectors.scoreWindow(
                     repeatCount, Math.max(1, level) * expectedRepeatCount + FAULTY_ROBOT_REPEAT_COUNT);
             runCount += countedCount + repeatCount;

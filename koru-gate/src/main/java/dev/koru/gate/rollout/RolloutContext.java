@@ -80,13 +80,6 @@ final class RolloutContext {
         return Arrays.stream(layout.getMembers(scope)).filter(assignments::isEligible);
     }
 
-    /** Returns the counted events per second that the detectors expect of the working robots of {@code cohorts}. */
-    double sumExpectedRates(int metric, int[] cohorts) {
-        return Arrays.stream(cohorts)
-                .mapToDouble(cohort -> offsets.getRate(metric, cohort) * observations.getWorkingCount(cohort))
-                .sum();
-    }
-
     Period createStagePeriod(Draw draw, Period.Rates rates) {
         return new Period(
                 observations,

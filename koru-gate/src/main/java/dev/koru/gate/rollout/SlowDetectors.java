@@ -16,7 +16,7 @@ final class SlowDetectors {
     /** An alarm needs five windows, so that a shock passes first, and a replayed backlog cannot raise one. */
     private static final double MAX_WINDOW_SCORE = Cusum.THRESHOLD / 4.999;
 
-    /** Above this, the level of a scope's other metrics excuses no more, because a candidate can harm all of them. */
+    /** Above this, or above 1 in the fleet, the level of a scope's other metrics excuses no more: a candidate can harm them all. */
     private static final double MAX_ACTIVITY = 1.3;
 
     private static final double MARGIN = 1.1;
@@ -203,7 +203,11 @@ final class SlowDetectors {
                 otherExpectedCount += computeExpectedCount(scope, other) * getImprovementFactor(other, metric);
             }
         }
-        double activity = Math.max(MIN_ACTIVITY, Math.min(MAX_ACTIVITY, shrinkLevel(otherCount, otherExpectedCount)));
+        double activity = Math.max(
+                MIN_ACTIVITY,
+                Math.min(
+                        scope == layout.getFleetScope() ? 1 : MAX_ACTIVITY,
+                        shrinkLevel(otherCount, otherExpectedCount)));
         return scoreWindow(windowCounts[getIndex(scope, metric)], activity * computeExpectedCount(scope, metric));
     }
 

@@ -272,6 +272,91 @@ class ProbesTest {
     }
 
     @Test
+    void rollsBackNoModelForALeakThatBothModelsHave() {
+        fleet.startWatch(createSpec());
+
+        fleet.setBehavior(robot -> robot.takeoverFactor = robot.secondsSinceAssignment > 5 * 3600 ? 4 : 1);
+        fleet.runFor(Duration.ofHours(11));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listNotices(Kind.KIND_ALARM)).anyMatch(GateStep.Notice::getPage);
+    }
+
+    @Test
+    void rollsBackALeakThatReachesTheCohortsOneByOne() {
+        fleet.startWatch(createSpec());
+        long startMillis = fleet.nowMillis;
+
+        // Every 3 minutes, one more cohort becomes prone to the leak.
+        fleet.setBehavior(multiplyTakeovers(
+                8,
+                robot -> robot.secondsSinceAssignment > 7200
+                        && fleet.nowMillis - startMillis > 7_200_000 + 180_000L * (robot.cohort.id() * 7 % 72)));
+
+        assertThat(fleet.awaitRollback(Duration.ofHours(12)).getCohortIdsList()).isEmpty();
+    }
+
+    @Test
+    void rollsBackHarmToOneRobotOfEachCohortInAClass() {
+        SimulatedFleet quiet = new SimulatedFleet(12, 1);
+        quiet.hourlyTakeoverCount = 1;
+        quiet.importHistory(age -> 1);
+        quiet.startWatch(createSpec());
+
+        quiet.setBehavior(multiplyTakeovers(
+                30,
+                robot -> robot.cohort.task().equals("pack") && robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT == 0));
+
+        assertThat(quiet.awaitRollback(Duration.ofHours(2)).getCohortIdsList()).isEmpty();
+    }
+
+    @Test
+    void rollsBackHarmAlthoughTheCandidateImprovesSomeSites() {
+        SimulatedFleet busy = new SimulatedFleet(12, 1);
+        busy.hourlyTakeoverCount = 40;
+        busy.importHistory(age -> 1);
+        busy.startWatch(createSpec());
+
+        busy.setBehavior(multiplyTakeovers(4).andThen(multiplyTakeovers(0, robot -> robot.cohort.siteId() < 3)));
+
+        assertThat(busy.awaitRollback(Duration.ofMinutes(45)).getCohortIdsList())
+                .isEmpty();
+    }
+
+    @Test
+    void probesTheFleetIfItSharesTheRiseThatRaisedTheAlarmOfAClass() {
+        SimulatedFleet small = new SimulatedFleet(6, 1);
+        small.importHistory(age -> 1);
+        small.startWatch(createSpec());
+
+        small.setBehavior(multiplyTakeovers(2.3)
+                .andThen(multiplyTakeovers(1.6, robot -> robot.cohort.task().equals("pack"))));
+        small.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(15));
+
+        assertThat(small.listNotices(Kind.KIND_PROBE_STARTED).get(0).getCohortIdsList())
+                .hasSize(36);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.6})
+    void leavesASixthOfTheFleetOnTheOldModelOnlyOnStrongEvidence(double harmProgress) {
+        SimulatedFleet small = new SimulatedFleet(1, 1);
+        small.importHistory(age -> 1);
+        small.startWatch(createSpec().setWatchMillis(Duration.ofHours(3).toMillis()));
+        small.setBehavior(multiplyTakeovers(10, robot -> robot.cohort.id() == 1));
+        assertThat(small.runUntil(
+                        () -> small.gate.explain().probes().stream()
+                                .anyMatch(probe -> probe.evidence().getHarmProgress() > harmProgress),
+                        Duration.ofHours(2)))
+                .isTrue();
+
+        small.gate.setConditions(new Conditions(0, true, false, false, Set.of(0)));
+        small.awaitNotice(Kind.KIND_PROBE_UNDECIDED, Duration.ofHours(3));
+
+        assertThat(small.listRollbacks()).hasSize(harmProgress > 0.5 ? 1 : 0);
+    }
+
+    @Test
     void startsNoProbeForACandidateThatImprovesAnotherMetric() {
         fleet.setBehavior(multiplyTakeovers(0.05));
         fleet.start(createSpec(0.2, 0.5));
