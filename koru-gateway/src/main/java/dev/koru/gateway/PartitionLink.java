@@ -13,8 +13,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The lanes to one partition, and whether its summaries reach the gate. Any thread may call the getters. */
 final class PartitionLink {
-    /** The time from an acknowledgement to the next flush. A shorter one costs CPU; see journal/replay-freshness.md. */
-    private static final long FLUSH_DELAY_MILLIS = 50;
+    /** The least time from an acknowledgement to the next flush. A shorter one costs CPU; see journal/replay-freshness.md. */
+    private static final long MIN_FLUSH_DELAY_MILLIS = 50;
+
+    /** A gateway's robots are spread over all partitions, so more partitions mean more and smaller batches. See journal/scaling.md. */
+    private static final long FLUSH_DELAY_MILLIS_PER_PARTITION = 5;
+
+    /** The gate does not wait for raw reports, so a gateway sends them less often. */
+    private static final long BULK_INTERVAL_MILLIS_PER_PARTITION = 30;
+
+    private static final long MAX_BULK_INTERVAL_MILLIS = 500;
 
     /** Applies while acknowledgements are slow or missing. */
     private static final long MAX_FLUSH_INTERVAL_MILLIS = 110;
@@ -38,7 +46,9 @@ final class PartitionLink {
     private final AtomicBoolean urgentFlushRequested = new AtomicBoolean();
     private long flushDeadlineMillis;
     private long nextUrgentFlushMillis = Long.MIN_VALUE;
+    private long nextBulkFlushMillis = Long.MIN_VALUE;
     private volatile int gatewayCount;
+    private volatile int partitionCount;
     private volatile long responseMillis = Long.MIN_VALUE;
     private volatile long healthySinceMillis;
     private volatile long healthyUntilMillis = Long.MIN_VALUE;
@@ -65,18 +75,22 @@ final class PartitionLink {
         healthyUntilMillis = parent.healthyUntilMillis;
     }
 
-    void start() {
-        eventLoop.execute(this::flushLanes);
-    }
-
     void setGeneration(long generation) {
         summaryLane.setGeneration(generation);
         bulkLane.setGeneration(generation);
         backlogLane.setGeneration(generation);
     }
 
-    void setGatewayCount(int gatewayCount) {
+    /** Starts the link. After a split, sends the waiting items at once, because the partition will soon refuse those of its former sites. */
+    void setClusterSize(int gatewayCount, int partitionCount) {
         this.gatewayCount = gatewayCount;
+        if (partitionCount != this.partitionCount) {
+            this.partitionCount = partitionCount;
+            eventLoop.execute(() -> {
+                nextBulkFlushMillis = Long.MIN_VALUE;
+                flushLanes();
+            });
+        }
     }
 
     /** Sends the waiting summaries as soon as the rate limit allows. Thread-safe. */
@@ -128,7 +142,11 @@ final class PartitionLink {
             urgentFlushRequested.set(false);
         }
         summaryLane.flush(true);
-        bulkLane.flush(false);
+        if (eventLoop.getTimeMillis() >= nextBulkFlushMillis) {
+            nextBulkFlushMillis = eventLoop.getTimeMillis()
+                    + Math.min(MAX_BULK_INTERVAL_MILLIS, BULK_INTERVAL_MILLIS_PER_PARTITION * (partitionCount - 1));
+            bulkLane.flush(false);
+        }
         backlogLane.flush(false);
     }
 
@@ -140,7 +158,9 @@ final class PartitionLink {
 
     private void recordSummaryResponse(IngestResponse response) {
         long nowMillis = eventLoop.getTimeMillis();
-        flushDeadlineMillis = Math.min(flushDeadlineMillis, nowMillis + FLUSH_DELAY_MILLIS);
+        flushDeadlineMillis = Math.min(
+                flushDeadlineMillis,
+                nowMillis + Math.max(MIN_FLUSH_DELAY_MILLIS, FLUSH_DELAY_MILLIS_PER_PARTITION * partitionCount));
         flushTimer.setDeadline(flushDeadlineMillis);
         responseMillis = nowMillis;
         if (!isHealthy(nowMillis)) {

@@ -28,15 +28,12 @@ final class PartitionLinks {
                 link.inheritHealth(links.get(topology.getPartitions(id).getParentId()));
             }
             links.add(link);
-            link.start();
         }
         int gatewayCount = (int) topology.getNodesList().stream()
                 .filter(Topology.Node::getGateway)
                 .count();
-        for (PartitionLink link : links) {
-            link.setGeneration(generation);
-            link.setGatewayCount(gatewayCount);
-        }
+        links.forEach(link -> link.setGeneration(generation));
         partitionCount = topology.getPartitionsCount();
+        links.forEach(link -> link.setClusterSize(gatewayCount, partitionCount));
     }
 }

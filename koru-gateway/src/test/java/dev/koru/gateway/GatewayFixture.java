@@ -158,9 +158,14 @@ final class GatewayFixture {
     }
 
     void addPartition() {
-        publishUpdate(
-                ViewUpdate.newBuilder().setTopology(TOPOLOGY.toBuilder().addPartitions(TOPOLOGY.getPartitions(0))));
+        publishPartitionCount(2);
         runForMillis(500);
+    }
+
+    void publishPartitionCount(int partitionCount) {
+        publishUpdate(ViewUpdate.newBuilder()
+                .setTopology(TOPOLOGY.toBuilder()
+                        .addAllPartitions(Collections.nCopies(partitionCount - 1, TOPOLOGY.getPartitions(0)))));
     }
 
     void publishUpdate(ViewUpdate.Builder update) {

@@ -30,7 +30,7 @@ final class PartitionSplitter {
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
 
     /** Lets the frames arrive that gateways sent before the view changed. A later one makes its robot reconnect. */
-    private static final Duration DRAIN_DELAY = Duration.ofMillis(250);
+    private static final Duration DRAIN_DELAY = Duration.ofMillis(140);
 
     private final ReplicaContext context;
     private final PartitionLog log;
