@@ -205,16 +205,14 @@ public final class Draw {
         return IntStream.range(0, getDrawnCount()).filter(this::isCanary).map(row -> cohorts[row]);
     }
 
-    /** Returns the mean, over all possible draws, of the canaries' sum of {@code values}. */
-    public double computeExpectedSum(double[] values) {
-        double sum = 0;
+    /** Returns, by row, the share of all possible draws in which it is a canary. */
+    public double[] computeCanaryProbabilities() {
+        double[] probabilities = new double[getDrawnCount()];
         for (int block = 0; block < getBlockCount(); block++) {
             double probability = inverted ? 1 - 1.0 / getSlotCount(block) : 1.0 / getSlotCount(block);
-            for (int row = blockStarts[block]; row < blockStarts[block + 1]; row++) {
-                sum += probability * values[row];
-            }
+            Arrays.fill(probabilities, blockStarts[block], blockStarts[block + 1], probability);
         }
-        return sum;
+        return probabilities;
     }
 
     /**

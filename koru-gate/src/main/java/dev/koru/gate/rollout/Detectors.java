@@ -59,6 +59,7 @@ final class Detectors {
     private final SiteRule siteRule;
     private final int metricCount;
     private final Detector[] detectors;
+    private final SiteRates siteRates;
     private final SlowDetectors slow;
     private final RepeatDetector repeats;
     private final ObstructionFilter obstructions;
@@ -85,6 +86,7 @@ final class Detectors {
         detectors = IntStream.range(0, layout.getScopeCount() * metricCount)
                 .mapToObj(index -> new Detector())
                 .toArray(Detector[]::new);
+        siteRates = new SiteRates(layout);
         slow = new SlowDetectors(layout, context.baselines);
         repeats = new RepeatDetector(context);
         obstructions = new ObstructionFilter(context);
@@ -146,12 +148,11 @@ final class Detectors {
         updateRates(cohort);
         boolean grew = getDetector(cohort, 0).rate > previousRate
                 && (previousRate == 0 || context.assignments.getMillisSinceSwitch(cohort) < WINDOW_MILLIS);
-        int[] scopes = layout.getScopes(cohort);
-        for (int position = 0; position < scopes.length; position++) {
-            if (grew && position >= Layout.FIRST_POOLED_POSITION) {
-                raiseLargestSiteRates(layout.getSite(cohort), scopes[position], position);
-            }
-            updateDrainRates(scopes[position]);
+        if (grew) {
+            raiseLargestSiteRates(cohort);
+        }
+        for (int scope : layout.getScopes(cohort)) {
+            updateDrainRates(scope);
         }
     }
 
@@ -161,16 +162,7 @@ final class Detectors {
         for (int index = layout.getFirstPooledScope() * metricCount; index < detectors.length; index++) {
             detectors[index].largestSiteRate = 0;
         }
-        int[] lastSites = new int[layout.getScopeCount() - layout.getFirstPooledScope()];
-        for (int cohort = 0; cohort < layout.getCohortCount(); cohort++) {
-            int[] scopes = layout.getScopes(cohort);
-            for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
-                if (lastSites[scopes[position] - layout.getFirstPooledScope()] != layout.getSite(cohort)) {
-                    lastSites[scopes[position] - layout.getFirstPooledScope()] = layout.getSite(cohort);
-                    raiseLargestSiteRates(layout.getSite(cohort), scopes[position], position);
-                }
-            }
-        }
+        layout.streamCohorts().forEach(this::raiseLargestSiteRates);
         IntStream.range(0, layout.getScopeCount()).forEach(this::updateDrainRates);
     }
 
@@ -281,6 +273,7 @@ final class Detectors {
             grossHarm.setRate(cohort, metric, locallyProbedCohorts.get(cohort) ? 0 : rate);
             double change = (watched[cohort] ? rate : 0) - getDetector(cohort, metric).rate;
             if (change != 0) {
+                siteRates.addRate(cohort, metric, change);
                 for (int scope : layout.getScopes(cohort)) {
                     getDetector(scope, metric).rate += change;
                 }
@@ -288,14 +281,14 @@ final class Detectors {
         }
     }
 
-    private void raiseLargestSiteRates(int site, int pooledScope, int position) {
-        for (int metric = 0; metric < metricCount; metric++) {
-            double siteRate = 0;
-            for (int cohort : layout.getMembers(site)) {
-                siteRate += layout.getScopes(cohort)[position] == pooledScope ? getDetector(cohort, metric).rate : 0;
+    private void raiseLargestSiteRates(int cohort) {
+        int[] scopes = layout.getScopes(cohort);
+        for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+            for (int metric = 0; metric < metricCount; metric++) {
+                Detector detector = getDetector(scopes[position], metric);
+                detector.largestSiteRate =
+                        Math.max(detector.largestSiteRate, (float) siteRates.getRate(cohort, position, metric));
             }
-            Detector detector = getDetector(pooledScope, metric);
-            detector.largestSiteRate = Math.max(detector.largestSiteRate, (float) siteRate);
         }
     }
 

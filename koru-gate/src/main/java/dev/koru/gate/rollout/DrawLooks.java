@@ -101,8 +101,10 @@ final class DrawLooks {
                 .map(millis -> catchesUp ? origin.getTimeMillis() + millis : computeNextEndMillis(millis))
                 .toArray();
         testsByScopeAndMetric = new ScopeTest[getTestIndex(layout.getScopeCount(), 0)];
+        double[] canaryProbabilities = period.getDraw().computeCanaryProbabilities();
         for (int scope : layout.listPooledScopes()) {
-            IntStream.range(0, layout.getIncidentMetricCount()).forEach(metric -> planTest(scope, metric));
+            IntStream.range(0, layout.getIncidentMetricCount())
+                    .forEach(metric -> planTest(scope, metric, canaryProbabilities));
         }
         if (catchesUp) {
             IntStream.range(0, layout.getIncidentMetricCount())
@@ -159,33 +161,32 @@ final class DrawLooks {
                 + (Math.max(0, context.getTimeMillis() - origin.getTimeMillis()) / lengthMillis + 1) * lengthMillis;
     }
 
-    private void planTest(int scope, int metric) {
+    private void planTest(int scope, int metric, double[] canaryProbabilities) {
         Draw draw = period.getDraw();
-        double[] rates = new double[draw.getDrawnCount()];
+        double meanCanaryRate = 0;
+        double testedRate = 0;
         double canaryRate = 0;
         for (int cohort : context.layout.getMembers(scope)) {
             int row = rowsByCohort[cohort];
             if (row >= 0) {
-                rates[row] = period.getDebouncedRate(metric, row)
+                double rate = period.getDebouncedRate(metric, row)
                         * (period.getWorkingCount(row) > 0
                                 ? period.getWorkingCount(row)
                                 : context.layout.getRobotCount(cohort));
-                canaryRate += draw.isCanary(row) ? rates[row] : 0;
+                canaryRate += draw.isCanary(row) ? rate : 0;
+                meanCanaryRate += canaryProbabilities[row] * rate;
+                testedRate += omittedRows.get(row) ? 0 : rate;
             }
         }
         // The windows must not depend on the draw, so they follow the mean over all draws.
-        double shortestMillis = 1000 * FIRST_WINDOW_EVENT_COUNT / draw.computeExpectedSum(rates);
+        double shortestMillis = 1000 * FIRST_WINDOW_EVENT_COUNT / meanCanaryRate;
         ScopeTest test = new ScopeTest(scope, metric, windowMillis.length);
         test.firstWindow = (int) Arrays.stream(windowMillis)
                 .filter(millis -> (double) millis < Math.min(shortestMillis, MAX_FIRST_WINDOW_MILLIS))
                 .count();
         test.windowLevel = context.budget.getLookLevel(stageIndex, scope, metric)
                 / Math.max(1, windowMillis.length - test.firstWindow);
-        test.canaryShare = canaryRate
-                / IntStream.range(0, rates.length)
-                        .filter(row -> !omittedRows.get(row))
-                        .mapToDouble(row -> rates[row])
-                        .sum();
+        test.canaryShare = canaryRate / testedRate;
         if (canaryRate > 0 && test.canaryShare < 1 - 1e-9) {
             tests.add(test);
             testsByScopeAndMetric[getTestIndex(scope, metric)] = test;

@@ -31,17 +31,27 @@ final class Experiment {
     /** After this long, a period that must end counts whether or not its robots have switched. */
     private static final long SWITCH_TIMEOUT_MILLIS = 600_000;
 
+    /** The test whether the robots have switched scans the draw, so it runs at most once per interval for each 10,000 cohorts. */
+    private static final long SCAN_INTERVAL_MILLIS = 20;
+
+    private static final long DENSE_SCAN_INTERVAL_MILLIS = 100;
+
+    private static final int COHORTS_PER_SCAN_INTERVAL = 10_000;
+
     /** One origin, and the wait for it. */
     private final class Start {
         final String key;
+        final long scanIntervalMillis;
         final Field[] fields;
 
         @Nullable
         Origin origin;
 
         long switchedMillis = Long.MAX_VALUE;
+        long nextScanMillis = Long.MIN_VALUE;
 
-        Start(String key, Field... fields) {
+        Start(String key, long scanIntervalMillis, Field... fields) {
+            this.scanIntervalMillis = scanIntervalMillis;
             this.key = key + Gate.ORIGIN_KEY_SUFFIX;
             this.fields = fields;
         }
@@ -50,8 +60,10 @@ final class Experiment {
             if (period == null || origin != null) {
                 return;
             }
-            if (switchedMillis == Long.MAX_VALUE && switched.getAsBoolean()) {
-                switchedMillis = observations.getTimeMillis();
+            if (switchedMillis == Long.MAX_VALUE && observations.getTimeMillis() >= nextScanMillis) {
+                nextScanMillis = observations.getTimeMillis()
+                        + scanIntervalMillis * (period.getDraw().getDrawnCount() / COHORTS_PER_SCAN_INTERVAL);
+                switchedMillis = switched.getAsBoolean() ? observations.getTimeMillis() : Long.MAX_VALUE;
             }
             if (observations.getTimeMillis() - washoutMillis >= switchedMillis) {
                 origin = new Origin(observations, getPeriod().getDraw().getCohorts(), fields);
@@ -84,12 +96,13 @@ final class Experiment {
         this.records = records;
         incidentStart = new Start(
                 key + "/incidents",
+                SCAN_INTERVAL_MILLIS,
                 Field.COUNTED,
                 Field.CANDIDATE_COUNTED,
                 Field.DEBOUNCED,
                 Field.RECOUNTED,
                 Field.DENOMINATOR);
-        denseStart = new Start(key + "/sums", Field.NUMERATOR, Field.DENOMINATOR);
+        denseStart = new Start(key + "/sums", DENSE_SCAN_INTERVAL_MILLIS, Field.NUMERATOR, Field.DENOMINATOR);
     }
 
     boolean isDrawn() {
