@@ -198,7 +198,7 @@ public final class SiteSimulation {
             BitSet selectedRobots =
                     entry.robots().get(firstRobot, firstRobot + state.site().robotCount());
             Duration duration = entry.disturbance().duration();
-            double delaySeconds = Sampling.toSeconds(entry.disturbance().onset()) - elapsedSeconds;
+            double delaySeconds = Sampling.toSeconds(script.getOnset(entry)) - elapsedSeconds;
             double ageSeconds = Math.max(0, -delaySeconds);
             double remainingSeconds =
                     duration == null ? Double.POSITIVE_INFINITY : Sampling.toSeconds(duration) - ageSeconds;

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 public final class StageScript {
     private final List<Entry> entries;
     private final int faultyCanaryRobot;
+    private final Duration skippedTime;
 
     /** A disturbance and the fleet-wide indexes of its robots. */
     record Entry(Disturbance disturbance, boolean isEffect, boolean isHarmful, BitSet robots) {
@@ -39,6 +40,11 @@ public final class StageScript {
     }
 
     private StageScript(List<Entry> entries, int faultyCanaryRobot) {
+        this(entries, faultyCanaryRobot, Duration.ZERO);
+    }
+
+    private StageScript(List<Entry> entries, int faultyCanaryRobot, Duration skippedTime) {
+        this.skippedTime = skippedTime;
         this.entries = entries;
         this.faultyCanaryRobot = faultyCanaryRobot;
     }
@@ -87,10 +93,13 @@ public final class StageScript {
 
     /** Returns the time from the start of the stage to its first harmful effect, if it has one. */
     public Optional<Duration> getHarmOnset() {
-        return entries.stream()
-                .filter(Entry::isHarmful)
-                .map(entry -> entry.disturbance().onset())
-                .min(Comparator.naturalOrder());
+        return entries.stream().filter(Entry::isHarmful).map(this::getOnset).min(Comparator.naturalOrder());
+    }
+
+    /** Returns this script without the time before its first harmful effect. */
+    public StageScript skipToHarm() {
+        return new StageScript(
+                entries, faultyCanaryRobot, skippedTime.plus(getHarmOnset().orElse(Duration.ZERO)));
     }
 
     /** Returns the robots of the harmful effects. */
@@ -104,7 +113,7 @@ public final class StageScript {
     public void forEachExclusion(BiConsumer<Duration, BitSet> action) {
         entries.stream()
                 .filter(entry -> entry.disturbance().kind() == Disturbance.Kind.EXCLUSION)
-                .forEach(entry -> action.accept(entry.disturbance().onset(), entry.robots()));
+                .forEach(entry -> action.accept(getOnset(entry), entry.robots()));
     }
 
     /** Describes each harmful effect in one line. */
@@ -114,6 +123,10 @@ public final class StageScript {
                 .map(entry ->
                         entry.describe(layout.getCohortOfRobot(entry.robots().nextSetBit(0))))
                 .toList();
+    }
+
+    Duration getOnset(Entry entry) {
+        return entry.disturbance().onset().minus(skippedTime);
     }
 
     List<Entry> getEntries() {

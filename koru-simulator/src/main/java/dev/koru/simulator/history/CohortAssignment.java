@@ -6,6 +6,7 @@ import dev.koru.api.rollout.DecisionKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What the decisions through one stamp allow in one cohort. It assumes that no two rollouts have the same model. */
 final class CohortAssignment {
@@ -16,11 +17,10 @@ final class CohortAssignment {
     private long drawnModelId;
     private long swappingModelId;
 
-    CohortAssignment(List<Decision> decisions, int cohortId, Stamp stamp) {
+    CohortAssignment(List<Decision> decisions, Predicate<Decision> listsCohort, Stamp stamp) {
         decisions.stream()
                 .takeWhile(decision -> decision.stamp().compareTo(stamp) <= 0)
-                .forEach(
-                        decision -> applyDecision(decision, decision.cohortIds().contains(cohortId)));
+                .forEach(decision -> applyDecision(decision, listsCohort.test(decision)));
     }
 
     /**

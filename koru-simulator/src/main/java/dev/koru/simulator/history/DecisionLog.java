@@ -10,16 +10,18 @@ import dev.koru.simulator.wire.ReceivedDirective;
 import dev.koru.simulator.wire.ReceivedGrant;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The final decision log of a history, with the time at which a client first saw each decision. */
 public final class DecisionLog {
@@ -30,15 +32,17 @@ public final class DecisionLog {
     private record CohortStamp(int cohortId, Stamp stamp) {}
 
     private final List<Decision> decisions;
-    private final Map<CohortStamp, CohortAssignment> assignments = new HashMap<>();
+    private final List<Decision> rollbacks;
+    private final IdentityHashMap<Decision, BitSet> cohortsByDecision = new IdentityHashMap<>();
+    private final Map<CohortStamp, CohortAssignment> assignments = new ConcurrentHashMap<>();
 
     /** The earliest time at which a robot had a revert order, by model id. */
-    private final Map<Long, Long> firstOrderMillis = new HashMap<>();
+    private final Map<Long, Long> firstOrderMillis = new ConcurrentHashMap<>();
 
     /** The directives that robots received, by cohort id and stamp. */
-    private final Map<Integer, NavigableMap<Stamp, ReceivedDirective>> directives = new HashMap<>();
+    private final Map<Integer, NavigableMap<Stamp, ReceivedDirective>> directives = new ConcurrentHashMap<>();
     /** The earliest time at which a client held each stamp. */
-    private final NavigableMap<Stamp, Long> firstSeenMillis = new TreeMap<>();
+    private final NavigableMap<Stamp, Long> firstSeenMillis = new ConcurrentSkipListMap<>();
 
     public DecisionLog(History history) {
         List<History.LogRead> reads = history.logReads();
@@ -46,24 +50,38 @@ public final class DecisionLog {
             throw new IllegalArgumentException("logReads must end with a read of the final decision log");
         }
         decisions = reads.get(reads.size() - 1).decisions();
+        rollbacks = decisions.stream().filter(DecisionLog::isRollback).toList();
+        for (Decision decision : decisions) {
+            cohortsByDecision.put(
+                    decision, decision.cohortIds().stream().collect(BitSet::new, BitSet::set, BitSet::or));
+        }
 
         for (History.LogRead read : reads) {
             read.decisions()
                     .forEach(decision -> firstSeenMillis.merge(
                             decision.stamp(), read.interval().endMillis(), Math::min));
         }
-        for (RobotHistory robot : history.robots()) {
-            for (RobotEvent event : robot.getEventsList()) {
-                RobotTimeline.findDirective(event).ifPresent(directive -> {
-                    firstSeenMillis.merge(getStamp(directive), event.getTimeMillis(), Math::min);
-                    directives
-                            .computeIfAbsent(directive.getCohortId(), absent -> new TreeMap<>())
-                            .putIfAbsent(getStamp(directive), directive);
-                });
-                if (event.hasOrder()) {
-                    firstOrderMillis.merge(event.getOrder().getModelId(), event.getTimeMillis(), Math::min);
-                }
+        history.forEachRobot(this::indexEvents);
+    }
+
+    private void indexEvents(RobotHistory robot) {
+        for (RobotEvent event : robot.getEventsList()) {
+            RobotTimeline.findDirective(event).ifPresent(directive -> {
+                keepMinimum(firstSeenMillis, getStamp(directive), event.getTimeMillis());
+                directives
+                        .computeIfAbsent(directive.getCohortId(), absent -> new ConcurrentSkipListMap<>())
+                        .putIfAbsent(getStamp(directive), directive);
+            });
+            if (event.hasOrder()) {
+                keepMinimum(firstOrderMillis, event.getOrder().getModelId(), event.getTimeMillis());
             }
+        }
+    }
+
+    /** Reads before it writes, because all threads have the same few keys. */
+    private static <K> void keepMinimum(Map<K, Long> minimums, K key, long value) {
+        if (value < minimums.getOrDefault(key, Long.MAX_VALUE)) {
+            minimums.merge(key, value, Math::min);
         }
     }
 
@@ -103,7 +121,12 @@ public final class DecisionLog {
 
     CohortAssignment getAssignment(int cohortId, Stamp stamp) {
         return assignments.computeIfAbsent(
-                new CohortStamp(cohortId, stamp), absent -> new CohortAssignment(decisions, cohortId, stamp));
+                new CohortStamp(cohortId, stamp),
+                absent -> new CohortAssignment(decisions, decision -> listsCohort(decision, cohortId), stamp));
+    }
+
+    private boolean listsCohort(Decision decision, int cohortId) {
+        return cohortId >= 0 && requireNonNull(cohortsByDecision.get(decision)).get(cohortId);
     }
 
     /** Returns the stamp at which a probe or swap first took a leased {@code activation} off its robot's only cohort. */
@@ -126,15 +149,15 @@ public final class DecisionLog {
     }
 
     boolean hasRollback(long modelId) {
-        return decisions.stream().anyMatch(decision -> isRollback(decision) && getModelId(decision) == modelId);
+        return rollbacks.stream().anyMatch(decision -> getModelId(decision) == modelId);
     }
 
     /** Returns the first decision that withdraws the model of {@code activation} from its robot. */
     public Optional<Decision> findRollback(Activation activation) {
-        return decisions.stream()
-                .filter(decision -> isRollback(decision) && appliesTo(decision, activation))
+        return rollbacks.stream()
+                .filter(decision -> appliesTo(decision, activation))
                 .filter(decision -> decision.kind() != DecisionKind.COHORT_ROLLBACK
-                        || decision.cohortIds().containsAll(activation.cohortIds()))
+                        || activation.cohortIds().stream().allMatch(cohortId -> listsCohort(decision, cohortId)))
                 .findFirst();
     }
 

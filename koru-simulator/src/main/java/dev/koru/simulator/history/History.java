@@ -7,12 +7,13 @@ import dev.koru.simulator.wire.RobotHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The record of one run. All times are milliseconds on one reference clock.
  *
- * @param robots iterated more than once, so that a large fleet can stay serialized
+ * @param robots read more than once and by several threads, so that a large fleet can stay serialized
  * @param logReads reads of the whole decision log; the last one began after the robots' histories ended
  * @param progressReads reads of the progress of rolled-back rollouts
  * @param revocationMillis when the revocation of a robot was confirmed, by robot name
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param endMillis when the robots' histories ended
  */
 public record History(
-        Iterable<RobotHistory> robots,
+        List<RobotHistory> robots,
         List<OperatorCall> operatorCalls,
         List<LogRead> logReads,
         List<ProgressRead> progressReads,
@@ -31,6 +32,14 @@ public record History(
         List<Interval> clusterOutages,
         @Nullable Map<String, ReportTotals.RobotTotals> storedTotals,
         long endMillis) {
+
+    /** Smaller fleets are read in order, so that a seed always reports the same violations. */
+    private static final int MIN_PARALLEL_ROBOT_COUNT = 1_000;
+
+    /** Passes each robot to {@code action}, which must be thread-safe. */
+    public void forEachRobot(Consumer<RobotHistory> action) {
+        (robots.size() < MIN_PARALLEL_ROBOT_COUNT ? robots.stream() : robots.parallelStream()).forEach(action);
+    }
 
     /** A successful read of all decisions. */
     public record LogRead(Interval interval, List<Decision> decisions) {}

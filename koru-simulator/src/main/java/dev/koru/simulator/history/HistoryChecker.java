@@ -1,6 +1,5 @@
 package dev.koru.simulator.history;
 
-import dev.koru.simulator.wire.RobotHistory;
 import java.util.List;
 
 /** Runs the invariants of all promises. */
@@ -8,7 +7,10 @@ public final class HistoryChecker {
     private HistoryChecker() {}
 
     public static Violations checkHistory(History history, Bounds bounds) {
-        DecisionLog log = new DecisionLog(history);
+        return checkHistory(history, new DecisionLog(history), bounds);
+    }
+
+    public static Violations checkHistory(History history, DecisionLog log, Bounds bounds) {
         List<Invariant> invariants = List.of(
                 new DurableDecisions(history, log),
                 new FencedActivations(log, bounds),
@@ -20,10 +22,10 @@ public final class HistoryChecker {
                 new SafetyWithoutMajority(history, bounds));
         Violations violations = new Violations();
         invariants.forEach(invariant -> invariant.checkOperators(violations));
-        for (RobotHistory robot : history.robots()) {
+        history.forEachRobot(robot -> {
             RobotTimeline timeline = new RobotTimeline(robot, history.endMillis());
             invariants.forEach(invariant -> invariant.checkRobot(timeline, violations));
-        }
+        });
         return violations;
     }
 }

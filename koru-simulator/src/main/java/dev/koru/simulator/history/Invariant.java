@@ -5,5 +5,6 @@ interface Invariant {
     /** Checks what operators sent and got back. */
     default void checkOperators(Violations violations) {}
 
+    /** Several threads call it at once. */
     void checkRobot(RobotTimeline robot, Violations violations);
 }

@@ -5,7 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
-/** Counts every violation, and keeps the descriptions of the first few of each rule. */
+/** Counts every violation, and keeps the descriptions of the first few of each rule. Any thread may add one. */
 public final class Violations {
     private static final int MAX_EXAMPLES_PER_RULE = 5;
 
@@ -16,7 +16,7 @@ public final class Violations {
         add(rule, 1, description);
     }
 
-    void add(Rule rule, long count, String description) {
+    synchronized void add(Rule rule, long count, String description) {
         counts.merge(rule, count, Long::sum);
         List<String> descriptions = examples.computeIfAbsent(rule, unused -> new ArrayList<>());
         if (descriptions.size() < MAX_EXAMPLES_PER_RULE) {

@@ -6,6 +6,7 @@ import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.Stamp;
@@ -18,7 +19,11 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Follows the committed view as a gateway does, to announce stage starts and to run the reference gate. */
 final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Listener {
@@ -29,6 +34,8 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
     private final RunClock clock;
     private final BackgroundTasks tasks;
     private final Executor gateThread;
+    private final Executor stateThread;
+    private final AtomicBoolean readQueued = new AtomicBoolean();
     private final ReferenceGate referenceGate;
     private Stamp followedStamp = Stamp.getDefaultInstance();
 
@@ -50,6 +57,7 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
         this.clock = clock;
         this.tasks = tasks;
         gateThread = context.environment().createWorker("reference-gate");
+        stateThread = context.environment().createWorker("reference-state");
         referenceGate = new ReferenceGate(
                 layout, System.currentTimeMillis() - clock.getMillis(), (rollout, timeMillis, evidence) -> {
                     events.getTime(rollout, Action.Trigger.EVIDENCE).complete(timeMillis);
@@ -72,7 +80,16 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
     public void onView(ClusterView view) {
         if (!view.stamp().equals(followedStamp)) {
             followedStamp = view.stamp();
-            gateThread.execute(() -> stateOutdated = true);
+            // The read does not wait for the reference gate, which may lag until the rollout has ended.
+            if (!readQueued.getAndSet(true)) {
+                CompletableFuture<Optional<ControllerState>> state = CompletableFuture.supplyAsync(
+                        () -> {
+                            readQueued.set(false);
+                            return readState();
+                        },
+                        stateThread);
+                gateThread.execute(() -> applyState(state.join()));
+            }
         }
         for (MonitoredRollout rollout : view.rollouts().getRolloutsList()) {
             for (int stage = 1; stage <= rollout.getStageIndex() + 1; stage++) {
@@ -86,9 +103,18 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
     @Override
     public void onSignals(List<HealthSignal> signals, long watermarkMillis) {
         gateThread.execute(() -> {
-            refreshState();
+            if (stateOutdated) {
+                applyState(readState());
+            }
             referenceGate.addSignals(signals, watermarkMillis);
         });
+    }
+
+    /** Blocks until the reference gate has processed the signals that have arrived. */
+    void waitForReferenceGate() throws InterruptedException {
+        CountDownLatch processed = new CountDownLatch(1);
+        gateThread.execute(processed::countDown);
+        processed.await();
     }
 
     @Override
@@ -96,16 +122,26 @@ final class ClusterObserver implements ControllerClient.Listener, WorkerPool.Lis
         tasks.failRun(new IllegalStateException("lost a robot worker: " + reason));
     }
 
-    /** Only a backup has the gate's draws. If the controllers are unavailable, the next signals try again. */
-    private void refreshState() {
+    /** Only a backup has the gate's draws. Returns empty if the controllers are unavailable. */
+    private Optional<ControllerState> readState() {
         try {
-            if (stateOutdated) {
-                referenceGate.applyState(
-                        StateCodec.readState(new ByteArrayInputStream(client.call(ClusterEndpoints.CREATE_BACKUP))));
-                stateOutdated = false;
-            }
+            return Optional.of(
+                    StateCodec.readState(new ByteArrayInputStream(client.call(ClusterEndpoints.CREATE_BACKUP))));
         } catch (ApiException e) {
             clock.printProgress("The reference gate cannot read the cluster's state: " + e.getMessage());
+        } catch (IOException e) {
+            tasks.failRun(e);
+        }
+        return Optional.empty();
+    }
+
+    /** Without a state, the next signals try again. */
+    private void applyState(Optional<ControllerState> state) {
+        stateOutdated = state.isEmpty();
+        try {
+            if (state.isPresent()) {
+                referenceGate.applyState(state.get());
+            }
         } catch (IOException e) {
             tasks.failRun(e);
         }

@@ -19,7 +19,7 @@ final class Expectations {
 
     static List<String> listUnmet(LiveRun settings, RolloutRecord rollout, RolloutResult result) {
         List<String> unmet = new ArrayList<>();
-        List<LiveRun.Outcome> expected = rollout.release() == LiveRun.Release.SCRIPTED
+        List<LiveRun.Outcome> expected = rollout.release() != LiveRun.Release.HARMLESS
                 ? settings.expectedOutcomes()
                 : List.of(LiveRun.Outcome.PROMOTED);
         if (!expected.isEmpty() && !expected.contains(rollout.outcome())) {
@@ -44,7 +44,7 @@ final class Expectations {
     static List<DecisionKind> listMissingDecisions(
             LiveRun settings, LiveRun.Release release, List<Decision> decisions) {
         return settings.expectedDecisions().stream()
-                .filter(kind -> release == LiveRun.Release.SCRIPTED
+                .filter(kind -> release != LiveRun.Release.HARMLESS
                         && decisions.stream().noneMatch(decision -> decision.kind() == kind))
                 .toList();
     }

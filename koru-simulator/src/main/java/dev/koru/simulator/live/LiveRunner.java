@@ -5,8 +5,12 @@ import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.cluster.Workspace;
 import dev.koru.simulator.fault.LinkProxy;
 import dev.koru.simulator.fleet.FleetModel;
+import dev.koru.simulator.history.DecisionLog;
+import dev.koru.simulator.history.History;
 import dev.koru.simulator.measurement.LoadWindow;
+import dev.koru.simulator.measurement.RolloutMeasurer;
 import dev.koru.simulator.measurement.RolloutRecord;
+import dev.koru.simulator.measurement.RolloutResult;
 import dev.koru.simulator.scenario.Checks;
 import dev.koru.simulator.scenario.LiveRun;
 import dev.koru.simulator.scenario.ScenarioLoader;
@@ -92,6 +96,7 @@ public final class LiveRunner implements Closeable {
         RunContext.OpenWindow window = context.openWindow();
         for (int index = 0; index < settings.repeat() * settings.releases().size(); index++) {
             Thread.sleep(index == 0 ? 0 : settings.warmUp().toMillis());
+            long startMillis = clock.getMillis();
             RolloutRecord rollout = new RolloutRun(
                             context,
                             figures,
@@ -101,6 +106,14 @@ public final class LiveRunner implements Closeable {
             rollouts.add(rollout);
             if (context.faults().getFaultCount() > 0) {
                 context.probe().waitUntilHealthy();
+            }
+            if (rollout.outcome() == LiveRun.Outcome.ROLLED_BACK) {
+                tasks.start(() -> printRevertTimes(context, rollout, startMillis));
+            }
+            if (clock.getMillis() + settings.warmUp().toMillis()
+                    > settings.startDeadline().toMillis()) {
+                clock.printProgress("No further rollout starts, because of live.start_deadline");
+                break;
             }
             if (context.operator()
                     .getClient()
@@ -112,6 +125,23 @@ public final class LiveRunner implements Closeable {
             }
         }
         return new RunEvaluator(context, options, rollouts, figures, window.close(), connectMillis).evaluateRun();
+    }
+
+    /** Runs beside the next warm-up, so that a long run that is interrupted still has the figures of its earlier rollouts. */
+    private void printRevertTimes(RunContext context, RolloutRecord rollout, long startMillis)
+            throws InterruptedException {
+        History history = context.collectHistory(startMillis, null);
+        RolloutResult result = RolloutMeasurer.measureRollouts(
+                        List.of(rollout), history, new DecisionLog(history), clock::toMillis)
+                .get(0);
+        clock.printProgress(
+                "%s: %d robots reverted; onset_to_revert %s ms, evidence_to_revert %s ms, saved_to_revert %s ms"
+                        .formatted(
+                                result.rollout(),
+                                result.revertedRobotCount(),
+                                Objects.toString(result.onsetToRevertMs(), "-"),
+                                Objects.toString(result.evidenceToRevertMs(), "-"),
+                                Objects.toString(result.savedToRevertMs(), "-")));
     }
 
     private long connectRobots(RunContext context) throws InterruptedException {

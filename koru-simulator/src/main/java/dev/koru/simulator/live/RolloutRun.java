@@ -67,7 +67,7 @@ final class RolloutRun {
         }
         ActionScript script = new ActionScript(context, figures, name, ended);
         CompletableFuture<Void> actions =
-                script.startActions(release == LiveRun.Release.SCRIPTED ? settings.actions() : List.of());
+                script.startActions(release != LiveRun.Release.HARMLESS ? settings.actions() : List.of());
         clock.waitUntil(
                 () -> {
                     announceDecisions();
@@ -81,6 +81,7 @@ final class RolloutRun {
         if (getOutcome() != outcome) {
             waitUntilSettled(getOutcome());
         }
+        context.observer().waitForReferenceGate();
         return new RolloutRecord(
                 name,
                 modelId,
@@ -131,6 +132,11 @@ final class RolloutRun {
     }
 
     private void runStage(int stage) throws InterruptedException {
+        if (isImmediate(stage)) {
+            announceStage(stage, false);
+            getStageTime(Action.Trigger.STAGE_ACTIVE, stage).complete(clock.getMillis());
+            return;
+        }
         announceStage(stage, settings.onsetAfterActivation());
         waitUntilActive(context.canaries().getLatestRobots().cardinality());
         if (getOutcome() == LiveRun.Outcome.HELD) {
@@ -145,9 +151,13 @@ final class RolloutRun {
         }
     }
 
+    private boolean isImmediate(int stage) {
+        return release == LiveRun.Release.IMMEDIATE && stage == settings.startStage();
+    }
+
     private void announceStage(int stage, boolean scriptDeferred) {
         BitSet cohorts = context.canaries().getCohorts(name, stage);
-        boolean scripted = release == LiveRun.Release.SCRIPTED;
+        boolean scripted = release != LiveRun.Release.HARMLESS;
         long startMillis = clock.getMillis();
         context.workers()
                 .broadcast(CoordinatorMessage.newBuilder()
@@ -156,6 +166,7 @@ final class RolloutRun {
                                 .setCanaryCohorts(ByteString.copyFrom(cohorts.toByteArray()))
                                 .setCandidateModelId(modelId)
                                 .setScripted(scripted)
+                                .setImmediate(isImmediate(stage))
                                 .setScriptDeferred(scriptDeferred)));
         if (scripted && !scriptDeferred) {
             context.model()
@@ -163,7 +174,7 @@ final class RolloutRun {
                     .getHarmOnset()
                     .ifPresent(onset -> context.events()
                             .getTime(name, Action.Trigger.HARM_ONSET)
-                            .complete(startMillis + onset.toMillis()));
+                            .complete(startMillis + (isImmediate(stage) ? 0 : onset.toMillis())));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.koru.simulator.live;
 
+import dev.koru.api.report.ReportTotals;
 import dev.koru.cluster.RolloutSuspender;
 import dev.koru.runtime.Cancellable;
 import dev.koru.server.ClusterDirectory;
@@ -8,11 +9,17 @@ import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.cluster.ServerUsage;
 import dev.koru.simulator.fault.NodeFaults;
 import dev.koru.simulator.fleet.FleetModel;
+import dev.koru.simulator.history.History;
+import dev.koru.simulator.history.Interval;
 import dev.koru.simulator.measurement.LoadWindow;
 import dev.koru.simulator.scenario.LiveRun;
+import dev.koru.simulator.wire.RobotHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The running parts of a live run, once the cluster serves and the workers can connect. */
 record RunContext(
@@ -24,6 +31,7 @@ record RunContext(
         Operator operator,
         RolloutSuspender suspender,
         WorkerPool workers,
+        ClusterObserver observer,
         RolloutEvents events,
         Canaries canaries,
         ClusterProbe probe,
@@ -46,6 +54,24 @@ record RunContext(
             subscription.cancel();
             return window.computeFigures(takeSample());
         };
+    }
+
+    /** Returns the history so far, with the robots' events from {@code sinceMillis} on. */
+    History collectHistory(long sinceMillis, @Nullable Map<String, ReportTotals.RobotTotals> storedTotals)
+            throws InterruptedException {
+        long endMillis = clock.getMillis();
+        List<RobotHistory> robots = workers.collectHistories(sinceMillis);
+        List<Interval> majorityLosses = faults.listMajorityLosses();
+        return new History(
+                robots,
+                operator.listCalls(),
+                operator.completeLogReads(),
+                operator.listProgressReads(),
+                Map.of(),
+                majorityLosses,
+                majorityLosses,
+                storedTotals,
+                endMillis);
     }
 
     /** Waits until every robot whose link is up has its directive. */

@@ -5,9 +5,9 @@ import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.simulator.cluster.RunClock;
 import dev.koru.simulator.history.Bounds;
+import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.HistoryChecker;
-import dev.koru.simulator.history.Interval;
 import dev.koru.simulator.history.Rule;
 import dev.koru.simulator.history.Violations;
 import dev.koru.simulator.measurement.LoadWindow;
@@ -15,7 +15,6 @@ import dev.koru.simulator.measurement.RolloutMeasurer;
 import dev.koru.simulator.measurement.RolloutRecord;
 import dev.koru.simulator.measurement.RolloutResult;
 import dev.koru.simulator.wire.CoordinatorMessage;
-import dev.koru.simulator.wire.RobotHistory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,44 +43,22 @@ record RunEvaluator(
         long connectMillis) {
     LiveRunner.Report evaluateRun() throws IOException, InterruptedException {
         Optional<ReportTotals> totals = options.keepRunning() ? Optional.empty() : Optional.of(readFinalTotals());
-        long endMillis = context.clock().getMillis();
-        Iterable<RobotHistory> robots = context.workers().collectHistories();
-        List<Interval> majorityLosses = context.faults().listMajorityLosses();
-        History history = new History(
-                robots,
-                context.operator().listCalls(),
-                context.operator().completeLogReads(),
-                context.operator().listProgressReads(),
-                Map.of(),
-                majorityLosses,
-                majorityLosses,
+        History history = context.collectHistory(
+                Long.MIN_VALUE,
                 totals.map(stored -> stored.robots().stream()
                                 .collect(Collectors.toMap(ReportTotals.RobotTotals::robotId, Function.identity())))
-                        .orElse(null),
-                endMillis);
-
+                        .orElse(null));
         context.tasks().close();
-        List<RolloutResult> results = RolloutMeasurer.measureRollouts(rollouts, history, context.clock()::toMillis);
-        results.stream().filter(result -> result.revertedRobotCount() > 0).forEach(this::printRevertTimes);
         context.clock().printProgress("Checking the history");
+        DecisionLog log = new DecisionLog(history);
+        List<RolloutResult> results =
+                RolloutMeasurer.measureRollouts(rollouts, history, log, context.clock()::toMillis);
         Violations violations = HistoryChecker.checkHistory(
-                history, Bounds.withTolerances(2 * context.workers().getClockErrorMillis(), 0));
+                history, log, Bounds.withTolerances(2 * context.workers().getClockErrorMillis(), 0));
 
+        context.clock().printProgress("The history has " + violations.getTotalCount() + " violations");
         return new LiveRunner.Report(
                 createResult(violations, results, totals), createTimeline(), context.clusterDirectory());
-    }
-
-    /** The check takes minutes for a large fleet, so the times are printed before it. */
-    private void printRevertTimes(RolloutResult result) {
-        context.clock()
-                .printProgress(
-                        "%s: %d robots reverted; onset_to_revert %s ms, evidence_to_revert %s ms, saved_to_revert %s ms"
-                                .formatted(
-                                        result.rollout(),
-                                        result.revertedRobotCount(),
-                                        Objects.toString(result.onsetToRevertMs(), "-"),
-                                        Objects.toString(result.evidenceToRevertMs(), "-"),
-                                        result.savedToRevertMs()));
     }
 
     /** A spool that does not drain is not an error here, because the checker reports its content as lost. */
@@ -91,6 +68,7 @@ record RunEvaluator(
         context.clock()
                 .waitUntil(() -> context.workers().sumCounters().getDrainingRobotCount() > 0, Duration.ofSeconds(10));
         context.waitUntilDrained();
+        context.clock().printProgress("Reading the stored totals and the robots' histories");
         return context.operator().getClient().reports().getTotals(new TotalsQuery(null, true));
     }
 

@@ -114,6 +114,7 @@ record RunSetup(
                 operator,
                 suspender,
                 workers,
+                observer,
                 events,
                 canaries,
                 probe,

@@ -1,7 +1,6 @@
 package dev.koru.simulator.live;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.ConnectionListener;
@@ -19,7 +18,6 @@ import dev.koru.simulator.wire.WorkerMessage;
 import dev.koru.simulator.wire.WorkerStatus;
 import dev.koru.simulator.worker.RobotRange;
 import dev.koru.simulator.worker.WorkerProtocol;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -122,14 +120,17 @@ final class WorkerPool {
         return clockErrorMicros.get() / 1_000L + 1;
     }
 
-    Iterable<RobotHistory> collectHistories() throws InterruptedException {
+    /** Returns the histories from {@code sinceMillis} on. They stay serialized, and each read of the list parses one. */
+    synchronized List<RobotHistory> collectHistories(long sinceMillis) throws InterruptedException {
         int robotCount = ranges.get(ranges.size() - 1).end();
-        broadcast(CoordinatorMessage.newBuilder().setSendHistories(true));
+        broadcast(CoordinatorMessage.newBuilder().setSendHistoriesSinceMillis(sinceMillis));
         if (!clock.waitUntil(() -> histories.size() == robotCount, HISTORY_TIMEOUT)) {
             throw new IllegalStateException(
                     "received " + histories.size() + " robot histories, expected " + robotCount);
         }
-        return () -> histories.stream().map(WorkerPool::parseHistory).iterator();
+        List<ByteString> serialized = List.copyOf(histories);
+        histories.clear();
+        return new SerializedHistories(serialized);
     }
 
     private long sumCounter(ToLongFunction<FleetCounters> counter) {
@@ -137,14 +138,6 @@ final class WorkerPool {
                 .map(worker -> worker.status.getCounters())
                 .mapToLong(counter)
                 .sum();
-    }
-
-    private static RobotHistory parseHistory(ByteString serialized) {
-        try {
-            return RobotHistory.parseFrom(serialized);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private final class Worker implements ConnectionListener<WorkerMessage> {

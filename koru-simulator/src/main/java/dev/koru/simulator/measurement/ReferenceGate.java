@@ -38,6 +38,9 @@ public final class ReferenceGate {
         void onAlarm(String rolloutName, long timeMillis, Evidence evidence);
     }
 
+    /** A check can scan all cohorts, so a large fleet has one per several milliseconds. An alarm gets the time of their first signal. */
+    private static final int COHORTS_PER_MILLISECOND = 3_000;
+
     private record QueuedSignal(HealthSignal signal, long arrivalIndex) {}
 
     private final Map<String, Integer> robotIndexes = new HashMap<>();
@@ -51,6 +54,8 @@ public final class ReferenceGate {
     private final OfflineGate gate;
     private @Nullable String rolloutName;
     private long arrivalCount;
+    private long checkDelayMillis;
+    private long uncheckedSinceMillis = Long.MAX_VALUE;
 
     /** {@code originEpochMillis} is the controllers' wall time at time 0 of the signals. */
     public ReferenceGate(FleetLayout layout, long originEpochMillis, Listener listener) {
@@ -66,6 +71,7 @@ public final class ReferenceGate {
     /** Follows the cluster's decisions. A rollout stays configured after its rollback, because the reference may alarm later. */
     public void applyState(ControllerState state) throws IOException {
         configureCohorts(state);
+        checkDelayMillis = state.getInventory().getTable().getCohortsCount() / COHORTS_PER_MILLISECOND;
         for (var rollout : state.getRolloutsList()) {
             if (Rollouts.isMonitored(rollout)
                     && rollout.getId()
@@ -82,8 +88,11 @@ public final class ReferenceGate {
         while (!signals.isEmpty() && signals.element().signal().getTimeMillis() <= watermarkMillis) {
             HealthSignal signal = signals.remove().signal();
             applySignal(signal);
-            if (signals.isEmpty() || signals.element().signal().getTimeMillis() > signal.getTimeMillis()) {
+            uncheckedSinceMillis = Math.min(uncheckedSinceMillis, signal.getTimeMillis());
+            if (signal.getTimeMillis() >= uncheckedSinceMillis + checkDelayMillis
+                    && (signals.isEmpty() || signals.element().signal().getTimeMillis() > signal.getTimeMillis())) {
                 checkAlarm(signal.getTimeMillis());
+                uncheckedSinceMillis = Long.MAX_VALUE;
             }
         }
     }
@@ -95,7 +104,8 @@ public final class ReferenceGate {
                     .filter(step -> step.getRollbacksCount() > 0)
                     .ifPresent(step -> {
                         alarmedRollouts.add(name);
-                        listener.onAlarm(name, timeMillis, step.getRollbacks(0).getEvidence());
+                        listener.onAlarm(
+                                name, uncheckedSinceMillis, step.getRollbacks(0).getEvidence());
                     });
         }
     }

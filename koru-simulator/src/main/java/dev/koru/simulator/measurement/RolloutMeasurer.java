@@ -60,12 +60,11 @@ public final class RolloutMeasurer {
 
     /** {@code wallClock} converts the servers' wall times to the reference clock. */
     public static List<RolloutResult> measureRollouts(
-            List<RolloutRecord> rollouts, History history, ToLongFunction<Instant> wallClock) {
-        DecisionLog log = new DecisionLog(history);
+            List<RolloutRecord> rollouts, History history, DecisionLog log, ToLongFunction<Instant> wallClock) {
         List<RolloutMeasurer> measurers = rollouts.stream()
                 .map(rollout -> new RolloutMeasurer(rollout, history, log, wallClock))
                 .toList();
-        for (RobotHistory robot : history.robots()) {
+        history.forEachRobot(robot -> {
             RobotTimeline timeline = new RobotTimeline(robot, history.endMillis());
             for (RolloutMeasurer measurer : measurers) {
                 timeline.getActivations().stream()
@@ -73,11 +72,11 @@ public final class RolloutMeasurer {
                         .forEach(activation -> measurer.addActivation(timeline, activation));
                 measurer.countStaleGrants(robot);
             }
-        }
+        });
         return measurers.stream().map(RolloutMeasurer::createResult).toList();
     }
 
-    private void addActivation(RobotTimeline robot, Activation activation) {
+    private synchronized void addActivation(RobotTimeline robot, Activation activation) {
         firstActivationMillis = Math.min(firstActivationMillis, activation.startMillis());
         long revertStartMillis = Math.min(activation.revertStartMillis(), history.endMillis());
         long revertEndMillis = Math.min(activation.endMillis(), history.endMillis());
@@ -117,8 +116,10 @@ public final class RolloutMeasurer {
             if (event.getGrant().getModelId() == rollout.modelId()
                     && event.getTimeMillis() > firstSeenMillis
                     && event.getGrant().getDirective().getStamp().getEpoch() < rollbackEpoch) {
-                staleGrantCount++;
-                staleGrantUnawareCount += aware ? 0 : 1;
+                synchronized (this) {
+                    staleGrantCount++;
+                    staleGrantUnawareCount += aware ? 0 : 1;
+                }
                 return;
             }
         }

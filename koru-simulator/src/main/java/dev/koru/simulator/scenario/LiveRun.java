@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param warmUp the time before each rollout
  * @param releases the rollouts of the run, in order
  * @param repeat how often the list of releases is run
+ * @param startDeadline the time from the start of the run after which no further rollout starts
  * @param startStage the operator overrides the gate until this stage
  * @param onsetAfterActivation counts the onsets of a stage from the activation of its canaries instead of its start
  * @param timeout the time after which a rollout without a verdict ends as held
@@ -27,6 +28,7 @@ public record LiveRun(
         Duration warmUp,
         List<Release> releases,
         int repeat,
+        Duration startDeadline,
         int startStage,
         boolean onsetAfterActivation,
         Until until,
@@ -50,6 +52,8 @@ public record LiveRun(
     public enum Release {
         /** Has the scenario's effects, scripted nuisance and actions. */
         SCRIPTED,
+        /** The same, but the start stage counts as active from its start, and its harm begins then. */
+        IMMEDIATE,
         /** Has none of them. */
         HARMLESS
     }

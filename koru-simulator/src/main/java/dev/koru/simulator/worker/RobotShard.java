@@ -1,12 +1,12 @@
 package dev.koru.simulator.worker;
 
-import com.google.protobuf.ByteString;
 import dev.koru.runtime.EventLoop;
 import dev.koru.simulator.fleet.FleetLayout;
 import dev.koru.simulator.fleet.SiteListener;
 import dev.koru.simulator.fleet.SiteSimulation;
 import dev.koru.simulator.fleet.StageScript;
 import dev.koru.simulator.wire.FleetEvent;
+import dev.koru.simulator.wire.RobotHistory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -120,8 +120,8 @@ final class RobotShard implements SiteListener {
         robots.forEach(RobotDriver::drainSpool);
     }
 
-    List<ByteString> serializeHistories() {
-        return robots.stream().map(robot -> robot.getHistory().toByteString()).toList();
+    List<RobotHistory> listHistories() {
+        return robots.stream().map(RobotDriver::getHistory).toList();
     }
 
     /** Runs {@code task} at {@code timeMillis}, which must not be earlier than that of the previous call. */

@@ -18,6 +18,7 @@ import dev.koru.simulator.scenario.ScenarioLoader;
 import dev.koru.simulator.wire.ClockProbe;
 import dev.koru.simulator.wire.CoordinatorMessage;
 import dev.koru.simulator.wire.HistoryChunk;
+import dev.koru.simulator.wire.RobotHistory;
 import dev.koru.simulator.wire.StageStart;
 import dev.koru.simulator.wire.WorkerAssignment;
 import dev.koru.simulator.wire.WorkerMessage;
@@ -102,7 +103,8 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                         shard -> shard.applyEvent(message.getFleetEvent(), index -> selected.get(index - firstRobot)));
             }
             case STOP_REPORTING -> runOnShards(RobotShard::stopReporting);
-            case SEND_HISTORIES -> runOnShards(shard -> sendHistories(shard.serializeHistories()));
+            case SEND_HISTORIES_SINCE_MILLIS ->
+                runOnShards(shard -> sendHistories(shard.listHistories(), message.getSendHistoriesSinceMillis()));
             case BODY_NOT_SET -> throw new IllegalArgumentException("the coordinator's message has no body");
         }
     }
@@ -171,7 +173,10 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                                 stage.getStageNumber(),
                                 BitSet.valueOf(stage.getCanaryCohorts().toByteArray()))
                 : null;
-        runOnShards(shard -> shard.startStage(stage.getCandidateModelId(), stage.getScripted(), script));
+        runOnShards(shard -> shard.startStage(
+                stage.getCandidateModelId(),
+                stage.getScripted(),
+                script != null && stage.getImmediate() ? script.skipToHarm() : script));
     }
 
     private void runOnShards(Consumer<RobotShard> task) {
@@ -192,12 +197,26 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                         .setClockErrorMicros(clock.getErrorMicros())));
     }
 
-    private void sendHistories(List<ByteString> histories) {
+    private void sendHistories(List<RobotHistory> histories, long sinceMillis) {
         for (int start = 0; start < histories.size(); start += HISTORIES_PER_CHUNK) {
-            List<ByteString> chunk = histories.subList(start, Math.min(histories.size(), start + HISTORIES_PER_CHUNK));
+            List<ByteString> chunk =
+                    histories.subList(start, Math.min(histories.size(), start + HISTORIES_PER_CHUNK)).stream()
+                            .map(history -> trimHistory(history, sinceMillis).toByteString())
+                            .toList();
             eventLoop.execute(() -> sendMessage(WorkerMessage.newBuilder()
                     .setHistoryChunk(HistoryChunk.newBuilder().addAllHistories(chunk))));
         }
+    }
+
+    /** Keeps the earlier events that tell whether the robot is reachable. */
+    private static RobotHistory trimHistory(RobotHistory history, long sinceMillis) {
+        return history.toBuilder()
+                .clearEvents()
+                .addAllEvents(history.getEventsList().stream()
+                        .filter(event ->
+                                event.getTimeMillis() >= sinceMillis || event.hasLinkUp() || event.hasAgentRunning())
+                        .toList())
+                .build();
     }
 
     private void sendMessage(WorkerMessage.Builder message) {

@@ -8,6 +8,7 @@ live:
   warm_up: 10s
   releases: [scripted]
   repeat: 1
+  start_deadline: 30d
   start_stage: 1
   onset_after_activation: false
   until: verdict

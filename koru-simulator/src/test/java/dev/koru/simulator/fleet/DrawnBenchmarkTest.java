@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
@@ -74,6 +75,17 @@ class DrawnBenchmarkTest {
                 .extracting(StageScript.Entry::robots)
                 .hasSize(2)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void skipsToTheFirstHarmAndKeepsTheLaterIntervals() {
+        StageScript script = createModel("effects: [{factor: 2, onset: 17s}, {factor: 3, onset: 20s}]", 1)
+                .createStageScript(1, BitSet.valueOf(new long[] {1}))
+                .skipToHarm();
+
+        assertThat(script.getEntries())
+                .extracting(script::getOnset)
+                .containsExactly(Duration.ZERO, Duration.ofSeconds(3));
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -36,6 +37,8 @@ public final class HistoryFixture {
     final Map<String, ReportTotals.RobotTotals> storedTotals = new HashMap<>();
     final RobotHistory.Builder robot =
             RobotHistory.newBuilder().setRobotName("robot").setInstalledModelId(OLD_MODEL);
+
+    int robotCount = 1;
 
     public HistoryFixture() {
         saveDecision(0, DecisionKind.START, 1, 10);
@@ -132,7 +135,7 @@ public final class HistoryFixture {
     public History createHistory() {
         readLog(1_000_000);
         return new History(
-                List.of(robot.build()),
+                Collections.nCopies(robotCount, robot.build()),
                 calls,
                 logReads,
                 progressReads,

@@ -5,6 +5,8 @@ import static dev.koru.simulator.history.HistoryFixture.OLD_MODEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.rollout.DecisionKind;
+import dev.koru.simulator.history.DecisionLog;
+import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.HistoryFixture;
 import dev.koru.simulator.scenario.LiveRun;
 import java.util.List;
@@ -81,7 +83,9 @@ class RolloutMeasurerTest {
                 evidenceMillis,
                 null,
                 List.of());
-        return RolloutMeasurer.measureRollouts(List.of(rollout), history.createHistory(), wallTime -> APPEND_MILLIS)
+        History recorded = history.createHistory();
+        return RolloutMeasurer.measureRollouts(
+                        List.of(rollout), recorded, new DecisionLog(recorded), wallTime -> APPEND_MILLIS)
                 .get(0);
     }
 }

@@ -65,6 +65,8 @@ class SimRunIT {
             assertThat(result.get(field).asDouble()).as(field).isPositive();
         }
         assertThat(result.get("evidence_to_revert_ms").isNumber()).isTrue();
+        assertThat(Files.readString(directory.resolve("progress.log")))
+                .containsSubsequence("robots reverted; onset_to_revert", "Checking the history");
         assertThat(new LocalCluster(new ClusterDirectory(workDirectory.resolve("cluster"))).listNodes())
                 .allMatch(node -> node.findProcess().isEmpty());
     }
