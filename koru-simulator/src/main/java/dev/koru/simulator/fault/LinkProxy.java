@@ -39,7 +39,7 @@ public final class LinkProxy implements Closeable {
             List<NodeAddress> overrides = new ArrayList<>();
             for (LocalNode target : nodes) {
                 if (!target.equals(source)) {
-                    overrides.add(createRoute(source.spec().name(), target.getAddress(), findUnusedBasePort(nodes)));
+                    overrides.add(createRoute(source.spec().name(), target.getAddress(), FreePorts.findBasePorts(1).get(0)));
                 }
             }
             source.layout().writeConfig(source.layout().readConfig().withAddressOverrides(overrides));
@@ -72,15 +72,6 @@ public final class LinkProxy implements Closeable {
         for (Closeable socket : sockets) {
             socket.close();
         }
-    }
-
-    /** The nodes do not listen yet, so their own ports appear to be free. */
-    private static int findUnusedBasePort(List<LocalNode> nodes) {
-        return FreePorts.findBasePorts(nodes.size() + 1).stream()
-                .filter(basePort ->
-                        nodes.stream().allMatch(node -> Math.abs(node.spec().basePort() - basePort) >= Port.COUNT))
-                .findFirst()
-                .orElseThrow();
     }
 
     private synchronized void removeRule(Predicate<Flow> rule) {
