@@ -3,8 +3,6 @@ package dev.koru.netty;
 import dev.koru.runtime.PeerKind;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.Provider;
 import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -13,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
-import org.bouncycastle.jce.provider.BouncyCastleProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,20 +25,15 @@ final class RootTrustManager extends X509ExtendedTrustManager {
     private static final Map<X509Certificate, PublicKey> VERIFIED_NODES = new ConcurrentHashMap<>();
 
     private final PeerKind peerKind;
-    private final @Nullable Provider provider;
+    private final @Nullable P256Verifier fastVerifier;
     private final PublicKey rootKey;
 
     RootTrustManager(X509Certificate root, PeerKind peerKind) {
         this.peerKind = peerKind;
-        // Bouncy Castle verifies several times faster than the JDK, which only a gateway needs. It uses more memory.
-        this.provider = peerKind == PeerKind.ROBOT ? FastProvider.INSTANCE : null;
-        try {
-            this.rootKey = provider == null
-                    ? root.getPublicKey()
-                    : (PublicKey) KeyFactory.getInstance("EC", provider).translateKey(root.getPublicKey());
-        } catch (GeneralSecurityException e) {
-            throw new IllegalArgumentException("the " + peerKind + " root does not have an elliptic-curve key", e);
-        }
+        rootKey = root.getPublicKey();
+        // Only a gateway needs the speed, which costs memory.
+        fastVerifier =
+                peerKind == PeerKind.ROBOT ? P256Verifier.tryCreate(rootKey).orElse(null) : null;
     }
 
     @Override
@@ -51,7 +43,11 @@ final class RootTrustManager extends X509ExtendedTrustManager {
             return;
         }
         try {
-            certificate.verify(rootKey, provider);
+            if (fastVerifier == null) {
+                certificate.verify(rootKey);
+            } else {
+                fastVerifier.verifyCertificate(certificate);
+            }
         } catch (GeneralSecurityException e) {
             throw new CertificateException("the certificate is not signed by this cluster's " + peerKind + " root", e);
         }
@@ -96,9 +92,5 @@ final class RootTrustManager extends X509ExtendedTrustManager {
     @Override
     public X509Certificate[] getAcceptedIssuers() {
         return new X509Certificate[0];
-    }
-
-    private static final class FastProvider {
-        static final Provider INSTANCE = new BouncyCastleProvider();
     }
 }
