@@ -9,6 +9,7 @@ import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 
 /** The signatures of revert orders. Only nodes and the operator can sign one, so a robot can carry an order but not create it. */
 public final class OrderSignatures {
@@ -17,15 +18,13 @@ public final class OrderSignatures {
 
     private static final byte[] PURPOSE = "koru-revert-v1\n".getBytes(StandardCharsets.UTF_8);
 
+    private static final int SIGNATURE_BYTES = 64;
+    private static final int WARM_UP_ROUNDS = 20;
+
     private OrderSignatures() {}
 
     public static RevertOrder signAsNode(RevertOrder.Builder order, Identity node) {
-        try {
-            return signOrder(
-                    order.setCertificate(ByteString.copyFrom(node.certificate().getEncoded())), node);
-        } catch (CertificateEncodingException e) {
-            throw new IllegalStateException("cannot encode the certificate of node " + node, e);
-        }
+        return signOrder(order.setCertificate(encodeCertificate(node.certificate())), node);
     }
 
     public static RevertOrder signAsOperator(RevertOrder.Builder order, Identity operator) {
@@ -48,6 +47,28 @@ public final class OrderSignatures {
             return verifier.verify(order.getSignature().toByteArray());
         } catch (GeneralSecurityException malformedOrForeign) {
             return false;
+        }
+    }
+
+    /** Loads and compiles the code of {@link #isAuthentic}, which is several times slower at first. It blocks for up to a second. */
+    public static void warmUpVerification(TrustRoots trustRoots) {
+        // The root certificate is signed by the root, and a well-formed signature fails only after the whole
+        // computation.
+        RevertOrder order = RevertOrder.newBuilder()
+                .setCertificate(encodeCertificate(trustRoots.node()))
+                .setSignature(ByteString.copyFromUtf8("1".repeat(SIGNATURE_BYTES)))
+                .build();
+        for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+            isAuthentic(order, trustRoots);
+        }
+    }
+
+    private static ByteString encodeCertificate(X509Certificate certificate) {
+        try {
+            return ByteString.copyFrom(certificate.getEncoded());
+        } catch (CertificateEncodingException e) {
+            throw new IllegalStateException(
+                    "cannot encode the certificate of " + Identity.getSubjectName(certificate), e);
         }
     }
 

@@ -24,6 +24,7 @@ import dev.koru.runtime.Disk;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.security.Credentials;
+import dev.koru.security.OrderSignatures;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServices;
 import dev.koru.transfer.ModelStore;
@@ -100,6 +101,7 @@ public final class AgentDaemon implements Closeable {
                 environment,
                 eventLoop,
                 () -> agent.findLinkFailure().filter(TLS_FAILURE.asPredicate()).isPresent());
+        environment.createWorker("warm-up").execute(() -> OrderSignatures.warmUpVerification(credentials.trustRoots()));
         SystemdNotifier.startNotifying(System.getenv(), eventLoop);
         LOG.info("The agent of robot {} listens on {}", credentials.identity().getName(), directory.getSocketFile());
     }

@@ -57,6 +57,7 @@ final class RevertWarmUp {
 
     /** Returns the history of the robot. */
     RobotHistory runRollbacks(int rollbackCount) {
+        OrderSignatures.warmUpVerification(authority.getTrustRoots());
         Environment gateway = simulation.addMachine("gateway").start();
         gateway.getNetwork()
                 .listen(
