@@ -39,7 +39,10 @@ public final class LinkProxy implements Closeable {
             List<NodeAddress> overrides = new ArrayList<>();
             for (LocalNode target : nodes) {
                 if (!target.equals(source)) {
-                    overrides.add(createRoute(source.spec().name(), target.getAddress(), FreePorts.findBasePorts(1).get(0)));
+                    overrides.add(createRoute(
+                            source.spec().name(),
+                            target.getAddress(),
+                            FreePorts.findBasePorts(1).get(0)));
                 }
             }
             source.layout().writeConfig(source.layout().readConfig().withAddressOverrides(overrides));

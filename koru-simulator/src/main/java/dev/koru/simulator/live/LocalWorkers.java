@@ -1,9 +1,11 @@
 package dev.koru.simulator.live;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.server.local.KoruLauncher;
 import dev.koru.simulator.worker.WorkerProtocol;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -18,7 +20,7 @@ final class LocalWorkers {
      * Real robots do not pause together for garbage collection or recompilation, and do not share cores with the compilers
      * of other robots.
      */
-    private static final String LOW_PAUSE_OPTIONS = "-XX:+UseZGC -XX:+AlwaysPreTouch -XX:ZAllocationSpikeTolerance=1"
+    private static final String LOW_PAUSE_OPTIONS = selectCollectorOptions() + " -XX:+AlwaysPreTouch"
             + " -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
             + " -XX:MaxInlineLevel=4 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000"
             + " -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=10";
@@ -30,6 +32,21 @@ final class LocalWorkers {
 
     static int countWorkers(int robotCount) {
         return (robotCount + MAX_ROBOTS_PER_WORKER - 1) / MAX_ROBOTS_PER_WORKER;
+    }
+
+    /**
+     * ZGC's heap is shared memory, for which Linux disables huge pages by default. The robots' threads then need about a third
+     * more CPU time, but not every JDK has Shenandoah. See journal/first-rollback.md.
+     */
+    private static String selectCollectorOptions() {
+        try {
+            HotSpotDiagnosticMXBean diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+            diagnostics.getVMOption("ShenandoahGCHeuristics");
+            diagnostics.getVMOption("UseTransparentHugePages");
+            return "-XX:+UseShenandoahGC -XX:+UseTransparentHugePages";
+        } catch (IllegalArgumentException unknownOption) {
+            return "-XX:+UseZGC -XX:ZAllocationSpikeTolerance=1";
+        }
     }
 
     static void startWorkers(
