@@ -84,7 +84,8 @@ final class RolloutDriver implements AutoCloseable {
         }
         gate.callGate(open -> {
                     open.observe(nowMillis);
-                    return replica.mayActOnAlarm()
+                    // An empty list is the whole rollout. Describing its evidence again would compete with the fan-out.
+                    return replica.mayActOnAlarm() && !orderedCohortLists.contains(List.<Integer>of())
                             ? open.listRollbacks(nowMillis - MAX_ALARM_AGE_MILLIS)
                             : List.<GateStep.Rollback>of();
                 })
