@@ -157,6 +157,7 @@ public final class FakeGateway {
                 sendAcknowledgement(ReportFrame.getDefaultInstance());
             } else if (message.hasHello()) {
                 cluster.helloCount++;
+                cluster.announcedGatewayNames.add(message.getHello().getActiveGatewayName());
                 standby = message.getHello().getStandby();
                 eventLoop.schedule(cluster.helloDelay, this::admitRobot);
             } else if (message.hasFrame()) {

@@ -8,6 +8,7 @@ import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.protocol.wire.OrderDelivery;
 import dev.koru.protocol.wire.ResponseChunk;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Topology;
@@ -49,6 +50,9 @@ public final class ControllerClient {
 
         /** Runs, on a gateway only, each time that a replica sends an order that it has not settled. */
         default void onOrder(RevertOrder order) {}
+
+        /** Runs, on a gateway only, when a replica reports which gateways lack an order. */
+        default void onOrderDelivery(OrderDelivery delivery) {}
 
         default NodeHeartbeat createHeartbeat() {
             return NodeHeartbeat.getDefaultInstance();
@@ -168,6 +172,8 @@ public final class ControllerClient {
                         ClusterView.EMPTY.applyUpdate(response.getStoredView()).shareSections(view));
             } else if (response.hasRevertOrder()) {
                 listener.onOrder(response.getRevertOrder());
+            } else if (response.hasOrderDelivery()) {
+                listener.onOrderDelivery(response.getOrderDelivery());
             }
             // The survivors of a generation that a forced recovery replaced may still form a majority of their own.
             if (replicaView.stamp().getGeneration() < Math.max(1, view.stamp().getGeneration())) {

@@ -6,6 +6,7 @@ import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.protocol.wire.OrderDelivery;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
@@ -127,6 +128,11 @@ public final class Gateway {
         @Override
         public void onOrder(RevertOrder order) {
             relay.acceptOrder(order);
+        }
+
+        @Override
+        public void onOrderDelivery(OrderDelivery delivery) {
+            shards.forEach(shard -> shard.getEventLoop().execute(() -> shard.recordDelivery(delivery)));
         }
 
         @Override

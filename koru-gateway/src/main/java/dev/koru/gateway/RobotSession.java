@@ -36,6 +36,8 @@ final class RobotSession {
     /** A connection that closes within this time after a fault of the cluster is attributed to that fault. */
     private static final long FAULT_WINDOW_MILLIS = IDLE_TIMEOUT_MILLIS + 2000;
 
+    private static final int MAX_GATEWAY_NAME_LENGTH = 255;
+
     private final Connection<GatewayMessage> connection;
     private final Shard shard;
     private final DirectiveTracker directives;
@@ -57,6 +59,7 @@ final class RobotSession {
     private long receiveTimeMillis;
     private boolean superseded;
     private boolean standby;
+    private String activeGatewayName = "";
 
     RobotSession(Connection<GatewayMessage> connection, Shard shard, FleetView.Placement placement, Hello hello) {
         this.connection = connection;
@@ -94,6 +97,11 @@ final class RobotSession {
         return standby;
     }
 
+    /** Returns the other gateway of a standby's robot as of its last Hello, or the empty string. */
+    String getActiveGatewayName() {
+        return activeGatewayName;
+    }
+
     /** Returns whether the robot has reported that it has no known-good model. */
     boolean isOutOfService() {
         return outOfService;
@@ -115,6 +123,11 @@ final class RobotSession {
 
     /** Answers the first Hello, or one that switches between the active and the standby mode. */
     void acceptHello(Hello hello, long nowMillis) {
+        HealthReport.checkRange(
+                "the length of active_gateway_name",
+                hello.getActiveGatewayName().length(),
+                MAX_GATEWAY_NAME_LENGTH);
+        activeGatewayName = hello.getActiveGatewayName();
         decoder = new FrameDecoder(nowMillis);
         sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;

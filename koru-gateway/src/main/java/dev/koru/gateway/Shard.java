@@ -1,7 +1,8 @@
 package dev.koru.gateway;
 
 import dev.koru.protocol.TokenBucket;
-import dev.koru.runtime.DeadlineTimer;
+import dev.koru.protocol.wire.OrderDelivery;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.PauseDetector;
 import java.time.Duration;
@@ -22,20 +23,12 @@ final class Shard {
     /** Less than a tenth of the handshakes that one thread can do. */
     private static final int MAX_QUIET_SESSIONS_PER_SECOND = 50;
 
-    /**
-     * Standbys and other directives wait this long per withdrawal on an active connection, so that they do not compete with a large
-     * burst for queues and processors. See journal/first-rollback.md.
-     */
-    private static final double STANDBY_DELAY_MILLIS_PER_WITHDRAWAL = 0.1;
-
-    private static final long MAX_STANDBY_DELAY_MILLIS = 100;
-
     private final EventLoop eventLoop;
     private final GatewayServices services;
     private final Set<RobotSession> sessions = new LinkedHashSet<>();
     private final GrantIssuer grantIssuer;
     private final PauseDetector pauseDetector;
-    private final DeadlineTimer standbyTimer;
+    private final StandbyDelay standbyDelay;
     private FleetView view = FleetView.EMPTY;
     private final TokenBucket quietSessions;
     private boolean quiet;
@@ -47,7 +40,7 @@ final class Shard {
         this.services = services;
         this.grantIssuer = new GrantIssuer(eventLoop, services);
         this.pauseDetector = new PauseDetector(eventLoop);
-        this.standbyTimer = new DeadlineTimer(eventLoop, this::sendRemainingChanges);
+        this.standbyDelay = new StandbyDelay(eventLoop, this::sendStandbyWithdrawals, this::sendRemainingChanges);
         this.quietSessions = new TokenBucket(
                 MAX_QUIET_SESSIONS_PER_SECOND, MAX_QUIET_SESSIONS_PER_SECOND, eventLoop.getTimeMillis());
         this.majorityLossMillis = eventLoop.getTimeMillis();
@@ -110,6 +103,11 @@ final class Shard {
         }
         boolean robotsChanged = !next.hasSameRobots(view);
         boolean directivesChanged = !next.hasSameDirectives(view);
+        for (RevertOrder order : next.getOrders()) {
+            if (!view.knowsOrder(order.getOrderId())) {
+                standbyDelay.addOrder(order.getOrderId());
+            }
+        }
         view = next;
         if (robotsChanged) {
             sessions.forEach(RobotSession::refreshPlacement);
@@ -123,10 +121,7 @@ final class Shard {
         long startNanos = eventLoop.getNanoTime();
         int withdrawalCount = sendWithdrawals(false);
         services.metrics().fanOut().record(eventLoop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        if (!standbyTimer.isPending()) {
-            standbyTimer.setDelay(
-                    Math.min(MAX_STANDBY_DELAY_MILLIS, (long) (STANDBY_DELAY_MILLIS_PER_WITHDRAWAL * withdrawalCount)));
-        }
+        standbyDelay.startDelay(withdrawalCount);
     }
 
     private int sendWithdrawals(boolean standby) {
@@ -139,6 +134,16 @@ final class Shard {
         return withdrawalCount;
     }
 
+    /** Serves the standbys whose active gateway is unknown or in {@code gatewayNames}. */
+    private void sendStandbyWithdrawals(Set<String> gatewayNames) {
+        for (RobotSession session : sessions) {
+            String activeName = session.getActiveGatewayName();
+            if (session.isStandby() && (activeName.isEmpty() || gatewayNames.contains(activeName))) {
+                session.sendWithdrawal();
+            }
+        }
+    }
+
     private void sendRemainingChanges() {
         sendWithdrawals(true);
         double remainingCount = view.getGatewayShare(MAX_DIRECTIVE_BURST);
@@ -148,6 +153,10 @@ final class Shard {
                 session.sendOutdatedDirective();
             }
         }
+    }
+
+    void recordDelivery(OrderDelivery delivery) {
+        standbyDelay.recordDelivery(delivery);
     }
 
     void applyConfirmation(long round) {

@@ -24,6 +24,7 @@ import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
+import dev.koru.protocol.wire.OrderDelivery;
 import dev.koru.protocol.wire.ReportBlock;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RevertOrder;
@@ -204,6 +205,14 @@ final class GatewayFixture {
     void sendFromController(RevertOrder order) {
         subscriber.send(ControllerResponse.newBuilder().setRevertOrder(order).build());
         runForMillis(50);
+    }
+
+    void reportDelivery(RevertOrder order, String... missingGatewayNames) {
+        subscriber.send(ControllerResponse.newBuilder()
+                .setOrderDelivery(OrderDelivery.newBuilder()
+                        .setOrderId(order.getOrderId())
+                        .addAllMissingGatewayNames(List.of(missingGatewayNames)))
+                .build());
     }
 
     /** Connects a robot with the current agent. */

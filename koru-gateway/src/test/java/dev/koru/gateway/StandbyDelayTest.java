@@ -37,7 +37,8 @@ class StandbyDelayTest {
                         .addAllRobotCohortIds(Collections.nCopies(ROBOT_COUNT, 0))));
         // Only a standby has no idle timeout while the others connect.
         List<GatewayFixture.Robot> connected = names.stream()
-                .map(name -> fixture.connectAgent(name, Hello.newBuilder().setStandby(true)))
+                .map(name -> fixture.connectAgent(
+                        name, Hello.newBuilder().setStandby(true).setActiveGatewayName("active")))
                 .toList();
         standby = connected.get(0);
         robots = connected.subList(1, ROBOT_COUNT);
@@ -57,6 +58,49 @@ class StandbyDelayTest {
         fixture.runForMillis(60);
 
         assertThat(standby.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
+    }
+
+    @Test
+    void standbyWaitsFourTimesAsLongOnceEveryGatewayHasTheOrder() {
+        fixture.reportDelivery(ORDER);
+        fixture.runForMillis(200);
+        assertThat(standby.getDirectiveUpdates()).isEmpty();
+
+        fixture.runForMillis(150);
+
+        assertThat(standby.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
+    }
+
+    @Test
+    void standbyGoesFirstIfItsActiveGatewayLacksTheOrder() {
+        fixture.reportDelivery(ORDER, "active");
+
+        fixture.runForMillis(60);
+
+        assertThat(standby.getLastUpdate().getRevertOrdersList()).containsExactly(ORDER);
+    }
+
+    @Test
+    void standbyWaitsIfAnyReplicaHasHeardFromItsActiveGateway() {
+        fixture.reportDelivery(ORDER, "other");
+        fixture.reportDelivery(ORDER, "active", "other");
+
+        fixture.runForMillis(200);
+
+        assertThat(standby.getDirectiveUpdates()).isEmpty();
+    }
+
+    @Test
+    void undeliveredOrderEndsTheLongerDelay() {
+        RevertOrder recall = RevertOrders.createSuspension("cluster", GatewayFixture.CANDIDATE, 0, "test")
+                .build();
+        fixture.reportDelivery(ORDER);
+        fixture.runForMillis(60);
+
+        fixture.sendFromController(recall);
+        fixture.runForMillis(60);
+
+        assertThat(standby.getLastUpdate().getRevertOrdersList()).contains(recall);
     }
 
     @Test

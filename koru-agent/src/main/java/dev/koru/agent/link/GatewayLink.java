@@ -233,7 +233,10 @@ public final class GatewayLink {
 
     private void sendHello(GatewaySession session, boolean asStandby) {
         session.sendHello(
-                listener.createHello().setStandby(asStandby).setAddressListId(addressListId),
+                listener.createHello()
+                        .setStandby(asStandby)
+                        .setActiveGatewayName(asStandby && active != null ? active.getGatewayName() : "")
+                        .setAddressListId(addressListId),
                 listener.listHeldOrders());
     }
 

@@ -91,8 +91,12 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
         return connection.isOpen();
     }
 
+    String getGatewayName() {
+        return connection.getPeerName();
+    }
+
     boolean hasSamePeer(GatewaySession other) {
-        return other.isOpen() && other.connection.getPeerName().equals(connection.getPeerName());
+        return other.isOpen() && other.getGatewayName().equals(getGatewayName());
     }
 
     boolean isStandby() {

@@ -17,6 +17,7 @@ import dev.koru.protocol.wire.ControllerResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Network;
 import java.util.LinkedHashMap;
@@ -44,6 +45,7 @@ public final class NodeService {
     private final PartitionCaller partitions;
     private final RecoveryHandler recovery;
     private final ViewBuilder viewBuilder = new ViewBuilder();
+    private final OrderReceipts receipts;
     private final Map<NodeSession, Contact> subscribers = new LinkedHashMap<>();
     private final String nodeName;
     private final Supplier<String> diskProblem;
@@ -57,6 +59,12 @@ public final class NodeService {
         this.gateRunner = gateRunner;
         this.nodes = nodes;
         recovery = new RecoveryHandler(replica);
+        receipts = new OrderReceipts(
+                replica.getEventLoop(),
+                () -> context.directory().getNodeNames(Topology.Node::getGateway),
+                delivery -> sendToGateways(ControllerResponse.newBuilder()
+                        .setOrderDelivery(delivery)
+                        .build()));
         nodeName = context.nodeName();
         diskProblem = context.diskHealth()::getProblem;
     }
@@ -76,11 +84,7 @@ public final class NodeService {
 
     /** Sends {@code order} to the gateways. They pass it to the leader, and so does this replica, in case none can. */
     public void sendOrder(RevertOrder order) {
-        subscribers.forEach((session, contact) -> {
-            if (contact.isGateway()) {
-                session.sendOrder(order);
-            }
-        });
+        sendToGateways(ControllerResponse.newBuilder().setRevertOrder(order).build());
         ControllerRequest request =
                 ControllerRequest.newBuilder().setRevertOrder(order).build();
         replica.getLogStatus()
@@ -114,10 +118,7 @@ public final class NodeService {
                 gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
             }
             case REVERT_ORDER -> replica.getReverter().acceptOrder(request.getRevertOrder());
-            case STORED_ORDER_ID ->
-                replica.getReverter()
-                        .findOrder(request.getStoredOrderId())
-                        .ifPresent(pending -> pending.storage().complete(null));
+            case STORED_ORDER_ID -> recordStoredOrder(session, request.getStoredOrderId());
             case REPLICA_STATUS_QUERY -> sendReplicaStatus(session);
             case RESTART_RULE_OVERRIDE -> {
                 replica.overrideRestartRule();
@@ -141,6 +142,21 @@ public final class NodeService {
 
     void removeSession(NodeSession session) {
         subscribers.remove(session);
+    }
+
+    private void recordStoredOrder(NodeSession sender, long orderId) {
+        replica.getReverter()
+                .findOrder(orderId)
+                .ifPresent(pending -> pending.storage().complete(null));
+        receipts.addReceipt(orderId, sender.getPeerName());
+    }
+
+    private void sendToGateways(ControllerResponse response) {
+        subscribers.forEach((session, contact) -> {
+            if (contact.isGateway()) {
+                session.sendResponse(response);
+            }
+        });
     }
 
     private void recordContact(NodeSession session, NodeHeartbeat heartbeat) {
