@@ -267,3 +267,45 @@ it after the commit, which the gate's own advance does not do. The rest is the d
 | Draw on another thread | Needs a copy of the counts, which is itself such a pass. Not built |
 
 The profile did show a bug: the 1 s for which the gate yields to an operator's step began before the draw, and so could end before the step was proposed.
+
+## Rehearsals for a verified run of 1,000,000 robots
+
+One run of 100,000 robots and two of 250,000 in 60,000 cohorts had the final run's script and its robots per core. None had a violation.
+
+**The simulator.** The check searched each decision's list of 30,000 cohorts for every cohort and stamp, on one thread. With bitmaps
+and all cores it takes 9 s for 250,000 robots and six rollouts on 8 cores. Each rollback's times are now printed when its rollout ends.
+The reference gate lagged by 7 to 11 s after a stage start, so three of six rollouts had ended without its alarm. The run now waits for it.
+ZGC on the coordinator was a mistake: generating two days of history took 56 s, where one day took 9 s with G1 and a pre-touched heap,
+and the first transfer of histories stalled the workers' statuses for 8 s.
+
+**The gate's thread** was busy for most of an activation at 60,000 cohorts, and one rollback came 2.7 s after the reference's alarm.
+
+| Cost | Share of the leader's gate thread, before; after | Change |
+|---|---|---|
+| Planning the looks made three passes over all cohorts for each scope and metric | 27%; under 1% | One pass over the scope's members |
+| Each activation summed its site's cohorts again for each scope and metric | 14%; under 1% | Running sums |
+| Each review scanned all cohorts to see whether the robots had switched | 16%; 24% with one scan per 50 ms | One per 100 ms, and per 500 ms for sums. Not profiled again |
+
+A scan takes about 12 ms, where the guess was 2, so the first limit changed nothing.
+
+**The interface's transmit queue.** A gateway machine writes about 8,000 directives in 0.1 s, and its queue held 2,000 packets.
+One cluster of 250,000 robots had three rollbacks with that length and then three with 30,000. They were not alternated.
+
+| Length | Packets dropped | Retransmitted | `saved_to_revert`, ms | Its p99, ms |
+|---|---|---|---|---|
+| 2,000 | 30,214; 47,440; 42,972 | 33,374; 49,066; 46,012 | 904; 820; 383 | 609; 420; 268 |
+| 30,000 | 0; 1,658; 0 | 7,074; 3,980; 7,998 | 596; 580; 668 | 274; 275; 493 |
+
+The third rollback of the first row began as an order before it was saved, because the leader had been killed. The median was 120 to 140 ms
+in all others. The next cluster had the long queue and still took 0.6 to 1.6 s: its hosts stole up to 60% of a worker machine's time.
+The final run therefore had spare workers, and left out those with the most stolen time.
+
+**Batches.** A gateway sent every partition summaries and raw reports about 12 times a second, so its batches grew with the partition count.
+It now sends raw reports at most every 30 ms per further partition. With 16 partitions, 17 old and 17 new gateways ran side by side, one of each per machine.
+In four storms the old ones used 4.51, 4.38, 4.20 and 4.24 cores, and the new ones 3.96, 3.86, 3.84 and 3.76. That is 11% less, but identical
+gateways in those two positions later differed by 5 and 9%, so the gain is between 2 and 11%. The gain on the ingest nodes was not measured.
+
+**The drain delay of a split** had to cover a flush interval. Gateways now flush when the routing changes, and the delay fell from 250 to 140 ms.
+
+**Frames bunch.** After a storm that ends on all robots at once, the two seconds of a summary period had 190,000 and 820,000 TCP segments on the
+gateways. It was left as it is.
