@@ -251,15 +251,34 @@ final class Holds {
             return;
         }
         if (stage.getRecord().getScored() && sumCandidateSeconds() < computeRequiredSeconds()) {
-            addHold(
-                    Kind.KIND_LOW_WORKING_TIME,
-                    String.format(
-                            Locale.ROOT,
-                            "Robots have worked %.0f s on the candidate in this stage; %.0f s are required",
-                            sumCandidateSeconds(),
-                            computeRequiredSeconds()),
-                    IntStream.empty());
+            addWorkHold();
         }
+    }
+
+    private void addWorkHold() {
+        Assignments assignments = context.assignments;
+        int[] revertedCanaries = layout.streamCohorts()
+                .filter(cohort -> assignments.isCanary(cohort) && assignments.isRevertedByGate(cohort))
+                .toArray();
+        if (revertedCanaries.length > 0
+                && context.streamEligible(layout.getFleetScope()).noneMatch(assignments::isCanary)) {
+            addCohortHold(
+                    Kind.KIND_LOW_WORKING_TIME,
+                    "No canary remains, because the gate has reverted them to the old model; review its evidence, then override or roll back",
+                    revertedCanaries);
+            return;
+        }
+        addHold(
+                Kind.KIND_LOW_WORKING_TIME,
+                String.format(
+                        Locale.ROOT,
+                        "Robots have worked %.0f s on the candidate in this stage%s; %.0f s are required",
+                        sumCandidateSeconds(),
+                        layout.streamCohorts().anyMatch(assignments::isHeldBackByProbe)
+                                ? ", and a probe keeps canaries on the old model"
+                                : "",
+                        computeRequiredSeconds()),
+                IntStream.empty());
     }
 
     private double computeRequiredSeconds() {

@@ -184,6 +184,28 @@ class StagesTest {
     }
 
     @Test
+    void namesTheRevertedCanariesWhenNoneRemains() {
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.05, 0.5));
+        int harmedId = fleet.listCandidateCohortIds().get(3);
+        fleet.setBehavior(multiplyTakeovers(9000, robot -> robot.cohort.id() == harmedId));
+        fleet.awaitRollback(Duration.ofMinutes(1));
+        fleet.runFor(Duration.ofMinutes(11));
+        BitSet excludedIds = new BitSet();
+        fleet.listCandidateCohortIds().forEach(excludedIds::set);
+
+        fleet.gate.setExcludedCohorts(excludedIds);
+
+        assertThat(fleet.gate.listHolds())
+                .filteredOn(hold -> hold.getKind() == GateHold.Kind.KIND_LOW_WORKING_TIME)
+                .singleElement()
+                .satisfies(hold -> {
+                    assertThat(hold.getMessage()).startsWith("No canary remains");
+                    assertThat(hold.getCohortIdsList()).containsExactly(harmedId);
+                });
+    }
+
+    @Test
     void toleratesADeclaredWarmUpAndMentionsAnUndeclaredOne() {
         Consumer<RobotSecond> warmUp = multiplyTakeovers(10, robot -> robot.secondsSinceAssignment < 50);
         fleet.setBehavior(warmUp);
