@@ -1,7 +1,9 @@
 package dev.koru.gate.rollout;
 
 import dev.koru.gate.count.IncidentKind;
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.experiment.Origin;
+import dev.koru.protocol.BuiltInMetrics;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the rollout's events, and keeps one {@link DrawLooks} for each stage draw that is counting. */
@@ -28,6 +30,7 @@ final class Looks {
             }
             nextRecountMillis[metric][cohort] = nowMillis + RECOUNT_INTERVAL_MILLIS;
         }
+        boolean excused = inWashout || precedesSwitch(cohort, metric, onCandidate);
         context.eventLog.addEvent(
                 metric,
                 nowMillis,
@@ -36,12 +39,23 @@ final class Looks {
                         | (kind.isCounted() ? EventLog.COUNTED : 0)
                         | (kind == IncidentKind.REPEAT ? EventLog.REPEAT : 0)
                         | (kind == IncidentKind.TIMELY ? EventLog.TIMELY : 0)
-                        | (inWashout ? EventLog.IN_WASHOUT : 0));
+                        | (excused ? EventLog.IN_WASHOUT : 0));
         for (DrawLooks draw : draws) {
             if (draw != null) {
-                draw.addEvent(cohort, metric, inWashout);
+                draw.addEvent(cohort, metric, excused);
             }
         }
+    }
+
+    /**
+     * Returns whether an event is a silence that began before its cohort's switch. If the canaries pause after the switch, the
+     * controls are thinned to their work, and such events would look like a rise.
+     */
+    private boolean precedesSwitch(int cohort, int metric, boolean onCandidate) {
+        // A robot that stops at the switch sent its last summary up to a second before.
+        return !onCandidate
+                && context.layout.getMetricId(metric) == BuiltInMetrics.SILENCE
+                && context.assignments.getMillisSinceSwitch(cohort) < PartitionCounter.SILENCE_TIMEOUT_MILLIS - 1000;
     }
 
     /** Starts and ends looks to match the stages' draws, and runs those that are due. */

@@ -27,6 +27,23 @@ class AvailabilityRulesTest {
     }
 
     @Test
+    void ignoresSilencesThatPrecedeTheSwitchWhileTheCanariesPause() {
+        SimulatedFleet paused = new SimulatedFleet(40, 5);
+        paused.runFor(Duration.ofMinutes(5));
+        paused.setBehavior(robot -> {
+            int index = robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT;
+            robot.reporting = index != 0;
+            robot.working &= index == 1 || !robot.assignedCandidate || robot.secondsSinceAssignment > 10;
+        });
+        paused.runFor(Duration.ofSeconds(4));
+
+        paused.gate.start(createSpec(0.1, 0.5).build(), 1);
+        paused.runFor(Duration.ofMinutes(1));
+
+        paused.assertNoRollback();
+    }
+
+    @Test
     void rollsBackOneCohortThatStaysSilentAfterItsSwitch() {
         fleet.start(createSpec(0.1, 0.5));
         int lostId = fleet.listCandidateCohortIds().get(1);
