@@ -11,8 +11,9 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Compares each canary of a narrow stage with the controls at its site, and rolls it back directly. The statistic is that of
- * a sequential probability ratio test for about ten times the expected rate, restarted whenever it falls to 0.
+ * Compares each canary of a narrow stage with the controls at its site, and rolls it back or probes it, as {@link
+ * RiseAttribution} decides. The statistic is that of a sequential probability ratio test for about ten times the expected
+ * rate, restarted whenever it falls to 0.
  *
  * <p>One cohort's draw can prove little, so two conditions separate harm from local trouble. Most of the cohort's robots
  * must be affected, which a blocked aisle does not do. And the control cohorts take the same test: a canary must exceed the
@@ -23,7 +24,7 @@ final class CohortRule {
     private static final double BREAK_EVEN_RATIO = 3.5;
 
     /** The excess events that an alarm needs, in the first metric of up to {@link #NOMINAL_CANARY_COUNT} canaries. */
-    private static final double MIN_EXCESS_COUNT = 5;
+    private static final double MIN_EXCESS_COUNT = 4.5;
 
     private static final double NOMINAL_CANARY_COUNT = 25;
 
@@ -178,19 +179,41 @@ final class CohortRule {
 
     private void runTest(State state) {
         if (!isTestable(state)) {
-            state.firstTotals = state.site.readTotals();
-            state.runTotals = state.firstTotals;
-            state.runStartMillis = context.getTimeMillis();
+            restartRun(state);
+            state.firstTotals = state.runTotals;
             return;
         }
         double countScore = computeCountScore(state);
         if (countScore <= 0) {
-            state.runTotals = state.site.readTotals();
-            state.runStartMillis = context.getTimeMillis();
+            restartRun(state);
         } else if (!state.canary) {
             double score = Math.min(countScore, computeAffectedScore(state));
             worstControlScores[state.metric] = Math.max(worstControlScores[state.metric], score);
-        } else if (computeProgress(state) >= 1 && !isExplainedByClasses(state)) {
+        } else if (computeProgress(state) >= 1) {
+            raiseAlarmOrSuspicion(state);
+        }
+    }
+
+    private void restartRun(State state) {
+        state.runTotals = state.site.readTotals();
+        state.runStartMillis = context.getTimeMillis();
+    }
+
+    private void raiseAlarmOrSuspicion(State state) {
+        // The controls at a canary's site may all have other tasks, and so miss a rise in its task on both models.
+        RateComparison comparison = new RateComparison(context, state.metric, state.runStartMillis, cohort -> 1);
+        if (comparison.computePlainEvidence(state.cohort, CONFIRMED_RATIO) < 0
+                || comparison.isSharedByClass(state.cohort, CONFIRMED_RATIO)) {
+            return;
+        }
+        SiteComparison.Result run = state.site.compareSince(state.runTotals);
+        if (!isSaturated(state, run)
+                && new RiseAttribution(context, comparison, state.metric)
+                        .needsProbe(state.cohort, !comparison.hasUnaffectedClassControls(state.cohort))) {
+            context.alarms.raiseAlarm(
+                    Alarm.ofSuspicion(state.cohort, state.metric, run.observedCount(), run.expectedCount()));
+            restartRun(state);
+        } else {
             context.alarms.raiseAlarm(Alarm.ofRule(
                     Evidence.Rule.RULE_COHORT,
                     state.cohort,
@@ -198,13 +221,6 @@ final class CohortRule {
                     countAffectedRobots(state)
                             + " of the cohort's robots were affected, and no control cohort was nearly as bad."));
         }
-    }
-
-    /** The controls at a canary's site may all have other tasks, and so miss a rise in its task on both models. */
-    private boolean isExplainedByClasses(State state) {
-        RateComparison comparison = new RateComparison(context, state.metric, state.runStartMillis, cohort -> 1);
-        return comparison.computePlainEvidence(state.cohort, CONFIRMED_RATIO) < 0
-                || comparison.isSharedByClass(state.cohort, CONFIRMED_RATIO);
     }
 
     private boolean isTestable(State state) {
@@ -231,15 +247,18 @@ final class CohortRule {
     private double computeCountScore(State state) {
         SiteComparison.Result run = state.site.compareSince(state.runTotals);
         // When events never pause, the debounce passes only one per robot, so a sudden rise on every robot weighs more.
-        boolean saturated = (double) run.rawCount() >= BurstWeights.INTENSE_RAW_COUNT * run.observedCount()
+        return (isSaturated(state, run) ? 2 : 1)
+                * (run.observedCount() - BREAK_EVEN_RATIO * run.expectedCount())
+                / (MIN_EXCESS_COUNT * Math.max(1, run.hourlyExpectedCount() / NOMINAL_HOURLY_COUNT));
+    }
+
+    private boolean isSaturated(State state, SiteComparison.Result run) {
+        return (double) run.rawCount() >= BurstWeights.INTENSE_RAW_COUNT * run.observedCount()
                 && run.observedCount()
                         >= Math.max(
                                 MIN_AFFECTED_COUNT,
                                 MIN_AFFECTED_SHARE * context.observations.getUsualWorkingCount(state.cohort))
                 && Double.isInfinite(computeAffectedScore(state));
-        return (saturated ? 2 : 1)
-                * (run.observedCount() - BREAK_EVEN_RATIO * run.expectedCount())
-                / (MIN_EXCESS_COUNT * Math.max(1, run.hourlyExpectedCount() / NOMINAL_HOURLY_COUNT));
     }
 
     /** Returns 1 if just enough robots are affected, and infinity if nearly all are. */

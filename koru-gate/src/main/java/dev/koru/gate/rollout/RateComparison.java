@@ -80,6 +80,10 @@ final class RateComparison {
     /** A class has risen if the count of its controls, less one standard error, is this many times that of their baselines. */
     private static final double MIN_CLASS_RISE = 1.5;
 
+    // The other sites confirm a rise at one with this log likelihood ratio, from at least this many robots.
+    private static final double MIN_CONFIRMING_EVIDENCE = 4;
+    private static final int MIN_CONFIRMING_ROBOT_COUNT = 3;
+
     private final RolloutContext context;
     private final Layout layout;
     private final int metric;
@@ -208,19 +212,6 @@ final class RateComparison {
                 sumArms(scope, scope).computeEvidence(ratio, 0));
     }
 
-    /**
-     * Returns a bound on that evidence, in which the canaries of a class that has risen on the old model are compared with its
-     * controls alone. The fitted level of a small class lags far behind such a rise. Infinite if no class has risen.
-     */
-    double computeClassBound(int scope, double ratio) {
-        return Arrays.stream(risenClasses)
-                .mapToDouble(risen -> sumArms(risen, scope).computeEvidence(ratio, 0)
-                        + sumSiteEvidence(
-                                cohort -> isTestedCanary(cohort, scope) && !layout.isMember(cohort, risen), ratio))
-                .min()
-                .orElse(Double.POSITIVE_INFINITY);
-    }
-
     /** Returns whether the controls of a class of {@code cohort} have risen so far that it may not have {@code ratio} times their rate. */
     boolean isSharedByClass(int cohort, double ratio) {
         return Arrays.stream(risenClasses)
@@ -261,6 +252,45 @@ final class RateComparison {
                 })
                 .min()
                 .orElse(0);
+    }
+
+    /** Returns whether each class of {@code cohort} has enough controls to show a rise like its own, and they show none. */
+    boolean hasUnaffectedClassControls(int cohort) {
+        return Arrays.stream(risenClasses).noneMatch(risen -> layout.isMember(cohort, risen))
+                && Arrays.stream(layout.getScopes(cohort))
+                        .filter(layout::isPooled)
+                        .allMatch(scope -> sumMembers(expectedCounts[0], scope) >= expectedCounts[1][cohort]);
+    }
+
+    /** Returns whether the canaries of {@code scope} outside {@code site} confirm a rise by {@code ratio}. */
+    boolean isConfirmedElsewhere(int scope, int site, double ratio) {
+        IntPredicate elsewhere = cohort -> isTestedCanary(cohort, scope) && layout.getSite(cohort) != site;
+        return sumSiteEvidence(elsewhere, ratio) >= MIN_CONFIRMING_EVIDENCE
+                && layout.streamCohorts()
+                                .filter(elsewhere)
+                                .mapToDouble(this::countAffectedRobots)
+                                .sum()
+                        >= MIN_CONFIRMING_ROBOT_COUNT;
+    }
+
+    /** Returns the canary of {@code scope} with the strongest evidence of a rise. */
+    int findWorstCanary(int scope) {
+        return Arrays.stream(layout.getMembers(scope))
+                .boxed()
+                .max(Comparator.comparingDouble(cohort -> isTestedCanary(cohort, scope)
+                        ? Alarm.computeStrength(counts[1][cohort], expectedCounts[1][cohort])
+                        : -1))
+                .orElseThrow();
+    }
+
+    double sumAffectedRobots(int scope) {
+        return Arrays.stream(layout.getMembers(scope))
+                .mapToDouble(this::countAffectedRobots)
+                .sum();
+    }
+
+    double getObservedCount(int scope) {
+        return sumMembers(counts[1], scope);
     }
 
     /** Returns the events that the canaries of {@code scope} would have had on the old model. */

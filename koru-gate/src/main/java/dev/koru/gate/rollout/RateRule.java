@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -84,6 +83,9 @@ final class RateRule {
         double rate;
         long rateExpiryMillis;
         long repeatEndMillis;
+
+        /** The events up to this time have raised a suspicion, and must not raise another once its probe has cleared. */
+        long suspicionMillis = Long.MIN_VALUE;
 
         Test(int scope, int metric) {
             this.scope = scope;
@@ -176,7 +178,14 @@ final class RateRule {
      */
     void followProbe(Alarm suspicion) {
         int metric = suspicion.metric();
-        if (layout.isPooled(suspicion.scope()) && !layout.isDense(metric) && !layout.isAvailability(metric)) {
+        // A suspicion starts no probe if its cohorts are already in one, or cannot switch.
+        boolean switchedNow = Arrays.stream(layout.getMembers(suspicion.scope()))
+                .anyMatch(cohort -> context.assignments.isHeldBackByProbe(cohort)
+                        && context.assignments.getMillisSinceSwitch(cohort) == 0);
+        if (switchedNow
+                && layout.isPooled(suspicion.scope())
+                && !layout.isDense(metric)
+                && !layout.isAvailability(metric)) {
             probeStarts.add(new ProbeStart(suspicion.scope(), metric, context.getTimeMillis()));
             nextProbeTestMillis = context.getTimeMillis() + PROBE_TEST_INTERVAL_MILLIS;
             // Interpolation from an earlier sample would overstate the working time on the candidate.
@@ -325,17 +334,33 @@ final class RateRule {
         }
         double threshold = (isSmallShare() ? OVERSHOOT_FACTOR : 1)
                 / (onsetProbability * context.budget.getRateLevel(stageIndex, test.scope, test.metric));
-        if (computeLikelihoodRatio(test.scope, ratio -> comparison.computeHarmEvidence(test.scope, ratio)) >= threshold
-                && computeLikelihoodRatio(test.scope, ratio -> comparison.computeClassBound(test.scope, ratio))
-                        >= threshold) {
-            raiseAlarm(comparison.narrowScope(test.scope), test.metric);
+        if (computeLikelihoodRatio(comparison, test.scope) >= threshold) {
+            raiseAlarmOrSuspicion(test, comparison, onsetMillis);
         }
     }
 
-    private double computeLikelihoodRatio(int scope, DoubleUnaryOperator evidenceOfRatio) {
+    private void raiseAlarmOrSuspicion(Test test, RateComparison comparison, long onsetMillis) {
+        int scope = comparison.narrowScope(test.scope);
+        int worstCanary = comparison.findWorstCanary(test.scope);
+        boolean confirmed = Arrays.stream(RATIOS)
+                .filter(ratio -> ratio >= getMinRatio(test.scope))
+                .anyMatch(ratio -> comparison.isConfirmedElsewhere(test.scope, layout.getSite(worstCanary), ratio));
+        if (confirmed
+                || !new RiseAttribution(context, comparison, test.metric)
+                        .needsProbe(worstCanary, /* classMayHaveRisen= */ false)) {
+            raiseAlarm(scope, test.metric);
+        } else if (onsetMillis > test.suspicionMillis) {
+            test.suspicionMillis = context.getTimeMillis();
+            Alarm suspicion = Alarm.ofSuspicion(
+                    scope, test.metric, comparison.getObservedCount(scope), comparison.getExpectedCount(scope));
+            context.alarms.raiseAlarm(suspicion);
+        }
+    }
+
+    private double computeLikelihoodRatio(RateComparison comparison, int scope) {
         return IntStream.range(0, RATIOS.length)
                 .filter(bet -> RATIOS[bet] >= getMinRatio(scope))
-                .mapToDouble(bet -> RATIO_WEIGHTS[bet] * Math.exp(evidenceOfRatio.applyAsDouble(RATIOS[bet])))
+                .mapToDouble(bet -> RATIO_WEIGHTS[bet] * Math.exp(comparison.computeHarmEvidence(scope, RATIOS[bet])))
                 .sum();
     }
 }

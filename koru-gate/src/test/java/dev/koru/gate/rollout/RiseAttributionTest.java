@@ -1,0 +1,73 @@
+package dev.koru.gate.rollout;
+
+import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
+import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.protocol.wire.Evidence;
+import dev.koru.protocol.wire.GateHold;
+import dev.koru.protocol.wire.GateStep;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RiseAttributionTest {
+    private SimulatedFleet fleet = new SimulatedFleet(6, 3);
+    private int canaryId;
+
+    @ParameterizedTest
+    @CsvSource({"12, 12", "8, 30"})
+    void probesADisturbanceThatStartsLongAfterTheSwitch(int robotCount, double factor) {
+        startStage(false);
+        fleet.runFor(Duration.ofMinutes(15));
+
+        fleet.setBehavior(robot -> robot.takeoverFactor =
+                robot.cohort.id() == canaryId && robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT < robotCount
+                        ? factor
+                        : 1);
+        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, Duration.ofMinutes(6));
+        assertThat(fleet.gate.isOnCandidate(canaryId)).isFalse();
+        assertThat(fleet.listHoldKinds()).contains(GateHold.Kind.KIND_PROBE);
+        fleet.setBehavior(robot -> {});
+        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_CLEARED, Duration.ofHours(3));
+        fleet.runFor(Duration.ofMinutes(20));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 180", "true, 6"})
+    void rollsBackLateHarmThroughAProbeUnlessProbesAreOff(boolean probesOff, int timeoutMinutes) {
+        startStage(probesOff);
+        fleet.runFor(Duration.ofMinutes(15));
+
+        fleet.setBehavior(multiplyTakeovers(12, robot -> robot.cohort.id() == canaryId));
+
+        Evidence.Rule rule = fleet.awaitRollback(Duration.ofMinutes(timeoutMinutes))
+                .getEvidence()
+                .getRule();
+        assertThat(rule == Evidence.Rule.RULE_PROBE).isEqualTo(!probesOff);
+    }
+
+    @Test
+    void probesARiseInACanaryWhoseTaskHasNoControls() {
+        fleet = new SimulatedFleet(6, 3, id -> "task-" + id);
+        startStage(false);
+
+        fleet.setBehavior(robot -> robot.takeoverFactor = robot.cohort.id() == canaryId ? 10 : 1);
+        fleet.runFor(Duration.ofMinutes(20));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).isNotEmpty();
+    }
+
+    private void startStage(boolean probesOff) {
+        fleet.hourlyTakeoverCount = 2;
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.2, 0.5).setProbesOff(probesOff));
+        fleet.gate.setAdvanceAllowed(false);
+        canaryId = fleet.listCandidateCohortIds().get(1);
+    }
+}
