@@ -121,6 +121,8 @@ robot ids are valid only with their batch's generation, so these needed no chang
 The change altered the seeded runs. `SeedRunTest` then had no violation, but 10 probes where it requires 11. It passed after a rebase onto
 changes to the gate, so that bound has little margin.
 
+At `53889cfc`, 100,000 new operator histories passed (seeds 11300000 to 11399999). `recovery.py 11301` and `upgrade.py` had no violation.
+
 ## Forced recovery of a partition
 
 Its counts can fall below those from which a stage's tests started, and the manual used to tell the operator to roll back. The
