@@ -28,9 +28,6 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
         implements Connection<O> {
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
 
-    /** The encoder for direct buffers saves a copy, but creates a CharsetEncoder for each string. See journal/first-rollback.md. */
-    private static final int MAX_ARRAY_ENCODED_BYTES = 4096;
-
     private final EventLoop eventLoop;
     private final Parser<I> parser;
     private final String expectedPeerName;
@@ -70,14 +67,10 @@ final class NettyConnection<I, O extends MessageLite> extends SimpleChannelInbou
         }
         int size = message.getSerializedSize();
         ByteBuf frame = context.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
-        if (size <= MAX_ARRAY_ENCODED_BYTES) {
-            frame.writeBytes(message.toByteArray());
-        } else {
-            try {
-                message.writeTo(CodedOutputStream.newInstance(frame.nioBuffer(Integer.BYTES, size)));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        try {
+            message.writeTo(CodedOutputStream.newInstance(frame.nioBuffer(Integer.BYTES, size)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         context.write(frame.writerIndex(Integer.BYTES + size), context.voidPromise());
         if (!flushScheduled) {
