@@ -7,16 +7,34 @@ import dev.koru.netty.FreePorts;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Port;
+import dev.koru.server.config.ClusterSpec;
+import dev.koru.server.local.LocalCluster;
+import dev.koru.server.local.LocalNode;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(30)
 class LinkProxyTest {
+    /** The 90 links need 90 port blocks of the 900 in the default range. */
+    @Test
+    void proxiesEveryLinkOfTenNodes(@TempDir Path directory) throws Exception {
+        List<LocalNode> nodes = LocalCluster.create(directory.resolve("cluster"), ClusterSpec.createLocal(3, 7))
+                .listNodes();
+
+        try (LinkProxy proxy = new LinkProxy()) {
+            proxy.interpose(nodes);
+        }
+
+        assertThat(nodes.get(9).layout().readConfig().addressOverrides()).hasSize(9);
+    }
+
     @Test
     void aOneWayPartitionDelaysOneDirectionAndLosesNothing() throws Exception {
         List<Integer> basePorts = FreePorts.findBasePorts(2);
