@@ -72,6 +72,48 @@ in four rollbacks. So the tail follows the competition for cores. The cells are 
 The rehearsal shows only in the log of loaded classes: the leader's first class of a rollback was loaded 8 ms before it logged the order, instead of 20 and 29 ms.
 Most runs of the last three rows had a four times longer warm-up in the workers, which gained nothing and was dropped.
 
+## A third attempt
+
+`perf` traced first rollbacks of 7,200 of 14,000 robots, on 10 cores of a host with a load average of about 30. The cores were saturated for 300 ms:
+
+| Part | CPU time in those 300 ms |
+|---|---|
+| Orders on active connections: about 30 µs at the gateway, half of it in the kernel, and 45 µs at the robot | 0.55 s |
+| The gateways' copies on standbys, and saved directives | 0.37 s |
+| The robots' other work: those copies, reports, and saving state | 0.7 s |
+| Compilers of six processes | 0.56 s |
+| One young collection of a server | 0.09 s |
+
+The simulated robots lag because a thread reads all its ready sockets before its next timer. The agent core has no hot spot: its time is cache misses.
+From the reference gate's alarm to the order takes 16 to 42 ms when both gates alarm on the same event or look. With the storm's 2.5 cores, the roofline
+on such a machine is therefore about 35 + 75 ms.
+
+The cells are the times from the order to the last revert in ms, with one node with all roles and one gateway. Each is one run.
+
+| Step | First rollbacks | Later ones | Kept |
+|---|---|---|---|
+| Before | 271; with three nodes 290 | With three nodes 140 | |
+| Standbys wait four times as long once every gateway has acknowledged the order | 192 | | Yes |
+| Also Shenandoah with huge pages in the workers | 199; 338 under the profiler | | Yes. Side by side, a worker's robots used 3.6 CPU seconds instead of 5.7, both during a collection |
+| Also a warm signature check, and [two compiler threads](power-loss.md) | 217; 194 under the profiler | 156, 164 | Yes. No gain shows here. With an agent's compiler options, the first check took 7, 7 and 21 ms instead of 18, 20 and 24 |
+| Small messages encoded into an array (`ebdbc39f`) | | | No. The guess was that only the direct encoder creates a `CharsetEncoder` per string |
+
+**Standbys.** The second attempt had rejected a longer delay, because it costs that much behind a frozen gateway. The gateways already acknowledge each order
+to the controllers, so those now report who has not, and a standby's `Hello` names the robot's active gateway. The robots of a missing gateway get their copy
+in half the earlier time. The price is up to 400 ms instead of 100 for a robot whose own connection stalls, or whose standby has an outdated name.
+With four gateways and a frozen leader, `evidence_to_revert` was then 301 and 366 ms.
+
+**A killed leader** remains slower than a frozen one. The followers ordered the revert after 114 to 201 ms, but the node's robots close their
+sockets, activate their standbys and resend during the fan-out. The robots learned of the closed sockets over 700 ms. With a third of the robots on the killed node, the last revert
+followed the order by 618 ms before these changes, under the profiler, and by 583 and 359 ms after them (794 under the profiler). A follower also described its evidence again at every review for a second, which took
+0.3 cores, and no longer does. That was not measured apart.
+
+**The missed look** was left. The cluster lacks the last 30 ms or so of events at a look, and every option in [The look](#the-look) still either spends error budget or
+only moves the figure. The difference has both signs: in one of these runs the cluster alarmed 266 ms before the reference gate.
+
+**Page faults.** In one trace all three partition threads stalled for 50 ms as the open segment's buffer doubled into heap that had never been touched. Touching the heap at the start
+would move that cost into every restart, and was not tried.
+
 ## A killed partition leader
 
 One run on a starved host had an `evidence_to_revert` of 1.6 (2.8) s, against 0.7 s in the first release. These runs had 7,000 robots on 10 cores:
@@ -143,4 +185,4 @@ second would add load exactly when no robot has a standby, after a mass reconnec
 
 With 42,000 robots on 16 cores, the first robots connected about 8 s after the servers' start, and the rest at 2,800 a second, with the servers at 11 cores.
 A restarted node with 2,700 robots had spent 7.5 CPU seconds in its compilers, 4 in its start and about 2 on connections. In the few samples of those,
-a third of the time was the parsing and verification of the robot's certificate in Java. Class data sharing and native verification were not tried.
+a third of the time was the parsing and verification of the robot's certificate in Java. Class data sharing and native verification were not tried. [power-loss.md](power-loss.md) has a later profile.

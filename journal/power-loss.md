@@ -1,0 +1,32 @@
+# Recovery from a power loss
+
+## Problem
+
+After all servers restarted, 99% of 42,000 robots delivered again in 15.7 s, against a target of 15. The guess was the cost of the handshakes.
+
+Profiles of 14,000 robots on 10 cores of a busy host showed saturated cores from the first handshake on:
+
+| Part | Size |
+|---|---|
+| The optimizing compilers | 2.4 cores with three threads per server, and 3 to 4 with the ten of a 32-core machine |
+| The connection threads | About 2 cores, or 1.2 ms per robot. A sixth of it parses and verifies the certificate |
+| The simulated robots | 2 to 3 cores |
+| Until the robot port listens | 5.3 s of class loading on one thread. 1.8 s of it constructed Bouncy Castle's JCA provider, with 900 classes |
+
+The roofline is the robots' and gateways' own work: about 3 ms per robot, or 4 s on these cores, after the start.
+
+## Changes
+
+Single runs of `faults/power-loss.yaml` with a third of everything: 14,000 robots, 10 cores, one node with all roles and one gateway. The
+servers were told of 32 processors.
+
+| Step | `recovery_ms` | Kept |
+|---|---|---|
+| Before | 17,493 | |
+| Three compiler threads instead of 15 | 14,712 | No |
+| Two | 14,052 | Yes |
+| Also Bouncy Castle's lightweight API instead of its provider | 13,697 | Yes |
+
+The last two rows also have the workers' [other collector](first-rollback.md#a-third-attempt), which alone gained nothing here (18,510 under the profiler).
+With fewer compiler threads, code that is rarely used waits longer for its optimization. Class data sharing could save part of the remaining 3.5 s of the start,
+but needs an archive per JDK build, and was not tried.
