@@ -149,3 +149,5 @@ These probes ran for 8 to 42 h, mostly on one cohort, and ended when chance lift
 | A class of one cohort clears against x3, as a cohort does, instead of x1.7 | 20 | 1.34% |
 
 None was kept. The differences are within the noise, and the last would clear x2 in such a class, although it cut the pages from 4.5 to 3.2.
+
+A later pass tied the required e-value to the share of the fleet. [Harm that escaped the watch](watch-escapes.md) has it, and what replaced the third pass's probe for leaks.
