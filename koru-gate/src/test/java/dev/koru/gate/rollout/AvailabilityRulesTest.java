@@ -28,16 +28,21 @@ class AvailabilityRulesTest {
 
     @Test
     void ignoresSilencesThatPrecedeTheSwitchWhileTheCanariesPause() {
-        SimulatedFleet paused = new SimulatedFleet(40, 5);
+        // An identical fleet reveals the draw in advance.
+        SimulatedFleet twin = new SimulatedFleet(15, 5);
+        twin.runFor(Duration.ofSeconds(304));
+        twin.gate.start(createSpec(0.2, 0.5).build(), 1);
+        SimulatedFleet paused = new SimulatedFleet(15, 5);
         paused.runFor(Duration.ofMinutes(5));
         paused.setBehavior(robot -> {
             int index = robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT;
-            robot.reporting = index != 0;
+            robot.reporting = index != 0 || !twin.gate.isOnCandidate(robot.cohort.id());
             robot.working &= index == 1 || !robot.assignedCandidate || robot.secondsSinceAssignment > 10;
         });
         paused.runFor(Duration.ofSeconds(4));
 
-        paused.gate.start(createSpec(0.1, 0.5).build(), 1);
+        paused.gate.start(twin.gate.getPlan());
+        assertThat(paused.listCandidateCohortIds()).isEqualTo(twin.listCandidateCohortIds());
         paused.runFor(Duration.ofMinutes(1));
 
         paused.assertNoRollback();
