@@ -81,3 +81,49 @@ Cohorts that stay on the old model throughout the watch would decide it, but a p
 Both pooled escapes of that run were classes of under 100 robots. Probes reverted their two worst cohorts one by one, and no alarm for the class followed. Two such reverts now start a probe of the class.
 That caught both in a replay, but the gain on other seeds is small: 13 to 12 escapes of 200 for x3.2 in a small task with 0.2 incidents per robot-hour, and 1 to 1 pooled escape in 498 drawn harms.
 Most of the remaining ones had too few events: their probes ended undecided, or were still open after 48 h.
+
+## Third pass: a probe for evidence from one site
+
+I logged every alarm of 4,200 good trials with its canaries' event times. All 77 false ones came from the rate and cohort rules, and nearly all from one cohort.
+Their counts looked like harm, but most had begun well after the switch. Such a rise now starts a probe.
+
+| Test for a late onset, applied to the logged alarms | False alarms kept | One cohort x10 kept, of 262 |
+|---|---|---|
+| A change point at the best time, 2 nats | 6 | 210 |
+| The baseline against x10 before some event, 3 nats | 11 | 201 |
+| The baseline against the cohort's mean rate, 2 nats | 10 | 233 |
+| The same, 3 nats (chosen) | 17 | 256 |
+
+Shocks raise all metrics in the simulator, which would separate them easily. A real bad model may do that too, so no rule uses it.
+
+| False rollbacks at 2,000 robots, before; after | Tuning seed, of 1,400 | Another seed, of 700 |
+|---|---|---|
+| Blocked aisles of 3 to 8 robots, stages 1 and 2 | 32; 11 | 18; 6 |
+| Cohort shocks of x3 to x8, twice a day, stages 1 and 2 | 27; 7 | 6; 5 |
+| One task x8 on both models, stage 1 | 18; 5 | 6; 3 |
+
+None was held, and probes left under 0.01% of the robots on the old model. Standard noise gave 2 of 700 afterwards, on the second seed. All three rows still miss a true rate of 0.3%.
+On that seed, the rate rule had 13 of the remaining 14.
+
+| Harm in stage 1; medians of cut and revert | Trials | Before | After |
+|---|---|---|---|
+| One cohort x10, 42,000 robots | 210 | 611; 612 s | 548; 597 s |
+| Fleet x10 | 210 | 7; 7 s | 7; 7 s |
+| Fleet x3 | 210 | 57; 57 s | 57; 57 s |
+| One cohort x10, 2,000 robots | 280 | 536; 551 s | 499; 532 s |
+| Fleet x10 | 280 | 110; 111 s | 111; 112 s |
+| Fleet x3 | 140 | 31; 43 min | 29; 147 min |
+
+The last median lies between two modes: five more trials ended by a probe. The probes alone took the first row to 650 s, even with a control margin of 1.15.
+That margin gained almost nothing, so it stays at 1.3. Lowering the cohort rule's threshold from 5 to 4.5 excess events recovered the delay.
+
+The first events of a gross rise understate it, and a probe then ended them. Neither an exception for x1000 nor a delay of 5 s fixed that; one for six robots in 10 s did.
+Demanding controls in each class for the rate rule too left small fleets without a direct rollback.
+
+### Other reports
+
+| Report | Finding |
+|---|---|
+| A look at silence with no event on the candidate | Not reproduced in 100 trials of that seed. A unit test shows one way: silences that began before the switch counted against the canaries. Looks now ignore them |
+| 12 metrics and a model 2% slower; cohorts of two robots; a 10 s pause | 0 of 280; 0 of 70; 0 of 128, before any change |
+| Holds on the 3-site trace | 3 of 48, all waiting to certify x1.5 for the fleet. Unchanged, because a lower level would pass x1.5 |
