@@ -54,3 +54,9 @@ On virtual machines, all three took freshness p99 from 1.8 s to 1.1 s, and the l
 What remains is the drain delay of 250 ms, about 300 ms on the parent, the child's parsing with collections of up to 190 ms, and
 the repetition after the kill. A shorter drain delay would meet the target, but a frame that misses it makes its robot reconnect.
 Ending the drain once every gateway has confirmed the new routing was not built.
+
+## A shorter drain delay
+
+Of the 250 ms, 110 covered a gateway's flush interval. Gateways now flush when the routing changes, so 140 ms leave the same margin.
+Two runs had a freshness p99 of 815 and 679 ms and a longest wait of 1.4 and 1.3 s, and the robots' dial rate did not rise in the splits.
+Their storms lasted 60 s instead of 45, which by itself lowers the percentile, so the longest wait is the fairer comparison.

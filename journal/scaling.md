@@ -309,3 +309,38 @@ gateways in those two positions later differed by 5 and 9%, so the gain is betwe
 
 **Frames bunch.** After a storm that ends on all robots at once, the two seconds of a summary period had 190,000 and 820,000 TCP segments on the
 gateways. It was left as it is.
+
+## 100,000 robots, before those changes
+
+This is `growth-100k.yaml` with seed 5302 and 22 workers. It had 3 controllers of 2 cores, 3 ingest machines of 4 with 2 partitions, 5 gateway machines of 6
+and 11 worker machines of 5. The fleet has 5,952 cohorts. Once the 53,000 canaries of stage 3
+run the candidate, every robot sends 10 reports/s for 20 s. Takeovers rise tenfold 14 s into that storm. In three of the four
+rollouts a script killed the controllers' leader and one of ten gateways, and restarted them 10 s later. This is one run of
+`af0c044d`. It had no violation, and each of its 96,155,485 reports counted once.
+
+| | First rollout | Second | Third | Fourth | Target at 1,000,000 |
+|---|---|---|---|---|---|
+| The kills, relative to the evidence | None | After the last revert | 0.6 s before | 0.2 s after | |
+| `evidence_to_revert`, ms | 880 | 624 | 646 | 1,099 | 1,500; 2,500 with kills |
+| `onset_to_revert`, ms | 2,278 | 2,062 | 1,952 | 2,168 | |
+| Lag of the simulated robots in the rollback, ms | 198 | 125 | 123 | 155 | |
+| Freshness p99 of the worst 5 s, ms: activation; storm and rollback | 176; 227 | 227; 1,367 | 205; 234 | 235; 341 | |
+| Server CPU per report in 8 s of the storm, µs | **6.6** | **5.5** | **5.4** | **5.7** | 4.5 |
+
+Server CPU is the processes' time, without the tunnel. It includes 0.5 to 1.0 µs for the sampler's requests to `/metrics`.
+No controller or partition had an election without a fault while robots were connected. The longest garbage collection pause
+was 83 ms on an ingest node, and 137 ms on a gateway.
+
+## The verified run
+
+[docs/scaling.md](../docs/scaling.md) has its figures. Its 4.1 to 4.3 µs per report are not a gain of 1.3 µs over the table above. That window included
+the controls' downloads of the candidate and a sampler's handshakes, and the controllers' cost does not grow with the fleet. The rehearsals at 250,000 robots had 5.1 to 5.9 µs.
+
+The one election came 2.6 s after a rollback, when a partition's leader paused for 371 ms and the election timeout is 300 to 600 ms. A timeout that grows with
+a follower's own pauses is still not built: three rehearsals had had no election, and it would slow every failover on such machines.
+
+The slowest rollback, 1,973 ms, had a p99.9 of 469 ms after the save and a last robot at 1,704 ms. The gateways' machines retransmitted 2.2 million
+segments in those seconds while their own interfaces dropped 34 packets, so the loss or delay was beyond them. From the evidence to the save took 0.3 to 1.2 s
+without a fault, which is now as long as the fan-out. It was not profiled at this size.
+
+The run on 1,000 machines did not take place: the remaining machine time did not cover it, and no more than 500 machines were on offer.
