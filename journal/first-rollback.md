@@ -98,6 +98,9 @@ The cells are the times from the order to the last revert in ms, with one node w
 | Also a warm signature check, and [two compiler threads](power-loss.md) | 217; 194 under the profiler | 156, 164 | Yes. No gain shows here. With an agent's compiler options, the first check took 7, 7 and 21 ms instead of 18, 20 and 24 |
 | Small messages encoded into an array (`ebdbc39f`) | | | No. The guess was that only the direct encoder creates a `CharsetEncoder` per string |
 
+With 42,000 robots on 32 idle cores, all of these together took `saved_to_revert` from 217 (272) to 178 (191) ms, and the robots' lag from 219 to 99 ms. Part of that is the workers'
+collector, which is not the product's gain. The rest of the fall of `evidence_to_revert`, from 308 (753) to 211 (213) ms, is mostly that no run missed its look.
+
 **Standbys.** The second attempt had rejected a longer delay, because it costs that much behind a frozen gateway. The gateways already acknowledge each order
 to the controllers, so those now report who has not, and a standby's `Hello` names the robot's active gateway. The robots of a missing gateway get their copy
 in half the earlier time. The price is up to 400 ms instead of 100 for a robot whose own connection stalls, or whose standby has an outdated name.
@@ -186,3 +189,8 @@ second would add load exactly when no robot has a standby, after a mass reconnec
 With 42,000 robots on 16 cores, the first robots connected about 8 s after the servers' start, and the rest at 2,800 a second, with the servers at 11 cores.
 A restarted node with 2,700 robots had spent 7.5 CPU seconds in its compilers, 4 in its start and about 2 on connections. In the few samples of those,
 a third of the time was the parsing and verification of the robot's certificate in Java. Class data sharing and native verification were not tried. [power-loss.md](power-loss.md) has a later profile.
+
+## A real agent
+
+On an idle 4-core machine, before the signature check was warmed up, a control process left the model 28 to 48 ms after the controller issued the agent's first order,
+and 17 to 23 ms after its second (four agents).

@@ -30,3 +30,12 @@ servers were told of 32 processors.
 The last two rows also have the workers' [other collector](first-rollback.md#a-third-attempt), which alone gained nothing here (18,510 under the profiler).
 With fewer compiler threads, code that is rarely used waits longer for its optimization. Class data sharing could save part of the remaining 3.5 s of the start,
 but needs an archive per JDK build, and was not tried.
+
+## The gain did not carry over
+
+With 42,000 robots on 32 cores (`f741acb2`, one run), the recovery took 16.1 s, so the target is still **missed**. 41,442 robots were connected 12 s after the start,
+but not one report had been acknowledged. The handshakes are therefore not the limit at this size. The likely one is the partition's replay of its log, which is three times as long
+as in the small runs and competes with the handshakes for cores. A single optimizing compiler thread may lengthen it. The servers' logs of that run were not kept, so neither was
+checked. In the small runs the partition had its leader about 4 s after the controllers, which went unnoticed beside the handshakes.
+
+The same commit used 3.82 cores with twelve metrics, against 3.40 before, in one run each. Whether the compiler limit causes that was not measured.
