@@ -18,12 +18,15 @@ record BootArchive(ByteString records) {
     private static final int REPORT_SEQUENCE_BITS = 36;
     private static final long MAX_REPORT_SEQUENCE = (1L << REPORT_SEQUENCE_BITS) - 1;
 
+    /** Marks a boot that has only a restart signal so far. Without its scored range, it would look like a boot of the first release. */
+    private static final long SIGNAL_ONLY_FLAG = Long.MIN_VALUE;
+
     /** Returns true if a record can describe {@code boot} exactly: no report before its last stored or scored one is missing. */
     static boolean canArchive(BootState boot) {
         long lastSequence = boot.storedSequences.getLastOrZero();
         return lastSequence <= MAX_REPORT_SEQUENCE
                 && boot.scoredSequences.getLastOrZero() <= lastSequence
-                && boot.summarySequence < 1L << (Long.SIZE - REPORT_SEQUENCE_BITS)
+                && boot.summarySequence < 1L << (Long.SIZE - 1 - REPORT_SEQUENCE_BITS)
                 && boot.storedSequences.findMissingRanges(1, lastSequence).isEmpty();
     }
 
@@ -58,17 +61,19 @@ record BootArchive(ByteString records) {
         List<Long> bounds = lastSequence == 0 ? List.of() : List.of(1L, lastSequence);
         return RobotSnapshot.Boot.newBuilder()
                 .setId(id)
-                .setSummarySequence(sequences >>> REPORT_SEQUENCE_BITS)
+                .setSummarySequence((sequences & ~SIGNAL_ONLY_FLAG) >>> REPORT_SEQUENCE_BITS)
                 .addAllRangeBounds(bounds)
-                .addAllScoredRangeBounds(bounds)
+                .addAllScoredRangeBounds((sequences & SIGNAL_ONLY_FLAG) == 0 ? bounds : List.of(0L, 0L))
                 .build();
     }
 
     /** {@code boot} must be absent and satisfy {@link #canArchive}. */
     BootArchive withBoot(BootState boot) {
+        long lastSequence = boot.storedSequences.getLastOrZero();
+        long flag = lastSequence == 0 && boot.scoredSequences.getRangeCount() > 0 ? SIGNAL_ONLY_FLAG : 0;
         ByteBuffer added = ByteBuffer.allocate(RECORD_BYTES)
                 .putLong(boot.id)
-                .putLong((boot.summarySequence << REPORT_SEQUENCE_BITS) | boot.storedSequences.getLastOrZero());
+                .putLong(flag | (boot.summarySequence << REPORT_SEQUENCE_BITS) | lastSequence);
         return replaceRecords(~findBoot(boot.id), 0, added.array());
     }
 

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Raw reports whose summaries are lost or arrive later. */
 class BacklogScorerTest {
@@ -106,12 +108,17 @@ class BacklogScorerTest {
         assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(1);
     }
 
-    @Test
-    void scoresEarlierBootThatDeliveredOnlyItsRestartSignal() {
+    /** The second later boot moves it to the archive. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void scoresEarlierBootThatDeliveredOnlyItsRestartSignal(int laterBootCount) {
         SummaryRow.Builder signal = TestFleet.createSummaryFrame(CANARY, 1, 0);
         signal.getSummariesBuilder(0).clearIntervalMillis().clearWorkingMillis().setUncleanRestart(true);
-        partition.applySummaries(
-                1, signal, TestFleet.createSummaryFrame(CANARY, 1, 0).setBootId(9));
+        partition.applySummaries(1, signal);
+        for (int bootId = 10 - laterBootCount; bootId <= 9; bootId++) {
+            partition.applySummaries(
+                    1, TestFleet.createSummaryFrame(CANARY, 1, 0).setBootId(bootId));
+        }
 
         partition.applyReports(createBlock(1, List.of(createReport(0, 1)), 0).setBootId(9));
 
