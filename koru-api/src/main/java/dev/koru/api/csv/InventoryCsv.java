@@ -1,15 +1,23 @@
 package dev.koru.api.csv;
 
+import static java.util.stream.Collectors.flatMapping;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+
 import dev.koru.api.fleet.ImportOptions;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The inventory file: one robot per row. */
@@ -42,12 +50,44 @@ public final class InventoryCsv {
                 labels.labelRows(rows), options.replace(), options.confirm(), labels.listIgnoredColumns());
     }
 
-    /** Writes the required columns only. */
+    /**
+     * Writes each label of a cohort in the row of one of its robots.
+     *
+     * @throws IllegalArgumentException if a cohort has more values for a key than robots
+     */
     public static byte[] format(List<InventoryRow> robots) {
+        List<String> keys = robots.stream()
+                .flatMap(robot -> robot.labels().stream())
+                .map(label -> label.substring(0, label.indexOf('=')))
+                .distinct()
+                .toList();
+        Map<List<String>, Set<String>> unwrittenLabels = robots.stream()
+                .collect(groupingBy(
+                        InventoryRow::toCohortKey,
+                        flatMapping(robot -> robot.labels().stream(), toCollection(TreeSet::new))));
+        List<List<String>> rows = new ArrayList<>();
+        for (InventoryRow robot : robots) {
+            List<String> row = new ArrayList<>(List.of(robot.robotId()));
+            row.addAll(robot.toCohortKey());
+            Set<String> labels = Objects.requireNonNull(unwrittenLabels.get(robot.toCohortKey()));
+            for (String key : keys) {
+                String prefix = key + "=";
+                String label = labels.stream()
+                        .filter(text -> text.startsWith(prefix))
+                        .findFirst()
+                        .orElse(prefix);
+                labels.remove(label);
+                row.add(label.substring(prefix.length()));
+            }
+            rows.add(row);
+        }
+        unwrittenLabels.values().removeIf(Set::isEmpty);
+        if (!unwrittenLabels.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "these cohorts have fewer robots than values of a label: " + unwrittenLabels);
+        }
         return CsvTable.formatFile(
-                COLUMNS,
-                robots.stream()
-                        .map(robot -> List.of(robot.robotId(), robot.site(), robot.hardwareRevision(), robot.task())));
+                Stream.concat(COLUMNS.stream(), keys.stream()).toList(), rows.stream());
     }
 
     private InventoryRow parseRow(CsvRow row) {

@@ -28,6 +28,19 @@ class InventoryCsvTest {
     private static final List<InventoryRow> EXPECTED =
             List.of(new InventoryRow("007", "Köln", "rev-a", "pick"), new InventoryRow("r2", "Köln", "rev-b", "tote"));
 
+    @Test
+    void writesTheLabelsOfEachCohort() throws IOException {
+        List<String> labels = List.of("region=eu", "zone=a", "zone=b=c");
+        List<InventoryRow> robots = List.of(
+                new InventoryRow("r1", "bonn", "rev-a", "pick", labels),
+                new InventoryRow("r2", "bonn", "rev-a", "pick", labels),
+                new InventoryRow("r3", "oslo", "rev-a", "pick"));
+
+        assertThat(InventoryCsv.read(new ByteArrayInputStream(InventoryCsv.format(robots))))
+                .isEqualTo(robots);
+        assertThatThrownBy(() -> InventoryCsv.format(robots.subList(0, 1))).hasMessageContaining("zone=b=c");
+    }
+
     static Stream<String> listEquivalentFiles() {
         return Stream.of(
                 CLEAN,
