@@ -52,8 +52,7 @@ public final class OrderSignatures {
 
     /** Loads and compiles the code of {@link #isAuthentic}, which is several times slower at first. It blocks for up to a second. */
     public static void warmUpVerification(TrustRoots trustRoots) {
-        // The root certificate is signed by the root, and a well-formed signature fails only after the whole
-        // computation.
+        // The root certificate verifies, and a well-formed signature fails only after the whole computation.
         RevertOrder order = RevertOrder.newBuilder()
                 .setCertificate(encodeCertificate(trustRoots.node()))
                 .setSignature(ByteString.copyFromUtf8("1".repeat(SIGNATURE_BYTES)))

@@ -49,8 +49,7 @@ final class RateRule {
     private static final double RETEST_SHARE = 0.05;
 
     // Robots whose events never pause add no more counted ones, but the evidence grows while their controls stay quiet.
-    // A test
-    // with this strength is therefore repeated without a new event.
+    // A test with this strength is therefore repeated without a new event.
     private static final double REPEATED_STRENGTH = 12;
     private static final long REPEAT_INTERVAL_MILLIS = 3000;
     private static final long MAX_REPEATED_WINDOW_MILLIS = 30_000;

@@ -12,6 +12,7 @@ import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.GateStep.Notice.Kind;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -398,6 +399,26 @@ class ProbesTest {
         }
         large.runFor(Duration.ofSeconds(30));
         large.assertNoRollback();
+    }
+
+    /** Cohorts that leave the candidate for another reason must not pass for a probe's slow switch. */
+    @Test
+    void comparesNoRatesAfterASuspicionThatStartedNoProbe() {
+        SimulatedFleet small = new SimulatedFleet(3, 1);
+        small.switchSeconds = 20;
+        small.importHistory(age -> 1);
+        small.startWatch(createSpec().setProbesOff(true));
+
+        small.setBehavior(robot -> {
+            robot.working = true;
+            robot.takeoverFactor = robot.cohort.id() % 2 == 0 ? 30 : 1;
+        });
+        small.gate.setExcludedCohorts(
+                IntStream.range(0, 9).map(index -> 2 * index + 1).collect(BitSet::new, BitSet::set, BitSet::or));
+        small.runFor(Duration.ofMinutes(2));
+
+        small.assertNoRollback();
+        assertThat(small.listNotices(Kind.KIND_ALARM)).anyMatch(GateStep.Notice::getPage);
     }
 
     private static SimulatedFleet startLargeWatch() {
