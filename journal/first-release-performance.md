@@ -124,7 +124,7 @@ recipient of a fan-out, and 0.8 ms for a mutual handshake.
 
 | Figure | Measured | Target | Details |
 |---|---|---|---|
-| Replicated log, MB per CPU-second against SOFAJRaft | **1.9x** at 20 MB/s, 3.5x at 100 MB/s | 2x | [consensus.md](../docs/consensus.md#performance) |
-| Ingest, reports per CPU-second against Kafka | **1.38x (1.35x)** | 2x | [reports.md](../docs/reports.md#cost-and-sizing) |
+| Replicated log, MB per CPU-second against SOFAJRaft | **1.9x** at 20 MB/s, 3.5x at 100 MB/s | 2x | [The comparison](replicated-log-speed.md#the-comparison-with-sofajraft) |
+| Ingest, reports per CPU-second against Kafka | **1.38x (1.35x)** | 2x | [The comparison](ingest-cpu.md#the-last-comparison-with-kafka) |
 | Stored bytes per report and replica | 3.7 | 4 | [reports.md](../docs/reports.md#cost-and-sizing) |
 | Agent daemon in a storm | 0.95% of a core, 95 MiB | 1%, 128 MB | [agent.md](../docs/agent.md#resource-use) |

@@ -218,3 +218,25 @@ At `3cc98cb`, after 480 s of warm-up, three pairs used 144 and 199, 155 and 215,
 may explain the ratio's rise to 1.38. A 40 s profile of `6cc81be` had 165 millicores, of which applying took 35, encoding segments 13 and
 the compilers 19. With all three free, Koru would only just reach half of Kafka's time. The rest is spread over TLS, system calls,
 fsync and timers. So no further redesign was tried: the whole gap is 0.05 cores, or 2% of a cluster in a storm.
+
+## The last comparison with Kafka
+
+The figures are from
+commit `3cc98cb`, and the single runs from `58b26ee`, on a 32-vCPU AMD EPYC virtual machine with OpenJDK 17. Koru and Kafka ran at the same time, each on two cores
+of its own, and swapped cores between runs. Other jobs saturated the remaining cores.
+
+| 42,000 robots, reports only | Koru, cores | Kafka, cores | Ratio of reports per CPU-second | Worst p99, Koru / Kafka |
+|---|---|---|---|---|
+| 420,000 reports/s: median (worst) of three runs | 0.151 (0.155) | 0.205 (0.215) | **1.38** (1.35) | 27 / 52 ms |
+| `--partitions 3`: one run, both on the same two cores | 0.234 | 0.353 | 1.51 | 61 / 97 ms |
+| `--reports-per-second 4200000`: one run, 240 s of warm-up | 0.363 | 0.330 | 0.91 | 62 / 69 ms |
+
+**Koru misses its target of twice Kafka's efficiency.** Kafka 4.4 gets the same batches with their sums, one per record. It
+has three replicas, `acks=all`, `flush.messages=1`, lz4, a 10 ms linger, one I/O and one network thread per broker, and one
+deduplicating consumer. It runs without TLS, and its consumer's state is not replicated. The senders' work is not counted:
+summing and packing for both systems, and compression for Kafka. JIT compilation is still up to about a fifth of each figure.
+
+| `--variants koru_with_summaries`: both lanes, no active rollout, one run | Cores | Summary p99 |
+|---|---|---|
+| 42,000 robots, 420,000 reports/s, on two cores, 75 s after 180 s of warm-up | 0.43 | 56 ms |
+| `--robots 125000 --reports-per-second 1250000`, on four cores, 60 s after 150 s | 1.49 | 206 ms |

@@ -43,3 +43,18 @@ into every state machine, so we did not build it.
 
 SOFAJRaft saturated near 60 MB/s in most runs. We did not trace why or tune its store, so the ratios at higher rates
 compare against an overloaded peer. In the one run in which it kept up with 100 MB/s, the ratio was 3.3.
+
+## The comparison with SOFAJRaft
+
+Each cell is the median (range) of three alternating 15 s runs on
+one AMD EPYC virtual machine with one disk, loopback and JDK 17. It had 16 busy vCPUs at 20 MB/s (`41ce7bd`), 32 idle ones at
+100 MB/s (`96e5650`), and 8 at 300 MB/s (an earlier commit).
+
+| Offered MB/s | Log | Achieved MB/s | MB per CPU-second | p50 / p99 ms | Median (worst) ratio per pair |
+|---|---|---|---|---|---|
+| 20 | Koru | 20 | 22 (21-24) | 4.6 / 8.6 | **1.92 (1.87)** |
+| | SOFAJRaft | 19 | 11 (10-13) | 3.5 / 259 | |
+| 100 | Koru | 99 | 93 (90-97) | 4.9 / 7.4 | 3.5 (3.4) |
+| | SOFAJRaft | 70 (48-92) | 27 (24-28) | 3.2 / 264 | |
+| 300 | Koru | 300 | 116 (115-118) | 8.3 / 18 | 6.4 (6.1) |
+| | SOFAJRaft | 62 (56-66) | 18 (18-19) | 198 / 524 | |
