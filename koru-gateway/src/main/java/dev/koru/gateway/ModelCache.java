@@ -89,8 +89,11 @@ final class ModelCache implements ModelServer.Policy {
 
     @Override
     public void onMiss(String digest) {
-        downloader.startDownload(
-                digest, modelSizes.getOrDefault(digest, 0L), () -> LOG.info("Cached model {}", digest));
+        // A rollback can remove the model between the authorization and the failed read.
+        Long sizeBytes = modelSizes.get(digest);
+        if (sizeBytes != null) {
+            downloader.startDownload(digest, sizeBytes, () -> LOG.info("Cached model {}", digest));
+        }
     }
 
     private void retainModels(Map<String, Long> sizes) {

@@ -62,7 +62,7 @@ final class GatewayFixture {
     static final String CANDIDATE = "c".repeat(64);
     static final long ROLLOUT_ID = 77;
     private static final NodeAddress GATEWAY = new NodeAddress("gateway", "gateway", 0);
-    private static final Topology TOPOLOGY = Topology.newBuilder()
+    static final Topology TOPOLOGY = Topology.newBuilder()
             .addNodes(Topology.Node.newBuilder()
                     .setName("server")
                     .setHost("server")
@@ -251,7 +251,7 @@ final class GatewayFixture {
                 .build();
     }
 
-    private static <M> ConnectionListener<M> createListener(Consumer<M> consumer) {
+    static <M> ConnectionListener<M> createListener(Consumer<M> consumer) {
         return new ConnectionListener<>() {
             @Override
             public void onMessage(M message) {
