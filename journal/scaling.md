@@ -343,4 +343,15 @@ The slowest rollback, 1,973 ms, had a p99.9 of 469 ms after the save and a last 
 segments in those seconds while their own interfaces dropped 34 packets, so the loss or delay was beyond them. From the evidence to the save took 0.3 to 1.2 s
 without a fault, which is now as long as the fan-out. It was not profiled at this size.
 
-The run on 1,000 machines did not take place: the remaining machine time did not cover it, and no more than 500 machines were on offer.
+The run on 1,000 machines did not take place: the remaining machine time did not cover it, no more than 500 machines were on offer, and 500 failed to start.
+200 took its place. In all seven rollouts of that scenario, one of them without a frozen node, the cluster decided 0.5 to 3.7 s after the reference gate's look.
+The replay raises freshness p99 to over 1 s, and the controls had 4.7 times their baseline of takeovers in the slowest. Neither has been shown to be the cause.
+
+## Random faults
+
+On one machine of 32 cores, with the changes of the rehearsals, `faults/random-faults.yaml` (42,000 robots, seed 7107) had 85 faults in 20 minutes,
+504 million reports, no rollback and no violation.
+
+**`f741acb2` failed it with 3,000 robots on three cores that also ran builds** (seed 8108, `live.timeout=13m`, 33 faults): the checker found 10 `LEASE_EXCEEDED`.
+The simulated robots lagged by up to 13 s, and had no confirmed nonce for about 130 s. They lagged by 1.3 to 6.8 s when those leases ended, and a live run allows no timer
+tolerance. Late timers on the robots' threads are the likely cause, but the reverts' delays were not recorded, and the run was not repeated.
