@@ -308,3 +308,34 @@ That was too much for those cores, and these runs ended unchecked:
 
 Both were then repeated with the same seeds and code, on 16 cores. `reverts.py` had 110,086 confirmed reports and no violation.
 All 500 seeds passed, with 11,457 faults.
+
+## Seventh check
+
+A seventh model that had written none of the code read the changes from `de4b0f6f` to `bda9d951`.
+
+| Subject | Result |
+|---|---|
+| A boot delivers only its restart signal, and two more boots follow | **Its spooled critical event was stored but never counted**, because the archive dropped the range that marks such a boot. The checker wrote the fix, `47476566` (`BacklogScorerTest`) |
+| Stable ids, the new certificate verifier, the warm-up of signatures, order receipts, formats of `1197fe1` | The reading found no fault |
+| The parallel history checker | No rule changed, and no invariant keeps state between robots |
+| `benchmarks/live-table` | Weaker: node faults last 4 s instead of 6 s, so a slower failover would read as about 4 s. Each run also overlaps the drain of the previous one |
+| `partition-split.yaml` | The kill now follows the second commit, so its figures are not comparable with earlier ones |
+| Changed tests and mutations | None is weaker |
+
+All runs used `bda9d951` and shared 16 cores, with a load average of up to 270. To lower it, the servers stopped using the optimizing compiler after
+three minutes, and processes that started after the second minute used only the client compiler. `critical_events.py` and `lost_cohorts.py` are new, and were not run against a faulty build.
+Their first runs were stopped during the setup, to free the cores, and repeated with the same seeds.
+
+| Run | Seed | Result | Violations |
+|---|---|---|---|
+| `run.py` | 127101 | 197,351 confirmed reports; last lease expiry 118.6 s | 0 |
+| `reverts.py` | 127102 | 205,292 confirmed reports | 0 |
+| `gate.py` | 127103 | Last revert 6.4 to 13.0 s after the onset; 480,425 confirmed reports | 0 |
+| `fallbacks.py` | 127104 | 137,066 confirmed reports | 0 |
+| `storage.py` | 127105 | 136,036 confirmed reports | 0 |
+| `recovery.py` | 127106 | 106,627 confirmed reports | 0 |
+| `critical_events.py` | 127107 | 38,264 confirmed reports | 0 |
+| `lost_cohorts.py` | 127108 | Only the listed cohort reverted | 0 |
+| `upgrade.py` | | 89,559 confirmed reports | 0 |
+| `regressions.py` | | 37 tests | 0 |
+| `sim seeds` | 127200000 to 127200499 | 11,469 faults, 22,052 decisions | 0 |

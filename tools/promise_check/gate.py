@@ -25,6 +25,13 @@ BASELINE_SECONDS = 60
 ROUND_PAUSE_SECONDS = 35
 
 
+def start_canaries(check: PromiseCheck, name: str, **spec_fields) -> str:
+    digest = check.start_rollout(name, 0, **SPEC, **spec_fields)
+    canary_count = len(check.read_resource(f"/decisions?rollout={name}")["items"][0]["cohort_ids"])
+    require_condition("activation", lambda: check.count_robots(digest) == canary_count)
+    return digest
+
+
 class GateCheck:
     def __init__(self, check: PromiseCheck):
         self.check = check
@@ -40,7 +47,7 @@ class GateCheck:
 
     def promote_good_model(self, name: str) -> str:
         """A restart of all nodes makes every robot silent, and then replay its reports."""
-        digest = self.start_canaries(name)
+        digest = start_canaries(self.check, name)
         for fault in random.sample([*FAULTS, "kill all"], 3):
             print(f"Good model: {fault}", flush=True)
             with self.check.inject_fault(fault, self.check.recover_cluster()):
@@ -57,7 +64,7 @@ class GateCheck:
         return digest
 
     def revert_bad_canaries(self, name: str, fault: str) -> None:
-        digest = self.start_canaries(name)
+        digest = start_canaries(self.check, name)
         canaries = [robot for robot in self.check.robots if robot.get_running_digest() == digest]
         self.revert_bad_model(name, digest, fault)
         for robot in self.check.robots:
@@ -78,12 +85,6 @@ class GateCheck:
             self.check.roll_back(name, digest)
         print(f"{name}, {fault}: last revert after {self.check.find_last_revert_time(digest) - onset_time:.1f} s")
         self.check.recover_cluster()
-
-    def start_canaries(self, name: str) -> str:
-        digest = self.check.start_rollout(name, 0, **SPEC)
-        canary_count = len(self.check.read_resource(f"/decisions?rollout={name}")["items"][0]["cohort_ids"])
-        require_condition("activation", lambda: self.check.count_robots(digest) == canary_count)
-        return digest
 
     def read_state(self, name: str) -> str:
         return self.check.read_resource(f"/rollouts/{name}")["state"]
