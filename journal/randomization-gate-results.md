@@ -247,3 +247,98 @@ Their columns are those of [the current results](../docs/gate-results.md).
 | `mixture_sprt` | 17 (48) | 77 (70) | 27 (17) | 0.84 (1.20) | 6; 74 s (5; 60 s) |
 | `page_cusum` | 19 (50) | 71 (64) | 31 (24) | 0.58 (0.68) | 13; 121 s (11; 96 s) |
 | `combined` | 17 (56) | 77 (67) | 27 (16) | 0.84 (1.18) | 6; 74 s (5; 63 s) |
+
+## The fourth tables
+
+These are from commit 3f6a858 with seed 1010000. They preceded the probes for [a rise at one site](untuned-conditions.md) and for [leaks](watch-escapes.md).
+Their columns are those of [the current results](../docs/gate-results.md).
+
+| Robots | False rollbacks | Bound | Left | Held for 7 days | Time to 100% | Old-model time | Switches per robot | Pages |
+|---|---|---|---|---|---|---|---|---|
+| 42,000 | 0 of 187 | 1.6% | 0.07% | 0 | 62 min | 0.73% | 16 | 5.3 |
+| 5,000 | 0 of 300 | 0.99% | 0.07% | 0 | 2.8 h | 0.77% | 21 | 2.7 |
+| 2,000 | 1 of 480 | 0.98% | 0.08% | 0 | 7.4 h | 0.97% | 21 | 1.8 |
+| 500 | 0 of 480 | 0.62% | 0.07% | 0 | 17 h | 1.35% | 29 | 1.0 |
+| 50 | 1 of 640 | 0.74% | 1.47% | 14 | 55 h | 5.41% | 50 | 3.8 |
+
+| Other conditions | False rollbacks | Left |
+|---|---|---|
+| Drawn fleets, up to the promotion. None was held, and 100% took 62 min | 0 of 320 | 0.00% |
+| 20 field conditions (`field-good/`): floods, surges, stalls, outages, idle nights, warm-ups; 2 h watch | 0 of 160 | 0.00% |
+| The same at 2,000 robots; 12 h watch | 0 of 400 | 0.00% |
+| 2,000 robots, up to the promotion: each cohort loses its links daily for 5 to 40 minutes | 0 of 300 | 0.00% |
+| The same fleet size: one task surges x8 on both models, twice. Two were held | 3 of 300 | 0.01% |
+| 27 kinds of harsher noise (`good/`), stage 1 held for an hour | 1 of 324 | 0.00% |
+| 1,000,000 robots, up to 100% | 0 of 4 | 0.00% |
+| 2,000 robots, 12 metrics, 1-day watch | 1 of 300 | 0.00% |
+| The same, with a model that is 2% slower | 2 of 300 | 0.00% |
+| 2,000 robots, 32 metrics, 1-day watch | 0 of 100 | 0.00% |
+| Drawn fleets of 2,000 robots, 1-day watch, throughput 2% lower | 0 of 100 | 0.00% |
+
+| Trace | False rollbacks | Left | Held | Time to 100% | Old-model time |
+|---|---|---|---|---|---|
+| 59 sites, 2,641 robots | 0 | 0.5% | 0 | 74 h | 6.9% |
+| The same, a week compressed into a day | 0 | 0.8% | 0 | 12 h | 4.5% |
+| 3 sites, 148 robots | 0 | 3.0% | 7 | 185 h | 10.6% |
+| The same, a week compressed into a day | 0 | 0.2% | 0 | 51 h | 6.8% |
+
+| Robots | Escapes | Cohort; site; pooled | Excess incidents |
+|---|---|---|---|
+| 42,000 | 2 of 128 | 2; 0; 0 | 114 |
+| 2,000 | 10 of 600 | 9; 0; 1 | 92 |
+
+| Takeovers in stage 1 | Cut | Reverted | 95th percentile | Passed all stages |
+|---|---|---|---|---|
+| Fleet x10 | 7 s | 7 s | 18 s | 0 of 200 |
+| The same, with 12 metrics | 7 s | 7 s | 16 s | 0 of 200 |
+| Fleet x10, after 10 minutes. One more trial was rolled back before the harm | 12 s | 12 s | 23 s | 0 of 199 |
+| Fleet x3 | 59 s | 59 s | 178 s | 0 of 200 |
+| One cohort x10 | 9.6 min | 9.7 min | 37 min | 3 of 200 |
+| Fleet x10, 2,000 robots | 121 s | 121 s | 9.6 min | 0 of 200 |
+| One site x10, 2,000 robots, a stage of 50% | 14 min | 20 min | 2.3 h | 0 of 100 |
+
+| After 100%; 20 trials | Cut | Reverted | 95th percentile | Escapes |
+|---|---|---|---|---|
+| Fleet x10 | 2 s | 2 s | 3 s | 0 |
+| The same, with late reports and slow switches | 18 s | 50 s | 52 s | 0 |
+| Fleet x3 | 4 s | 3.3 min | 4.6 min | 0 |
+| Fleet x2 | 26 s | 5.2 min | 11 min | 0 |
+| One task x3 | 10 s | 3.4 min | 4.8 min | 0 |
+| One site x10 | 144 s | 16 min | 28 min | 0 |
+| One site x3 | 26 min | 84 min | 9.3 h | 0 |
+| One cohort x10 | 11 min | 1.9 h | 6.0 h | 0 |
+| One cohort x3 | 3.4 h | 15 h | 26 h | 1 |
+| Crashes | 2 s | 2 s | 2 s | 0 |
+| Freezes | 36 s | 36 s | 36 s | 0 |
+
+| Dense metrics; 12 trials | Onset | Reverted | Slowest | Escapes |
+|---|---|---|---|---|
+| Throughput halved | Stage 1 | 22 s | 22 s | 0 |
+| Throughput down 20% | Stage 1 | 46 s | 126 s | 0 |
+| Throughput down 10% | Stage 1 | 11 min | 28 min | 0 |
+| Throughput down 10% | Stage 2 | 45 s | 98 s | 0 |
+| Cycle time up 20% | Stage 1 | 35 s | 46 s | 0 |
+| A latency's slow tail tripled | Stage 1 | 46 s | 126 s | 0 |
+| Throughput halved | After 100% | 42 s | 69 s | 0 |
+| One task's throughput halved | After 100% | 120 s | 3.6 min | 0 |
+| One site's throughput halved | At 100% | 23 min | 9.4 h | 0 |
+| One cohort's throughput halved; 25 h watch | At 100% | 9.9 h | 23 h | 0 |
+| Throughput down 10% | After 100% | 3.7 min | 6.2 min | 0 |
+| The same, gradually over an hour | After 100% | 5.8 h | 19 h | 0 |
+
+| Peer | False rollbacks of 1,000 | Misses of 128 | Excess incidents | Paired ratio |
+|---|---|---|---|---|
+| `interval_threshold` | 10 (24) | 96 (73) | ∞ (∞) | 0.01 (0.02) |
+| `mann_whitney_judge` | 7 (25) | 90 (85) | ∞ (∞) | 0.32 (0.42) |
+| `mixture_sprt` | 10 (22) | 66 (61) | ∞ (276) | 1.00 (1.66) |
+| `page_cusum` | 8 (11) | 64 (61) | 2,777 (265) | 0.93 (1.80) |
+| `combined` | 7 (19) | 65 (60) | ∞ (191) | 0.86 (1.66) |
+
+| Method | False rollbacks of 2,000 | Misses of 360 | Excess incidents | Paired ratio | Decision for fleet x10; x3 |
+|---|---|---|---|---|---|
+| The gate | See [above](#good-models) | 77 | 17 | | 6; 59 s |
+| `interval_threshold` | 20 (44) | 107 (96) | 88 (76) | 0.23 (0.28) | 26; 249 s (23; 239 s) |
+| `mann_whitney_judge` | 14 (64) | 126 (91) | 58 (28) | 0.36 (0.55) | 17; 149 s (14; 98 s) |
+| `mixture_sprt` | 19 (52) | 67 (62) | 20 (16) | 0.89 (1.10) | 5; 59 s (4; 45 s) |
+| `page_cusum` | 15 (44) | 73 (62) | 37 (32) | 0.53 (0.55) | 9; 136 s (9; 137 s) |
+| `combined` | 19 (61) | 67 (61) | 20 (15) | 0.89 (1.11) | 5; 59 s (4; 40 s) |

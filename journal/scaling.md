@@ -355,3 +355,17 @@ On one machine of 32 cores, with the changes of the rehearsals, `faults/random-f
 **`f741acb2` failed it with 3,000 robots on three cores that also ran builds** (seed 8108, `live.timeout=13m`, 33 faults): the checker found 10 `LEASE_EXCEEDED`.
 The simulated robots lagged by up to 13 s, and had no confirmed nonce for about 130 s. They lagged by 1.3 to 6.8 s when those leases ended, and a live run allows no timer
 tolerance. Late timers on the robots' threads are the likely cause, but the reverts' delays were not recorded, and the run was not repeated.
+
+## Earlier runs of the large inventories
+
+The cells are from two runs of an earlier commit, of which the second had a profiler attached.
+
+| | 42,000 robots, 310 one-site rollouts | `--robots 1000000 --cohorts 60000 --sites 400 --site-rollouts 20` |
+|---|---|---|
+| `fleet import`, s | 2.3; 2.7 | 8.2; 7.8 |
+| Controller elections in the import and a preview | 0; 0 | 0; 0 |
+| Start of a rollout to the whole fleet, s | 0.6; 0.9 | 3.3 |
+| Its slowest advance, s | 0.3; 0.2 | 1.3 |
+| Slowest start of a one-site rollout, s (target 1) | 0.12; 0.13 | 0.23 |
+| Slowest of five rollbacks among them, s | 0.06; 0.07 | 0.18 |
+| From starting all nodes to a saved decision, s (target 15 at 42,000) | 7.2; 8.5 | 15.2 |
