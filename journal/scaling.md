@@ -354,7 +354,10 @@ On one machine of 32 cores, with the changes of the rehearsals, `faults/random-f
 
 **`f741acb2` failed it with 3,000 robots on three cores that also ran builds** (seed 8108, `live.timeout=13m`, 33 faults): the checker found 10 `LEASE_EXCEEDED`.
 The simulated robots lagged by up to 13 s, and had no confirmed nonce for about 130 s. They lagged by 1.3 to 6.8 s when those leases ended, and a live run allows no timer
-tolerance. Late timers on the robots' threads are the likely cause, but the reverts' delays were not recorded, and the run was not repeated.
+tolerance. Late timers on the robots' threads are the likely cause, but the reverts' delays were not recorded.
+
+On 12 cores, `bda9d951` had no violation with the same seed and settings (56 faults, a lag of at most 84 ms). That does not confirm the cause: the oldest
+summary was 7.6 s old, so the run had no comparable loss of contact. The checker should print by how much a lease was exceeded, beside the robots' lag.
 
 ## Earlier runs of the large inventories
 
