@@ -13,12 +13,19 @@ public final class FeatureLevels {
     /** The lowest level that this release writes, and the lowest that a peer must support. */
     public static final int MIN_WRITTEN = 2;
 
-    /** The highest level that this release can apply. Upgrade tests set the property to play a later release. */
-    public static final int MAX_SUPPORTED = Integer.getInteger("koru.test.maxFeatureLevel", 2);
+    /** Until this level is committed, nodes of level 2 may run, so its fields and log rules must stay unused. */
+    public static final int THIRD = 3;
+
+    /** The highest level that this release can apply. */
+    public static final int MAX_SUPPORTED = THIRD;
 
     private FeatureLevels() {}
 
     public static int getCommittedLevel(ClusterSettings settings) {
         return Math.max(FIRST, settings.getFeatureLevel());
+    }
+
+    public static boolean hasThirdLevel(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= THIRD;
     }
 }

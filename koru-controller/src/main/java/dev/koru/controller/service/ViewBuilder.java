@@ -23,6 +23,8 @@ final class ViewBuilder {
         // An unchanged rollout keeps its instance, so the comparison is cheap.
         boolean unchanged = state.getRolloutsList().equals(previousState.getRolloutsList())
                 && state.getStamp().getGeneration() == previousState.getStamp().getGeneration()
+                && state.getSettings().getFeatureLevel()
+                        == previousState.getSettings().getFeatureLevel()
                 && state.getLineages().equals(previousState.getLineages());
         previousState = state;
         view = new ClusterView(

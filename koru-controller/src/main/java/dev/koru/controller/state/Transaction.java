@@ -56,6 +56,11 @@ final class Transaction {
         return command.getFeatureLevel() == FeatureLevels.FIRST;
     }
 
+    /** Returns whether the rules of level 3 apply. The committed level decides, because commands carry level 2. */
+    boolean hasThirdLevel() {
+        return FeatureLevels.hasThirdLevel(state.getSettings());
+    }
+
     /** Returns whether the command saves a revert order, which its issuer has validated. */
     boolean hasRevertOrder() {
         return command.hasRevertOrder();

@@ -18,6 +18,7 @@ import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.state.ReferenceFleet.Group;
 import dev.koru.controller.state.ReferenceFleet.Release;
 import dev.koru.controller.state.ReferenceFleet.Slots;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetChange;
@@ -49,6 +50,7 @@ final class OperatorHistory {
 
     OperatorHistory(long seed) {
         random = new SplittableRandom(seed);
+        state = Upgrades.raiseLevel(state, FeatureLevels.MAX_SUPPORTED);
         IntStream.range(0, INITIAL_ROBOT_COUNT).forEach(robotId -> placeRobot(robotId, robotId % 3, robotId % 2));
         IntStream.range(0, 3).forEach(index -> registerModel("v" + modelCount++));
         setBaseline("v0");

@@ -16,6 +16,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.SetBaseline;
 import dev.koru.controller.proto.StartRollout;
 import dev.koru.controller.proto.StepRollout;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetChange;
 import dev.koru.protocol.wire.FleetTable;
@@ -35,10 +36,15 @@ final class StateFixture {
     private ControllerState state;
 
     StateFixture() {
+        this(FeatureLevels.MAX_SUPPORTED);
+    }
+
+    StateFixture(int featureLevel) {
         Topology topology = PartitionPlacement.createTopology(
                 Stream.of("n1", "n2", "n3").map(StateFixture::createNode).toList(), 3);
         state = Generations.createInitialState(
                 ClusterBootstrap.createDefaultSettings("cluster"), topology, "digest", Instant.EPOCH);
+        state = Upgrades.raiseLevel(state, featureLevel);
         addSite("a", "pick", "tote", "sort", "pack");
         addSite("b", "pick", "tote", "sort", "pack");
         registerModel("v1", true);

@@ -28,6 +28,7 @@ import dev.koru.controller.Controller;
 import dev.koru.controller.ControllerOptions;
 import dev.koru.controller.api.NodeSpecs;
 import dev.koru.controller.state.PartitionPlacement;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.security.ClusterAuthority;
@@ -87,7 +88,12 @@ public final class ControllerCluster {
         Topology topology = PartitionPlacement.createTopology(
                 nodes.map(NodeSpecs::toTopologyNode).toList(), 1);
         ClusterBootstrap bootstrap = new ClusterBootstrap(
-                ClusterBootstrap.createDefaultSettings(CLUSTER_ID), topology, ADMIN_SECRET, Instant.EPOCH);
+                ClusterBootstrap.createDefaultSettings(CLUSTER_ID).toBuilder()
+                        .setFeatureLevel(FeatureLevels.MAX_SUPPORTED)
+                        .build(),
+                topology,
+                ADMIN_SECRET,
+                Instant.EPOCH);
         topology.getNodesList().forEach(node -> knownTopologies.put(node.getName(), topology));
         for (String name : NAMES) {
             try {
