@@ -136,7 +136,7 @@ public final class NodeService {
                         .thenAccept(response -> session.sendResponse(ControllerResponse.newBuilder()
                                 .setPartitionResponse(response)
                                 .build()));
-            case BODY_NOT_SET -> {}
+            case LEADER_ANNOUNCEMENT, BODY_NOT_SET -> {}
         }
     }
 
