@@ -34,10 +34,12 @@ groups:
         annotations:
           summary: "Partition {{ $labels.partition }} accepts no reports."
       - alert: KoruStorageProblem
-        expr: koru_ingest_storage_problem == 1
+        expr: >-
+          koru_ingest_storage_problem == 1 or koru_ingest_archive_problem == 1 or koru_ingest_halted == 1
+          or koru_disk_problem == 1
         labels: {severity: critical}
         annotations:
-          summary: "Node {{ $labels.instance }} has a report storage problem. See 'koru cluster status'."
+          summary: "Node {{ $labels.instance }} has a storage problem. See 'koru cluster status'."
       - alert: KoruDiskSpaceLow
         expr: disk_free_bytes{job="koru"} / disk_total_bytes < 0.15
         for: 5m

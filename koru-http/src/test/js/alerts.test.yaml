@@ -23,3 +23,17 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: An API certificate of a expires in 13d 23h 59m 0s. }
+  - interval: 1m
+    input_series:
+      - { series: 'koru_disk_problem{instance="a"}', values: 0 1 0 0 }
+      - { series: 'koru_ingest_archive_problem{instance="a"}', values: 0 0 1 0 }
+      - { series: 'koru_ingest_halted{instance="a"}', values: 0 0 0 1 }
+    alert_rule_test:
+      - { eval_time: 30s, alertname: KoruStorageProblem, exp_alerts: [] }
+      - eval_time: 90s
+        alertname: KoruStorageProblem
+        exp_alerts: &storage_alerts
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: Node a has a storage problem. See 'koru cluster status'. }
+      - { eval_time: 150s, alertname: KoruStorageProblem, exp_alerts: *storage_alerts }
+      - { eval_time: 210s, alertname: KoruStorageProblem, exp_alerts: *storage_alerts }

@@ -6,12 +6,10 @@ import dev.koru.api.rollout.RolloutState;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.gate.StageTimeouts;
-import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
-import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -19,6 +17,8 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -31,6 +31,7 @@ final class ControllerMetrics {
     private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
 
     private final MeterRegistry registry;
+    private final List<Gauge> dataAgeGauges = new ArrayList<>();
     private volatile Optional<LocalObservation> latest = Optional.empty();
 
     private ControllerMetrics(MeterRegistry registry) {
@@ -40,12 +41,18 @@ final class ControllerMetrics {
     static void start(
             NodeContext context, MeterRegistry registry, EventLoop eventLoop, Supplier<LocalObservation> observer) {
         ControllerMetrics metrics = new ControllerMetrics(registry);
-        metrics.registerReplicaMeters(context.directory().getTopology());
+        metrics.registerReplicaMeters();
+        metrics.registerPartitionMeters(context.directory().getTopology().getPartitionsCount());
         metrics.registerRolloutMeters(context.environment());
-        eventLoop.scheduleRepeating(REFRESH_PERIOD, () -> metrics.latest = Optional.of(observer.get()));
+        eventLoop.scheduleRepeating(REFRESH_PERIOD, () -> metrics.refreshMeters(observer.get()));
     }
 
-    private void registerReplicaMeters(Topology topology) {
+    private void refreshMeters(LocalObservation observation) {
+        latest = Optional.of(observation);
+        registerPartitionMeters(observation.dataAgesMillis().size());
+    }
+
+    private void registerReplicaMeters() {
         registerGauge(
                 "leader",
                 Tags.empty(),
@@ -65,15 +72,25 @@ final class ControllerMetrics {
                 (double) local.log().term());
         registerGauge("applied.index", Tags.empty(), "The index of the last applied entry", local ->
                 (double) local.log().appliedIndex());
-        for (int partitionId : PartitionCaller.listPartitionIds(topology)) {
-            registerGauge(
+    }
+
+    /** A split adds partitions, and a restore can remove them again. */
+    private void registerPartitionMeters(int partitionCount) {
+        while (dataAgeGauges.size() > partitionCount) {
+            registry.remove(dataAgeGauges.remove(dataAgeGauges.size() - 1));
+        }
+        while (dataAgeGauges.size() < partitionCount) {
+            int partitionId = dataAgeGauges.size();
+            dataAgeGauges.add(registerGauge(
                     "data.age.seconds",
                     Tags.of("partition", Integer.toString(partitionId)),
                     "The age of a partition's newest scored data",
-                    local -> local.dataAgesMillis()
-                            .get(partitionId)
+                    local -> local.dataAgesMillis().stream()
+                            .skip(partitionId)
+                            .findFirst()
+                            .flatMap(ageMillis -> ageMillis)
                             .map(ageMillis -> ageMillis / 1000.0)
-                            .orElse(Double.POSITIVE_INFINITY));
+                            .orElse(Double.POSITIVE_INFINITY)));
         }
     }
 
@@ -117,8 +134,8 @@ final class ControllerMetrics {
         }
     }
 
-    private void registerGauge(String name, Tags tags, String description, ToDoubleFunction<LocalObservation> value) {
-        Gauge.builder("koru.controller." + name, () -> readValue(value))
+    private Gauge registerGauge(String name, Tags tags, String description, ToDoubleFunction<LocalObservation> value) {
+        return Gauge.builder("koru.controller." + name, () -> readValue(value))
                 .tags(tags)
                 .description(description)
                 .register(registry);

@@ -4,6 +4,8 @@ import dev.koru.cluster.DiskHealth;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -23,7 +25,10 @@ final class DiskProbe implements DiskHealth {
     private final AtomicInteger periodsSinceRequest = new AtomicInteger();
     private volatile String failure = "";
 
-    void start(Environment environment, EventLoop eventLoop) {
+    void start(Environment environment, EventLoop eventLoop, MeterRegistry registry) {
+        Gauge.builder("koru.disk.problem", () -> getProblem().isEmpty() ? 0 : 1)
+                .description("1 if the data directory does not accept writes")
+                .register(registry);
         Executor worker = environment.createWorker("disk-probe");
         eventLoop.scheduleRepeating(PERIOD, () -> {
             int periodCount = periodsSinceRequest.getAndIncrement();

@@ -108,7 +108,7 @@ public final class Node {
     /** Starts the checks behind {@link #isReady}. Call it after the roles have started. */
     public void startHealthChecks() {
         EventLoop eventLoop = context.environment().createEventLoop("health");
-        diskProbe.start(context.environment(), eventLoop);
+        diskProbe.start(context.environment(), eventLoop, registry);
         eventLoop.schedule(CATCH_UP_TIMEOUT, () -> startupEnded = true);
         eventLoop.scheduleRepeating(LEADER_SEARCH_TIMEOUT, () -> {
             if (hasCaughtUp()

@@ -2,6 +2,7 @@ package dev.koru.api.access;
 
 import dev.koru.api.Validation;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,8 @@ public record AuditQuery(
                 && (target == null
                         || entry.target().equals(target)
                         || entry.targetName().equals(target)
-                        || entry.targetName().startsWith(target + " cohorts "));
+                        || entry.targetName().startsWith(target + " cohorts ")
+                        // A retirement lists several robots.
+                        || List.of(entry.target().split(", ")).contains(target));
     }
 }

@@ -16,6 +16,7 @@ import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -90,7 +91,19 @@ public final class Policies {
             case SET_BASELINE ->
                 Optional.of(Models.getModel(state, command.getSetBaseline().getDigest())
                         .getManifest());
+            case STEP_ROLLOUT ->
+                Optional.of(getModel(
+                        state,
+                        HexFormat.of().toHexDigits(command.getStepRollout().getRolloutId())));
+            case CHANGE_ROLLOUT ->
+                Optional.of(command.getChangeRollout())
+                        .filter(change -> change.hasPaused() && !change.getPaused())
+                        .map(resumption -> getModel(state, resumption.getRollout()));
             default -> Optional.empty();
         };
+    }
+
+    private static ModelManifest getModel(ControllerState state, String rolloutNameOrId) {
+        return SigningKeys.getRegisteredManifest(state, Rollouts.getRollout(state, rolloutNameOrId));
     }
 }

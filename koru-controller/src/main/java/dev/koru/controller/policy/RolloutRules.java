@@ -12,7 +12,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AccessControl;
 import dev.koru.controller.state.Cohorts;
-import dev.koru.controller.state.ImportImpact;
+import dev.koru.controller.state.ImportExposure;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Applies a {@link Policy} to the rollout commands of one token. No rule restricts a rollback or a pause. */
@@ -42,6 +43,7 @@ final class RolloutRules {
         if (command.hasStartRollout()) {
             checkStart(
                     state.getInventory().getTable(), command.getStartRollout().getRollout());
+            checkConcurrentFirstStages(state, command.getStartRollout().getRollout());
         }
         if (command.hasSetBaseline() || command.getRegisterModel().getBaseline()) {
             checkBaseline(state, command);
@@ -64,6 +66,7 @@ final class RolloutRules {
     /** Returns the rules that the specification of {@code rollout} violates. */
     List<String> listStartViolations(ControllerState state, RolloutRecord rollout) {
         checkStart(state.getInventory().getTable(), rollout);
+        checkConcurrentFirstStages(state, rollout);
         return violations;
     }
 
@@ -75,25 +78,58 @@ final class RolloutRules {
         if (command.hasSetBaseline()) {
             recalledCohorts.and(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
         }
+        // A retired robot returns to its last cohort without a change of its model.
         require(
                 mayOverride()
-                        || recalledCohorts.stream()
-                                .allMatch(cohortId -> state.getInventory().getCohortRobotCounts(cohortId) == 0),
+                        || IntStream.of(Cohorts.getLastCohortIds(state.getInventory()))
+                                .noneMatch(cohortId -> cohortId != Cohorts.RETIRED && recalledCohorts.get(cohortId)),
                 "a baseline for cohorts whose last model was recalled needs a token in override_tokens");
     }
 
-    /** An import that moves many robots into canary cohorts widens the stage as an override does. */
+    /** An import that moves many robots to a model widens its use as an override does. */
     void checkImport(ControllerState before, ControllerState after) {
-        List<RolloutRecord> rollouts = Rollouts.listActive(after);
-        if (isExempt() || mayOverride() || rollouts.isEmpty()) {
+        if (isExempt() || mayOverride()) {
             return;
         }
-        ImportImpact impact = new ImportImpact(before, after);
-        rollouts.forEach(rollout -> require(
-                !impact.switchesManyRobots(rollout.getModel().getName()),
-                "an import that moves this many robots to the model of the active rollout '" + rollout.getName()
+        ImportExposure exposure = new ImportExposure(before, after);
+        exposure.listWidenedRollouts()
+                .forEach(name -> violations.add("the imports of one stage move too many robots to the model of the "
+                        + "active rollout '" + name + "'; that needs a token in override_tokens"));
+        exposure.listSpreadModels()
+                .forEach(name -> violations.add("an import that moves this many robots to the model '" + name
                         + "' needs a token in override_tokens"));
         throwViolations();
+    }
+
+    /** Each stage has at least one cohort, so many small rollouts of one model could cover the fleet at once. */
+    private void checkConcurrentFirstStages(ControllerState state, RolloutRecord rollout) {
+        BitSet targets = Rollouts.getTargetCohorts(rollout);
+        int otherCohortCount = Rollouts.listActive(state).stream()
+                .filter(other -> other.getStageIndex() == 0
+                        && other.getModel()
+                                .getDigest()
+                                .equals(rollout.getModel().getDigest()))
+                .mapToInt(other -> countFirstStage(other, Cohorts.subtract(Rollouts.getMemberCohorts(other), targets)))
+                .sum();
+        if (otherCohortCount == 0 || policy.requiredStages().isEmpty()) {
+            return;
+        }
+        int cohortCount = otherCohortCount + countFirstStage(rollout, targets);
+        int fleetCohortCount = Cohorts.findOccupied(state.getInventory()).cardinality();
+        double maxPercent = policy.requiredStages().get(0).maxPercent();
+        require(
+                100.0 * cohortCount <= maxPercent * fleetCohortCount,
+                "the first stages of all active rollouts of this model need a percent of at most " + maxPercent
+                        + " together, but would have " + cohortCount + " of " + fleetCohortCount + " cohorts");
+    }
+
+    /** Counts the first stage among {@code cohortIds}. Its stated size applies until it has drawn more. */
+    private static int countFirstStage(RolloutRecord rollout, BitSet cohortIds) {
+        double percent = StoredDocuments.readSpec(rollout).stages().get(0).percent();
+        return Math.max(
+                Cohorts.intersect(Rollouts.getExposedCohorts(rollout), cohortIds)
+                        .cardinality(),
+                Math.max(Math.min(1, cohortIds.cardinality()), (int) (cohortIds.cardinality() * percent / 100)));
     }
 
     private boolean isExempt() {

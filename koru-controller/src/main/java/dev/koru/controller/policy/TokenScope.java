@@ -5,35 +5,46 @@ import dev.koru.api.fleet.Selector;
 import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.LineageTable;
+import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
+import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Limits a token with a selector to commands that affect only the selected cohorts. */
 final class TokenScope {
+    private static final String ROLLBACK_ADVICE = ". Select its own cohorts, for example with --site";
+
     private TokenScope() {}
 
     static void checkCommand(ControllerState state, TokenRecord token, Command command) {
-        if (!token.hasSelector()
-                // Labels can change after the start.
-                || (command.hasRollBack()
-                        && Policies.hasStarted(
-                                state, token, command.getRollBack().getRollout()))) {
+        if (!token.hasSelector()) {
             return;
         }
-        checkCohorts(
-                state,
-                token,
-                findAffectedCohorts(state, command)
-                        .orElseThrow(() -> createRefusal(token, "but this request applies to the whole fleet")),
-                command.hasRollBack() ? ". Select its own cohorts, for example with --site" : "");
+        if (command.hasRollBack()) {
+            checkRollback(state, token, command);
+        } else if (command.hasRecallModel()) {
+            checkRecall(state, token, command);
+        } else {
+            checkCohorts(
+                    state,
+                    token,
+                    findNamedCohorts(state, command)
+                            .orElseThrow(() -> createRefusal(token, "but this request applies to the whole fleet")),
+                    "");
+        }
     }
 
     static void checkCohorts(ControllerState state, TokenRecord token, BitSet cohortIds, String advice) {
@@ -47,19 +58,73 @@ final class TokenScope {
         }
     }
 
+    private static void checkRollback(ControllerState state, TokenRecord token, Command command) {
+        RollBack rollback = command.getRollBack();
+        BitSet targets = getTargets(state, rollback.getRollout());
+        BitSet named = rollback.getCohortIdsCount() == 0
+                ? targets
+                : Cohorts.toSet(rollback.getCohortIdsList().stream()
+                        .filter(cohortId -> cohortId >= 0
+                                && cohortId < state.getInventory().getTable().getCohortsCount())
+                        .toList());
+        // Labels can change after the start, so the token that started a rollout keeps its targets.
+        BitSet exempt = Policies.hasStarted(state, token, rollback.getRollout()) ? targets : new BitSet();
+        checkCohorts(state, token, Cohorts.subtract(named, exempt), ROLLBACK_ADVICE);
+        // The rollback of the last canary ends the rollout for its other targets, which must not prevent it.
+        checkCohorts(
+                state,
+                token,
+                Cohorts.subtract(findChangedCohorts(state, command, lineage -> lineage), targets),
+                ROLLBACK_ADVICE);
+    }
+
+    /** A recall revokes the model in every cohort for good, so the model must belong to the selection and to nothing else. */
+    private static void checkRecall(ControllerState state, TokenRecord token, Command command) {
+        ModelManifest model = Models.getModel(state, command.getRecallModel()).getManifest();
+        BitSet holders = findChangedCohorts(
+                state, command, lineage -> List.of(lineage.getPromotionsList(), lineage.getClearedPromotionsList()));
+        state.getRolloutsList().stream()
+                .filter(rollout -> rollout.getModel().getDigest().equals(model.getDigest()))
+                .forEach(rollout -> holders.or(Rollouts.getTargetCohorts(rollout)));
+        if (holders.isEmpty()) {
+            throw createRefusal(
+                    token,
+                    "but no cohort has model '" + model.getName() + "', so its recall applies to the whole fleet");
+        }
+        checkCohorts(state, token, holders, "");
+        checkCohorts(
+                state,
+                token,
+                Cohorts.intersect(
+                        Cohorts.findOccupied(state.getInventory()),
+                        Lineages.findCohorts(state.getLineages(), lineage -> lineage.getPromotionsCount() == 0)),
+                ". They have no known-good model, so they may run this one as their installed model");
+    }
+
+    /** Applies {@code command} on trial, and returns the cohorts in which {@code property} of the lineage changes. */
+    private static BitSet findChangedCohorts(
+            ControllerState state, Command command, Function<Lineage, Object> property) {
+        LineageTable before = state.getLineages();
+        LineageTable after = Commands.applyCommand(
+                        state, command.toBuilder().setConfirmed(true).build())
+                .getLineages();
+        return Cohorts.toSet(IntStream.range(0, before.getCohortLineageIndexesCount())
+                .filter(cohortId -> !property.apply(Lineages.getLineage(before, cohortId))
+                        .equals(property.apply(Lineages.getLineage(after, cohortId)))));
+    }
+
     private static ApiException createRefusal(TokenRecord token, String cause) {
         return ApiException.forbidden("token '" + token.getName() + "' is limited by a selector, " + cause);
     }
 
     /** Returns empty for a command that is not confined to cohorts. */
-    private static Optional<BitSet> findAffectedCohorts(ControllerState state, Command command) {
+    private static Optional<BitSet> findNamedCohorts(ControllerState state, Command command) {
         return switch (command.getBodyCase()) {
             case ANNOUNCE_MODEL, LABEL_MODEL -> Optional.of(new BitSet());
             case REGISTER_MODEL ->
                 command.getRegisterModel().getBaseline() ? Optional.empty() : Optional.of(new BitSet());
             case SET_BASELINE ->
                 Optional.of(Cohorts.toSet(command.getSetBaseline().getCohortIdsList()));
-            case RECALL_MODEL -> Optional.of(findCohortsOfModel(state, command.getRecallModel()));
             case START_ROLLOUT ->
                 Optional.of(Rollouts.getTargetCohorts(command.getStartRollout().getRollout()));
             case CHANGE_ROLLOUT ->
@@ -68,17 +133,6 @@ final class TokenScope {
                 Optional.of(getTargets(
                         state,
                         HexFormat.of().toHexDigits(command.getStepRollout().getRolloutId())));
-            case ROLL_BACK ->
-                Optional.of(
-                        command.getRollBack().getCohortIdsCount() == 0
-                                ? getTargets(state, command.getRollBack().getRollout())
-                                : Cohorts.toSet(command.getRollBack().getCohortIdsList().stream()
-                                        .filter(cohortId -> cohortId >= 0
-                                                && cohortId
-                                                        < state.getInventory()
-                                                                .getTable()
-                                                                .getCohortsCount())
-                                        .toList()));
             case CHANGE_ACCESS ->
                 Optional.of(command.getChangeAccess())
                         .filter(ChangeAccess::hasEnroll)
@@ -92,17 +146,5 @@ final class TokenScope {
 
     private static BitSet getTargets(ControllerState state, String rolloutNameOrId) {
         return Rollouts.getTargetCohorts(Rollouts.getRollout(state, rolloutNameOrId));
-    }
-
-    private static BitSet findCohortsOfModel(ControllerState state, String nameOrDigest) {
-        String digest = Models.getModel(state, nameOrDigest).getManifest().getDigest();
-        BitSet cohortIds = Lineages.findCohorts(
-                state.getLineages(),
-                lineage -> Lineages.isKnownGood(lineage, digest)
-                        || Lineages.listFallbacks(lineage).contains(digest));
-        Rollouts.listActive(state).stream()
-                .filter(rollout -> rollout.getModel().getDigest().equals(digest))
-                .forEach(rollout -> cohortIds.or(Rollouts.getTargetCohorts(rollout)));
-        return cohortIds;
     }
 }

@@ -68,7 +68,7 @@ public final class Cohorts {
     }
 
     /** Returns each robot's cohort id, or for a retired robot that of its last cohort if it is known. */
-    static int[] getLastCohortIds(Inventory inventory) {
+    public static int[] getLastCohortIds(Inventory inventory) {
         FleetTable table = inventory.getTable();
         int[] cohortIds = IntStream.range(0, table.getRobotCohortIdsCount())
                 .map(table::getRobotCohortIds)

@@ -64,16 +64,11 @@ public final class ImportImpact {
         return consequences;
     }
 
-    /** Returns whether more than a routine number of robots switch to the model {@code modelName}. */
-    public boolean switchesManyRobots(String modelName) {
-        return changes.listChanges().stream()
-                        .filter(change -> modelName.equals(change.toModel()))
-                        .mapToInt(ModelChange::robotCount)
-                        .sum()
-                > getRoutineLimit();
+    List<ModelChange> listChanges() {
+        return changes.listChanges();
     }
 
-    private int getRoutineLimit() {
+    int getRoutineLimit() {
         return Math.min(
                 MAX_ROUTINE_ROBOT_COUNT,
                 Math.max(1, Cohorts.summarizeFleet(before).robotCount() * MAX_ROUTINE_PERCENT / 100));

@@ -5,12 +5,16 @@ import dev.koru.api.Validation;
 import dev.koru.controller.proto.AccessState;
 import dev.koru.controller.proto.AccessStateOrBuilder;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Origin;
+import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.SigningKeyRecord;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.SigningKey;
 import dev.koru.security.Signatures;
 import dev.koru.security.TrustRoots;
+import java.util.BitSet;
 import java.util.stream.Stream;
 
 /** The keys that may sign models besides the operator key. */
@@ -41,11 +45,39 @@ public final class SigningKeys {
 
     /** Throws {@link ApiException} if a revoked key signed {@code model}. */
     public static void checkSigner(ControllerState state, ModelManifest model) {
-        if (model.hasSigningKey()
-                && getKey(state.getAccess(), model.getSigningKey().getName()).getRevoked()) {
+        if (isSignerRevoked(state, model)) {
             throw ApiException.forbidden("model '%s' is signed with the revoked key '%s'"
                     .formatted(model.getName(), model.getSigningKey().getName()));
         }
+    }
+
+    /** Pauses each running rollout of a model that a revoked key signed, so that the model reaches no further cohort. */
+    static void pauseRollouts(Transaction transaction) {
+        ControllerState.Builder state = transaction.getState();
+        for (int index = 0; index < state.getRolloutsCount(); index++) {
+            RolloutRecord rollout = state.getRollouts(index);
+            if (rollout.getState() == RolloutRecord.State.RUNNING
+                    && rollout.getModel().hasSigningKey()
+                    && isSignerRevoked(state, getRegisteredManifest(state, rollout))) {
+                transaction
+                        .withReason("The model is signed with a revoked key.")
+                        .saveDecision(
+                                index,
+                                rollout.toBuilder().setState(RolloutRecord.State.PAUSED),
+                                DecisionRecord.Kind.PAUSE,
+                                new BitSet());
+            }
+        }
+    }
+
+    /** A later registration can replace the signature with which the rollout started. */
+    public static ModelManifest getRegisteredManifest(ControllerStateOrBuilder state, RolloutRecord rollout) {
+        return Models.getModel(state, rollout.getModel().getDigest()).getManifest();
+    }
+
+    private static boolean isSignerRevoked(ControllerStateOrBuilder state, ModelManifest model) {
+        return model.hasSigningKey()
+                && getKey(state.getAccess(), model.getSigningKey().getName()).getRevoked();
     }
 
     static void createKey(AccessState.Builder access, SigningKey key, Origin origin) {

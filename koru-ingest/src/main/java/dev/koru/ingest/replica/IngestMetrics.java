@@ -108,6 +108,8 @@ public final class IngestMetrics {
             setValue("koru.ingest.stored.bytes", status.getStoredBytes());
             setValue("koru.ingest.missing.segments", status.getMissingSegmentCount());
             setValue("koru.ingest.storage.problem", status.getStorageProblem().isEmpty() ? 0 : 1);
+            setValue("koru.ingest.archive.problem", status.getArchiveProblem().isEmpty() ? 0 : 1);
+            setValue("koru.ingest.halted", status.getState() == ReplicaStatus.State.STATE_HALTED ? 1 : 0);
         }
 
         void removeGauges() {
