@@ -73,7 +73,7 @@ public final class MappingErrors {
             case "URI" -> "a URL";
             case "Instant" -> Times.DESCRIPTION;
             case "LocalTime" -> "a time of day such as 08:00";
-            case "ZoneId" -> "a time zone such as Europe/Berlin";
+
             default -> "exactly one mapping of field names to values";
         };
     }

@@ -2,16 +2,19 @@ package dev.koru.api.rollout;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -21,13 +24,20 @@ import java.util.function.UnaryOperator;
  * clock change repeats a local time, the window starts at the first occurrence and ends at the second.
  *
  * @param sites all sites if empty
- * @param timeZone an IANA name such as {@code Europe/Berlin}
+ * @param timeZone an IANA name such as {@code Europe/Berlin}. It is text, because JDK updates differ in the zones that they know
  * @param days days on which a recurring window starts; every day if empty
  * @param start a time of day, a date, or a date with a time
  * @param end a time of day is exclusive, and falls on the next day unless it is after {@code start}; a date without a
  *     time includes that day
  */
-public record FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> days, String start, String end) {
+public record FreezeWindow(List<String> sites, String timeZone, List<DayOfWeek> days, String start, String end) {
+    /** One occurrence of a window. {@code end} is exclusive. */
+    public record Occurrence(Instant start, Instant end) {
+        public boolean contains(Instant time) {
+            return !time.isBefore(start) && time.isBefore(end);
+        }
+    }
+
     public FreezeWindow {
         Validation.require(hasDate(start) == hasDate(end), "start and end must both be times of day, or both be dates");
         try {
@@ -47,6 +57,10 @@ public record FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> 
         }
     }
 
+    public FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> days, String start, String end) {
+        this(sites, timeZone.getId(), days, start, end);
+    }
+
     /** Creates a recurring window. */
     public FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> days, LocalTime start, LocalTime end) {
         this(sites, timeZone, days, start.toString(), end.toString());
@@ -61,38 +75,59 @@ public record FreezeWindow(List<String> sites, ZoneId timeZone, List<DayOfWeek> 
     }
 
     public boolean isActiveAt(Instant time) {
+        return listOccurrences(time).stream().anyMatch(occurrence -> occurrence.contains(time));
+    }
+
+    /** Returns the time zone, or empty if this JDK does not know it. */
+    public Optional<ZoneId> findZone() {
+        try {
+            return Optional.of(ZoneId.of(timeZone));
+        } catch (DateTimeException unknownZone) {
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * Lists at least the occurrences that overlap the hour from {@code time}. If the time zone is unknown, each lasts as long
+     * as it is active at any UTC offset.
+     */
+    public List<Occurrence> listOccurrences(Instant time) {
+        Optional<ZoneId> zone = findZone();
         if (hasDate(start)) {
-            return isBetween(time, parseDateTime(start, 0), parseDateTime(end, 1));
+            return List.of(createOccurrence(zone, parseDateTime(start, 0), parseDateTime(end, 1)));
         }
         LocalTime startTime = LocalTime.parse(start);
         LocalTime endTime = LocalTime.parse(end);
-        LocalDate today = LocalDate.ofInstant(time, timeZone);
+        LocalDate today = LocalDate.ofInstant(time, zone.orElse(ZoneOffset.UTC));
         // A clock change at midnight can move the local date in either direction.
         return today.minusDays(2)
                 .datesUntil(today.plusDays(2))
                 .filter(date -> days.isEmpty() || days.contains(date.getDayOfWeek()))
-                .anyMatch(date -> isBetween(
-                        time,
+                .map(date -> createOccurrence(
+                        zone,
                         date.atTime(startTime),
-                        date.plusDays(endTime.isAfter(startTime) ? 0 : 1).atTime(endTime)));
+                        date.plusDays(endTime.isAfter(startTime) ? 0 : 1).atTime(endTime)))
+                .toList();
     }
 
     /** Returns the end of the window as a phrase that can follow "until". */
     public String describeEnd() {
-        return (end.contains(":") ? "" : "the end of ") + end + " (" + timeZone + ")";
+        return (end.contains(":") ? "" : "the end of ") + end + " (" + timeZone
+                + (findZone().isPresent() ? ")" : ", which this controller's JDK does not know)");
     }
 
-    private boolean isBetween(Instant time, LocalDateTime from, LocalDateTime to) {
-        return !time.isBefore(toInstant(from, ZonedDateTime::withEarlierOffsetAtOverlap))
-                && time.isBefore(toInstant(to, ZonedDateTime::withLaterOffsetAtOverlap));
+    private static Occurrence createOccurrence(Optional<ZoneId> zone, LocalDateTime from, LocalDateTime to) {
+        return new Occurrence(
+                toInstant(from, zone.orElse(ZoneOffset.MAX), ZonedDateTime::withEarlierOffsetAtOverlap),
+                toInstant(to, zone.orElse(ZoneOffset.MIN), ZonedDateTime::withLaterOffsetAtOverlap));
     }
 
     /** A local time that a clock change skips is reached at the moment of the change. */
-    private Instant toInstant(LocalDateTime local, UnaryOperator<ZonedDateTime> overlapResolver) {
-        ZoneOffsetTransition transition = timeZone.getRules().getTransition(local);
+    private static Instant toInstant(LocalDateTime local, ZoneId zone, UnaryOperator<ZonedDateTime> overlapResolver) {
+        ZoneOffsetTransition transition = zone.getRules().getTransition(local);
         return transition != null && transition.isGap()
                 ? transition.getInstant()
-                : overlapResolver.apply(local.atZone(timeZone)).toInstant();
+                : overlapResolver.apply(local.atZone(zone)).toInstant();
     }
 
     private static boolean hasDate(String bound) {

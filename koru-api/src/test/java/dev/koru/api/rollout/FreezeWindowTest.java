@@ -2,10 +2,12 @@ package dev.koru.api.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.api.json.Json;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,5 +45,20 @@ class FreezeWindowTest {
         assertThat(Stream.iterate(expectedStart, expectedEnd::isAfter, time -> time.plusSeconds(60)))
                 .allMatch(window::isActiveAt);
         assertThat(List.of(expectedStart.minusSeconds(1), expectedEnd)).noneMatch(window::isActiveAt);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2030-12-23T05:59:59Z, false",
+        "2030-12-23T06:00:00Z, true",
+        "2030-12-27T17:59:59Z, true",
+        "2030-12-27T18:00:00Z, false"
+    })
+    void storedWindowWithUnknownZoneIsActiveAtEveryOffset(Instant time, boolean expected) {
+        FreezeWindow window = Json.MAPPER.convertValue(
+                Map.of("time_zone", "America/Atlantis", "start", "2030-12-24", "end", "2030-12-26"),
+                FreezeWindow.class);
+
+        assertThat(window.isActiveAt(time)).isEqualTo(expected);
     }
 }

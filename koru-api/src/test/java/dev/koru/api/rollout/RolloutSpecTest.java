@@ -77,7 +77,6 @@ class RolloutSpecTest {
             shadow: maybe                         | shadow: expected true or false
             selector: {sites: [null]}             | selector.sites[0]: a value is required
             freeze_windows: [{start: 08:00}]      | freeze_windows[0].time_zone: a value is required
-            freeze_windows: [{time_zone: Mars}]   | expected a time zone such as Europe/Berlin, but found 'Mars'
             selector: {sites: [a                  | line 3
             freeze_windows: [{time_zone: UTC, start: 2027-12-20, end: 06:00}]      | both be times of day, or both be dates
             freeze_windows: [{time_zone: UTC, start: 2027-12-20, end: 2027-01-06}] | must be after start

@@ -8,7 +8,6 @@ import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.PauseRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
-import dev.koru.controller.gate.FreezeDriver;
 import dev.koru.controller.gate.FreezeWindows;
 import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.proto.ChangeRollout;
@@ -19,6 +18,7 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.FleetTable;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 
 /** An operator's decisions on an active rollout. */
@@ -89,19 +89,14 @@ final class RolloutCommands {
             RolloutDescriber describer, RolloutRecord rollout, AdvanceRequest request, StepRollout.Builder advance) {
         RolloutSpec spec = StoredDocuments.readSpec(rollout);
         FleetTable table = describer.state().getInventory().getTable();
+        BitSet added = Cohorts.toSet(advance.getStep().getAdvance().getAddedCohortIdsList());
         if (request.ignoreFreeze()) {
-            return advance.addAllUnfrozenSiteIds(
-                    FreezeDriver.listFrozenSites(spec.freezeWindows(), table, describer.time()));
+            return advance.addAllUnfrozenSiteIds(FreezeWindows.listFrozenSites(spec, table, added, describer.time()));
         }
-        FreezeWindows.findFreeze(
-                        spec,
-                        table,
-                        Cohorts.toSet(advance.getStep().getAdvance().getAddedCohortIdsList()),
-                        describer.time())
-                .ifPresent(freeze -> {
-                    throw ApiException.conflict(
-                            "the stage is held, so an advance needs --override and --ignore-freeze. " + freeze);
-                });
+        FreezeWindows.findFreeze(spec, table, added, describer.time()).ifPresent(freeze -> {
+            throw ApiException.conflict(
+                    "the stage is held, so an advance needs --override and --ignore-freeze. " + freeze);
+        });
         return advance;
     }
 

@@ -115,6 +115,7 @@ final class RolloutStarter {
 
     private CompletableFuture<StartRollout.Builder> createRollout(
             ControllerState state, RolloutSpec spec, boolean retry) {
+        FreezeWindows.checkWindows(spec);
         RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
         heapLimit.checkStart(state, planner.countTargets());
         long seed = spec.seed() == null ? requests.generateNumber(MAX_GENERATED_SEED) : spec.seed();
@@ -123,8 +124,14 @@ final class RolloutStarter {
                 .thenComposeAsync(
                         history -> {
                             GatePlan plan = planner.createPlan(history, seed);
-                            RolloutRecord rollout =
-                                    planner.createRollout(plan, requests.generateNumber(Long.MAX_VALUE));
+                            RolloutRecord rollout = planner.createRollout(
+                                    plan,
+                                    Rollouts.computeId(
+                                            state,
+                                            spec.name(),
+                                            Models.getModel(state, spec.model())
+                                                    .getManifest()
+                                                    .getDigest()));
                             return requests.startOnReplica(() -> gateRunner.prepareStart(rollout))
                                     .thenApplyAsync(start -> addDescription(start, plan), worker);
                         },

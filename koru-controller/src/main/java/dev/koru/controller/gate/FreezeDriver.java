@@ -1,6 +1,5 @@
 package dev.koru.controller.gate;
 
-import dev.koru.api.rollout.FreezeWindow;
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
@@ -12,14 +11,12 @@ import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.runtime.Environment;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Saves the start and end of freeze windows while this replica leads. Directives then keep a robot that missed its
@@ -30,7 +27,7 @@ public final class FreezeDriver {
 
     private final Environment environment;
     private final Replica replica;
-    private final Map<Long, List<FreezeWindow>> windowsByRolloutId = new HashMap<>();
+    private final Map<Long, FreezeSchedule> schedulesByRolloutId = new HashMap<>();
     private final Set<Long> pendingRolloutIds = new HashSet<>();
 
     public FreezeDriver(Environment environment, Replica replica) {
@@ -40,21 +37,13 @@ public final class FreezeDriver {
 
     /** Thread-safe. */
     public void start() {
+        replica.getEventLoop().execute(() -> replica.setLeadershipListener(this::reviewRollouts));
         replica.getEventLoop().scheduleRepeating(REVIEW_PERIOD, this::reviewRollouts);
     }
 
-    /** Returns the ids of the sites for which one of {@code windows} is active at {@code time}, in ascending order. */
-    public static List<Integer> listFrozenSites(List<FreezeWindow> windows, FleetTable table, Instant time) {
-        return IntStream.range(0, windows.isEmpty() ? 0 : table.getSitesCount())
-                .filter(siteId -> windows.stream()
-                        .anyMatch(
-                                window -> window.isActive(table.getSites(siteId).getName(), time)))
-                .boxed()
-                .toList();
-    }
-
+    /** A new leader proposes during its takeover wait, so that it confirms no grant before a missed window is saved. */
     private void reviewRollouts() {
-        if (!replica.canAppend()) {
+        if (!replica.isLeader()) {
             return;
         }
         ControllerState state = replica.getState();
@@ -67,9 +56,12 @@ public final class FreezeDriver {
     }
 
     private void reviewRollout(RolloutRecord rollout, FleetTable table) {
-        List<FreezeWindow> windows = windowsByRolloutId.computeIfAbsent(
-                rollout.getId(), absent -> StoredDocuments.readSpec(rollout).freezeWindows());
-        List<Integer> siteIds = listFrozenSites(windows, table, environment.getWallTime());
+        List<Integer> siteIds = schedulesByRolloutId
+                .computeIfAbsent(
+                        rollout.getId(),
+                        absent -> new FreezeSchedule(
+                                StoredDocuments.readSpec(rollout).freezeWindows()))
+                .listFrozenSites(table, environment.getWallTime());
         boolean isSaved =
                 siteIds.equals(rollout.getFrozenSiteIdsList()) && siteIds.containsAll(rollout.getUnfrozenSiteIdsList());
         if (!isSaved && pendingRolloutIds.add(rollout.getId())) {

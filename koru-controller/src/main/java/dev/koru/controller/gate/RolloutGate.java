@@ -32,6 +32,7 @@ final class RolloutGate implements AutoCloseable {
 
     private final GateInputs inputs;
     private final RolloutSpec spec;
+    private final FreezeSchedule freezeSchedule;
     private ControllerState state;
     private RolloutRecord rollout;
     private @Nullable Gate gate;
@@ -44,6 +45,7 @@ final class RolloutGate implements AutoCloseable {
         this.state = state;
         this.rollout = rollout;
         spec = StoredDocuments.readSpec(rollout);
+        freezeSchedule = new FreezeSchedule(spec.freezeWindows());
     }
 
     RolloutRecord getRollout() {
@@ -112,11 +114,9 @@ final class RolloutGate implements AutoCloseable {
 
     Conditions getConditions() {
         boolean paused = rollout.getState() == RolloutRecord.State.PAUSED;
-        Set<Integer> frozenSiteIds = new HashSet<>(FreezeDriver.listFrozenSites(
-                spec.freezeWindows(),
-                state.getInventory().getTable(),
-                inputs.environment().getWallTime()));
-        rollout.getUnfrozenSiteIdsList().forEach(frozenSiteIds::remove);
+        // An operator's override covers one advance, so the gate still treats its sites as frozen.
+        Set<Integer> frozenSiteIds = new HashSet<>(freezeSchedule.listFrozenSites(
+                state.getInventory().getTable(), inputs.environment().getWallTime()));
         return new Conditions(
                 findDataAgeMillis().orElse(Long.MAX_VALUE),
                 !paused && !Rollouts.isAwaitingApproval(rollout),

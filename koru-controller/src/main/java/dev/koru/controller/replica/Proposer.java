@@ -38,7 +38,7 @@ final class Proposer {
     private final Queue<Proposal> heldRollbacks = new ArrayDeque<>();
     private final Queue<Proposal> heldCommands = new ArrayDeque<>();
     private @Nullable Cancellable takeoverTimer;
-    private CompletableFuture<Void> rollbacksFinished = CompletableFuture.allOf();
+    private CompletableFuture<Void> restrictionsFinished = CompletableFuture.allOf();
 
     Proposer(Function<Command, CompletableFuture<Optional<ApiException>>> appender, EventLoop eventLoop) {
         this.appender = appender;
@@ -67,9 +67,9 @@ final class Proposer {
     CompletableFuture<Optional<ApiException>> propose(Command command) {
         Proposal proposal = new Proposal(command, new CompletableFuture<>());
         boolean rollback = OrderControl.isRevert(command);
-        if (rollback) {
-            rollbacksFinished =
-                    CompletableFuture.allOf(rollbacksFinished, proposal.result.handle((result, failure) -> true));
+        if (rollback || command.getChangeRollout().hasFrozenSites()) {
+            restrictionsFinished =
+                    CompletableFuture.allOf(restrictionsFinished, proposal.result.handle((result, failure) -> true));
         }
         Queue<Proposal> queue = rollback ? heldRollbacks : heldCommands;
         if (!isTakingOver()) {
@@ -83,9 +83,9 @@ final class Proposer {
         return proposal.result;
     }
 
-    /** Returns a future that completes once no rollback that has been proposed so far is held or uncommitted. */
-    CompletableFuture<Void> awaitRollbacks() {
-        return rollbacksFinished;
+    /** Returns a future that completes once no rollback or freeze that has been proposed so far is held or uncommitted. */
+    CompletableFuture<Void> awaitRestrictions() {
+        return restrictionsFinished;
     }
 
     private void endTakeover(Consumer<Proposal> action) {

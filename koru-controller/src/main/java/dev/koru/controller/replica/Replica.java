@@ -44,6 +44,7 @@ public final class Replica {
     private final List<Consumer<ControllerState>> listeners = new ArrayList<>();
 
     private final Reverter reverter;
+    private Runnable leadershipListener = () -> {};
     private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
     private Stamp publishedStamp = Stamp.getDefaultInstance();
     private List<String> desiredNodeNames = List.of();
@@ -74,6 +75,11 @@ public final class Replica {
     /** Passes committed states to {@code listener} once the replica has caught up. Intermediate states can be skipped. */
     public void addListener(Consumer<ControllerState> listener) {
         listeners.add(listener);
+    }
+
+    /** Runs {@code listener} whenever this replica becomes the leader, before it confirms a grant. */
+    public void setLeadershipListener(Runnable listener) {
+        leadershipListener = listener;
     }
 
     /** Returns whether this replica leads, acts for the leader, or has lost contact with it. */
@@ -181,9 +187,9 @@ public final class Replica {
         });
     }
 
-    /** Like {@link #confirmState}, but first waits for pending rollbacks, so that no grant races with one. */
+    /** Like {@link #confirmState}, but first waits for pending rollbacks and freezes, so that no grant races with one. */
     public CompletableFuture<ControllerState> confirmStateForGrants() {
-        return proposer.awaitRollbacks().thenCompose(finished -> confirmState());
+        return proposer.awaitRestrictions().thenCompose(finished -> confirmState());
     }
 
     List<ByteString> listUnappliedCommands() {
@@ -247,6 +253,7 @@ public final class Replica {
             if (isLeader) {
                 proposer.beginTakeover(getState().getGrantBound());
                 publishState();
+                leadershipListener.run();
                 eventLoop.execute(reverter::repeatOrders);
             } else {
                 proposer.cancelTakeover();

@@ -4,6 +4,7 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.ModelManifest;
@@ -97,7 +98,10 @@ public final class DesiredStates {
         BitSet newArm = Rollouts.getCandidateCohorts(rollout);
         Set<Integer> frozenSiteIds = new HashSet<>(rollout.getFrozenSiteIdsList());
         rollout.getUnfrozenSiteIdsList().forEach(frozenSiteIds::remove);
-        members.stream()
+        BitSet copies = active || !FeatureLevels.hasThirdLevel(state.getSettings())
+                ? new BitSet()
+                : Lineages.findPromotedCohorts(state.getLineages(), rollout.getId());
+        Cohorts.unite(members, copies).stream()
                 .filter(cohortId -> active
                         || Lineages.getPromotingRolloutId(Lineages.getLineage(state.getLineages(), cohortId))
                                 == rollout.getId())

@@ -6,6 +6,8 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import dev.koru.protocol.ModelDigests;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -31,6 +33,20 @@ public final class Rollouts {
                                 rollouts, rollout -> rollout.getName().equals(nameOrId))
                         .orElseThrow(() ->
                                 ApiException.notFound("rollout " + Validation.quote(nameOrId) + " does not exist")));
+    }
+
+    /**
+     * Returns the positive id of a new rollout. Every attempt of a start gets the same one, so the order of a replica whose log
+     * has an attempt that was never committed still matches the robots.
+     */
+    public static long computeId(ControllerStateOrBuilder state, String name, String digest) {
+        String key = String.join(
+                "\0",
+                state.getSettings().getClusterId(),
+                Long.toString(state.getStamp().getGeneration()),
+                name,
+                digest);
+        return (ModelDigests.toModelId(ModelDigests.computeDigest(key.getBytes(StandardCharsets.UTF_8))) >>> 1) | 1;
     }
 
     public static String formatId(RolloutRecordOrBuilder rollout) {

@@ -161,6 +161,16 @@ class ReverterTest {
                 .allMatch(desired -> desired.getRevokedDigestsList().contains(digest));
     }
 
+    /** A deposed leader resolves a name in its log tail, which may have an attempt that was never committed. */
+    @Test
+    void attemptsOfOneStartShareTheirRolloutId() {
+        ControllerCluster divergent = ControllerCluster.createWithFleet();
+        divergent.getMachine(divergent.awaitLeader()).kill();
+        divergent.runSeconds(10);
+
+        assertThat(divergent.startRelease().id()).isEqualTo(release.id());
+    }
+
     private CompletableFuture<RolloutStatus> requestRollback(String nodeName, MutationContext context) {
         return cluster.getApi(nodeName).rollouts().rollBack(context, "release", new RollbackRequest(List.of(), null));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.wire.DesiredState;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 /** Checks the directives after each command of random histories against the decisions that were saved. */
 class DesiredStatesTest {
@@ -69,5 +71,19 @@ class DesiredStatesTest {
         } catch (ApiException rejection) {
             assertThat(rejection.code()).isIn(ErrorCode.CONFLICT, ErrorCode.NOT_FOUND, ErrorCode.INVALID);
         }
+    }
+
+    @Test
+    void freezeWindowCoversACohortThatCopiedThePromotion() {
+        StateFixture fixture = new StateFixture();
+        fixture.promoteModel("release", "v2");
+        fixture.addSite("c", "pick");
+
+        fixture.changeRollout(
+                "release",
+                change -> change.setFrozenSites(ChangeRollout.Sites.newBuilder().addSiteIds(2)));
+
+        assertThat(fixture.getDesiredState(8).getFrozen()).isTrue();
+        assertThat(fixture.getDesiredState(0).getFrozen()).isFalse();
     }
 }

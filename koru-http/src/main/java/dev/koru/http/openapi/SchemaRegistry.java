@@ -80,7 +80,7 @@ final class SchemaRegistry {
             case "Instant" -> schema.put("type", "string").put("format", "date-time");
             case "URI" -> schema.put("type", "string").put("format", "uri");
             case "byte[]" -> schema.put("type", "string").put("format", "binary");
-            case "String", "LocalTime", "ZoneId" -> schema.put("type", "string");
+            case "String", "LocalTime" -> schema.put("type", "string");
             default -> throw new IllegalArgumentException("no JSON Schema is defined for " + rawType);
         };
     }
