@@ -168,7 +168,7 @@ public final class Controller {
                                 modelCopies,
                                 tracker),
                         new RolloutService(requests, gateRunner, partitions, tracker, options.maxHeapBytes()),
-                        new ReportService(requests, partitions, options.maxHeapBytes()),
+                        new ReportService(requests, partitions, observer, options.maxHeapBytes()),
                         new MetricService(requests, partitions),
                         new RobotService(requests, partitions, tracker),
                         new ClusterService(context, requests, observer, nodes, partitions, modelCopies, modelStore),

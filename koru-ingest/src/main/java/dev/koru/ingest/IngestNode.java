@@ -12,6 +12,7 @@ import dev.koru.ingest.replica.NodeServices;
 import dev.koru.ingest.replica.PartitionHost;
 import dev.koru.ingest.replica.StorageServices;
 import dev.koru.protocol.Services;
+import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
@@ -22,6 +23,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 
@@ -116,7 +118,7 @@ public final class IngestNode {
                         Services.INGEST,
                         List.of(serverLoop),
                         connection -> new ClientSession(connection, node.hosts, pauseDetector));
-        controllers.start(node::onView);
+        controllers.start(node::onView, node::createHeartbeat);
         return node;
     }
 
@@ -133,6 +135,18 @@ public final class IngestNode {
     private void onView(ClusterView view) {
         listAssignedPartitions(view.topology(), services.context().nodeName()).forEach(this::addHost);
         hosts.values().forEach(PartitionHost::onViewChanged);
+    }
+
+    private NodeHeartbeat createHeartbeat() {
+        int storedCount = 0;
+        for (Map.Entry<Integer, PartitionHost> host : hosts.entrySet()) {
+            Optional<Boolean> hasData = host.getValue().findDataPresence();
+            if (hasData.isEmpty()) {
+                return NodeHeartbeat.getDefaultInstance();
+            }
+            storedCount = hasData.get() ? host.getKey() + 1 : storedCount;
+        }
+        return NodeHeartbeat.newBuilder().setStoredPartitionCount(storedCount).build();
     }
 
     private void addHost(int partitionId) {

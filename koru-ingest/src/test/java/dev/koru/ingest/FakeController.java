@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.proto.CountUpdate;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Services;
+import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.ControllerHeartbeat;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
@@ -26,6 +28,7 @@ import java.util.stream.IntStream;
 final class FakeController {
     final ViewUpdate.Builder view = ViewUpdate.newBuilder()
             .setStamp(Stamp.newBuilder().setGeneration(1))
+            .setSettings(ClusterSettings.newBuilder().setFeatureLevel(FeatureLevels.MAX_SUPPORTED))
             .setFleet(TestFleet.createFleet());
     FleetCounts counts = new FleetCounts();
     PartitionUpdate lastUpdate = PartitionUpdate.getDefaultInstance();

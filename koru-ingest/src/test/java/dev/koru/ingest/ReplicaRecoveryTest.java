@@ -6,6 +6,7 @@ import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.ReportQuery;
+import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.Disk;
 import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
@@ -178,6 +179,57 @@ class ReplicaRecoveryTest {
         cluster.simulation.runFor(Duration.ofSeconds(60));
         assertThat(archive.getUsedBytes()).isPositive();
         assertThat(cluster.getDisk("a").getUsedBytes()).isZero();
+    }
+
+    @Test
+    void departedNodeChecksTheArchiveAgainBeforeItDeletesItsFiles() throws IOException {
+        SimulatedDisk archive = new SimulatedDisk(cluster.simulation.getRandom());
+        cluster.getMachine("a").kill();
+        cluster.startNode("a", IngestCluster.OPTIONS.withArchive(() -> archive.getRoot()));
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+        long archivedBytes = archive.getUsedBytes();
+        archive.wipe();
+
+        cluster.assignNodes(List.of("b", "c", "d"));
+        cluster.simulation.runFor(Duration.ofSeconds(90));
+
+        assertThat(cluster.getDisk("a").getUsedBytes()).isZero();
+        assertThat(archive.getUsedBytes()).isPositive().isEqualTo(archivedBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaWithDataSurvivesAnotherAttemptAtItsSplit(boolean restarts) throws IOException {
+        cluster.controller.view.getTopologyBuilder().getPartitionsBuilder(0).setFirstGeneration(5);
+        cluster.controller.publishView();
+        for (String name : restarts ? INITIAL_NODES : List.<String>of()) {
+            cluster.getMachine(name).kill();
+            cluster.startNode(name);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        cluster.controller.view.getTopologyBuilder().getPartitionsBuilder(0).setFirstGeneration(0);
+        cluster.controller.publishView();
+        cluster.verifyStoredReports(reportCount);
+    }
+
+    @Test
+    void onlyAnOperatorOfTheRestoredGenerationShortensTheRetention() {
+        ViewUpdate.Builder view = cluster.controller.view;
+        view.getSettingsBuilder().setReportRetentionDays(45).setRetentionGeneration(1);
+        cluster.controller.publishView();
+        assertThat(cluster.getStatus().getRetentionDays()).isEqualTo(45);
+
+        view.getStampBuilder().setGeneration(2);
+        view.getSettingsBuilder().setReportRetentionDays(30);
+        for (int viewIndex = 0; viewIndex < 2; viewIndex++) {
+            cluster.controller.publishView();
+            assertThat(cluster.getStatus().getRetentionDays()).isEqualTo(45);
+        }
+
+        view.getSettingsBuilder().setRetentionGeneration(2);
+        cluster.controller.publishView();
+        assertThat(cluster.getStatus().getRetentionDays()).isEqualTo(30);
     }
 
     @Test

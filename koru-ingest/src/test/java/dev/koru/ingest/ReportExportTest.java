@@ -116,4 +116,19 @@ class ReportExportTest {
         assertThat(export.getLostSegmentCount()).isEqualTo(1);
         assertThat(export.getReportsCount()).isBetween(reportCount - 1000, reportCount - 1);
     }
+
+    @Test
+    void exportIncludesAnEntryThatIsNotCommittedWhenItBegins() throws IOException {
+        IngestCluster cluster = new IngestCluster(6);
+        cluster.waitForStatus(
+                status -> status.getFullyReplicated() && status.getLeaderName().equals("a"));
+        cluster.getAssignedNodes().forEach(name -> cluster.getMachine(name).setWorkerDelay(Duration.ofMillis(100)));
+        var stored = cluster.client.send(() -> IngestRequest.newBuilder()
+                .setReportBatch(TestFleet.createReportBatch(TestFleet.createReportFrame(0, 1, 3))));
+        cluster.simulation.runFor(Duration.ofMillis(50));
+        assertThat(stored).isNotDone();
+
+        assertThat(cluster.exportReports(ReportQuery.newBuilder()).getReportsCount())
+                .isEqualTo(3);
+    }
 }

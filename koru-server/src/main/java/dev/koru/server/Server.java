@@ -6,6 +6,7 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.http.ApiServer;
 import dev.koru.ingest.IngestOptions;
+import dev.koru.ingest.segment.ArchiveDirectory;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.Port;
@@ -73,7 +74,7 @@ public final class Server {
                     archive == null
                             ? IngestOptions.DEFAULT
                             : IngestOptions.DEFAULT.withArchive(
-                                    () -> LocalDisk.open(layout.root().resolve(archive))));
+                                    new ArchiveDirectory(layout.root().resolve(archive), environment.getDisk())));
         }
         if (roles.contains(NodeRole.GATEWAY)) {
             node.startGateway(Math.min(MAX_GATEWAY_THREADS, Runtime.getRuntime().availableProcessors()));

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sessionId random id of the agent's process start, as 16 hex digits
  * @param sequence position within the session
- * @param receivedAt arrival time
+ * @param receivedAt arrival time, at which the cluster stored the report
  * @param ageMillis age on arrival; absent for a report from an earlier boot
  * @param intervalMillis the time that the report covers
  * @param modelId first 16 hex digits of the digest of the model that was running

@@ -36,6 +36,11 @@ record ClusterDescriber(
         nodes.forEach(node -> addNodeWarnings(node, warnings));
         List<Integer> partitionIds = PartitionCaller.listPartitionIds(topology);
         partitionIds.forEach(partitionId -> addPartitionWarnings(partitionId, warnings));
+        Topology knownTopology = local.state().getTopology();
+        if (new StoredPartitions(knownTopology, local.heartbeats()).countPartitions()
+                > knownTopology.getPartitionsCount()) {
+            warnings.add(StoredPartitions.describeDetached(knownTopology));
+        }
         addBaselineWarning(warnings);
         missingModelNames.forEach(name -> warnings.add("No reachable controller has the file of model " + name
                 + ". To supply it, run: koru model register FILE --name " + name));

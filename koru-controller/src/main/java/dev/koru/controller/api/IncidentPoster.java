@@ -2,6 +2,8 @@ package dev.koru.controller.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.Validation;
 import dev.koru.api.report.Incident;
 import dev.koru.api.report.IncidentSummary;
@@ -10,6 +12,7 @@ import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Metrics;
 import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.FleetTable;
@@ -26,13 +29,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Validates posted incidents, and sends each to the partition of the cohort that its robot was in at the time. */
-record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant now) {
+record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, ControllerState state) {
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
     private static final Duration MAX_AGE = Duration.ofDays(30);
 
@@ -71,7 +75,8 @@ record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant
                     }
                     // Incidents can roll a model back.
                     Policies.checkScope(state, actor, affectedCohortIds);
-                    return sendIncidents(uncounted)
+                    return saveAuditRecord(actor, uncounted)
+                            .thenCompose(saved -> sendIncidents(uncounted))
                             .thenApply(summaries -> summaries.stream()
                                     .reduce(
                                             new IncidentSummary(0, converted.size() - uncounted.size()),
@@ -111,6 +116,19 @@ record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant
         return cohortId;
     }
 
+    /** The record precedes the posting, so no incident counts without one. A batch of duplicates changes nothing. */
+    private CompletableFuture<ControllerState> saveAuditRecord(String actor, List<IncidentPosting.Incident> incidents) {
+        if (incidents.isEmpty()) {
+            return CompletableFuture.completedFuture(state);
+        }
+        Set<String> metricNames = incidents.stream()
+                .map(IncidentPosting.Incident::getMetricName)
+                .collect(Collectors.toCollection(TreeSet::new));
+        return requests.saveCommand(Commands.createCommand(actor)
+                .setOperation(Commands.createOperation(
+                        "incidents.post", "incidents", incidents.size() + " of " + String.join(", ", metricNames))));
+    }
+
     private CompletableFuture<List<IncidentSummary>> sendIncidents(List<IncidentPosting.Incident> incidents) {
         FleetTable table = state.getInventory().getTable();
         Map<Integer, List<IncidentPosting.Incident>> incidentsByPartition = incidents.stream()
@@ -127,12 +145,21 @@ record IncidentPoster(PartitionCaller partitions, ControllerState state, Instant
                                                 IncidentPosting.newBuilder().addAllIncidents(entry.getValue()))
                                         .build(),
                                 PartitionCaller.QUERY_TIMEOUT)
+                        .exceptionally(failure -> {
+                            // A refusal can answer a retransmission, and other partitions may have counted their parts.
+                            throw new ApiException(
+                                    ErrorCode.OUTCOME_UNKNOWN,
+                                    "some incidents may have been counted; post them again with the same idempotency keys. "
+                                            + ApiException.classifyFailure(failure)
+                                                    .getMessage());
+                        })
                         .thenApply(IngestResponse::getIncidentReceipt)
                         .thenApply(receipt ->
                                 new IncidentSummary(receipt.getCountedCount(), receipt.getDuplicateCount())));
     }
 
     private IncidentPosting.Incident.Builder convertIncident(Incident incident) {
+        Instant now = requests.getWallTime();
         Validation.require(
                 incident.time().isAfter(now.minus(MAX_AGE)) && incident.time().isBefore(now.plus(MAX_CLOCK_SKEW)),
                 "the time of incident '%s' is %s, expected one in the last %d days"

@@ -73,7 +73,12 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
                 .build();
         return partitions
                 .sendRequest(partitionId, request, PartitionCaller.QUERY_TIMEOUT)
-                .thenApplyAsync(response -> parsePage(response.getReportPage(), partitionId, partitionIds), worker);
+                .thenApplyAsync(
+                        response -> {
+                            StoredPartitions.requireAttached(state.getTopology(), response.getPartitionCount());
+                            return parsePage(response.getReportPage(), partitionId, partitionIds);
+                        },
+                        worker);
     }
 
     private static Page parsePage(ByteString encoded, int partitionId, List<Integer> partitionIds) {

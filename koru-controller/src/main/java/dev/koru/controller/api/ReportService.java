@@ -16,10 +16,13 @@ import dev.koru.api.report.SplitRequest;
 import dev.koru.api.report.TotalsQuery;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.service.LocalObservation;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** Implements the report operations by forwarding them to the partitions. */
 public final class ReportService implements ReportApi {
@@ -32,10 +35,16 @@ public final class ReportService implements ReportApi {
 
     private final RequestExecutor requests;
     private final PartitionCaller partitions;
+    private final Supplier<LocalObservation> observer;
     private final long maxHeapBytes;
     private final AtomicBoolean readingFleetTotals = new AtomicBoolean();
 
-    public ReportService(RequestExecutor requests, PartitionCaller partitions, long maxHeapBytes) {
+    public ReportService(
+            RequestExecutor requests,
+            PartitionCaller partitions,
+            Supplier<LocalObservation> observer,
+            long maxHeapBytes) {
+        this.observer = observer;
         this.requests = requests;
         this.partitions = partitions;
         this.maxHeapBytes = maxHeapBytes;
@@ -43,7 +52,7 @@ public final class ReportService implements ReportApi {
 
     @Override
     public CompletableFuture<ReportTotals> getTotals(TotalsQuery query) {
-        return requests.readState().thenCompose(state -> {
+        return readQueryableState().thenCompose(state -> {
             TotalsReader reader =
                     new TotalsReader(partitions, query.perRobot() ? requests.getBulkWorker() : Runnable::run);
             if (!query.perRobot() || query.site() != null) {
@@ -74,20 +83,20 @@ public final class ReportService implements ReportApi {
 
     @Override
     public CompletableFuture<ReportPage> queryReports(ReportQuery query) {
-        return requests.readState()
+        return readQueryableState()
                 .thenCompose(state -> new ReportPager(partitions, requests.getBulkWorker()).readPage(state, query));
     }
 
     @Override
     public CompletableFuture<HourlySumPage> sumReports(ReportQuery query) {
-        return requests.readState()
+        return readQueryableState()
                 .thenCompose(state -> new ReportPager(partitions, requests.getBulkWorker()).readSums(state, query));
     }
 
     @Override
     public CompletableFuture<IncidentSummary> postIncidents(MutationContext context, IncidentBatch batch) {
         return requests.readState()
-                .thenCompose(state -> new IncidentPoster(partitions, state, requests.getWallTime())
+                .thenCompose(state -> new IncidentPoster(requests, partitions, state)
                         .postIncidents(context.actor(), batch.incidents()));
     }
 
@@ -120,8 +129,23 @@ public final class ReportService implements ReportApi {
     @Override
     public CompletableFuture<SplitRequest> splitPartitions(MutationContext context, SplitRequest request) {
         return requests.readState()
-                .thenCompose(state -> new SplitCoordinator(requests, partitions, context)
-                        .splitPartitions(state, request.partitionCount()))
+                .thenCompose(state -> readStoredPartitions(state)
+                        .thenCompose(stored -> new SplitCoordinator(requests, partitions, context)
+                                .splitPartitions(state, stored, request.partitionCount())))
                 .thenApply(done -> request);
+    }
+
+    /** Fails unless the state's topology has every partition that is known to hold reports. */
+    private CompletableFuture<ControllerState> readQueryableState() {
+        return requests.readState()
+                .thenCompose(state -> readStoredPartitions(state).thenApply(stored -> {
+                    StoredPartitions.requireAttached(state.getTopology(), stored.countPartitions());
+                    return state;
+                }));
+    }
+
+    private CompletableFuture<StoredPartitions> readStoredPartitions(ControllerState state) {
+        return requests.callOnReplica(observer)
+                .thenApply(local -> new StoredPartitions(state.getTopology(), local.heartbeats()));
     }
 }

@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 
 /** Takes the controllers through a split. Once it is committed, the partitions finish it by themselves. */
 record SplitCoordinator(RequestExecutor requests, PartitionCaller partitions, MutationContext context) {
-    CompletableFuture<List<IngestResponse>> splitPartitions(ControllerState state, int targetCount) {
+    CompletableFuture<List<IngestResponse>> splitPartitions(
+            ControllerState state, StoredPartitions stored, int targetCount) {
         int count = state.getTopology().getPartitionsCount();
         if (targetCount == count) {
             return awaitPartitions(state);
@@ -32,8 +33,10 @@ record SplitCoordinator(RequestExecutor requests, PartitionCaller partitions, Mu
         return queryStatuses(0, count, 0).thenCompose(statuses -> {
             int storedCount = statuses.stream()
                     .mapToInt(response -> response.getPartitionStatus().getPartitionCount())
-                    .max()
-                    .orElse(0);
+                    .reduce(stored.countPartitions(), Math::max);
+            if (storedCount <= count) {
+                requireKnownPartitions(state, stored);
+            }
             // After a restore from a backup that predates a split, the new partitions exist and must not be created
             // again.
             long generation = storedCount > count ? 0 : selectGeneration(state.getTopology());
@@ -45,6 +48,17 @@ record SplitCoordinator(RequestExecutor requests, PartitionCaller partitions, Mu
                             ? CompletableFuture.completedFuture(statuses)
                             : awaitPartitions(saved));
         });
+    }
+
+    /** If a parent has lost its data too, only the nodes of its child know of a split that the controllers have lost. */
+    private static void requireKnownPartitions(ControllerState state, StoredPartitions stored) {
+        List<String> silentNames = stored.listSilentNodes();
+        if (state.getStamp().getGeneration() > 1 && !silentNames.isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the ingest nodes %s may have partitions from before the restore of the controllers; start, upgrade or remove them"
+                            .formatted(silentNames));
+        }
     }
 
     private CompletableFuture<ControllerState> saveSplit(SplitPartitions split) {

@@ -9,9 +9,9 @@ import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.protocol.wire.IngestRequest;
-import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.ReportCounts;
+import dev.koru.protocol.wire.Topology;
 import dev.koru.protocol.wire.TotalsQuery;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ record TotalsReader(PartitionCaller partitions, Executor worker) {
         TotalsQuery query = builder.build();
         return Futures.collectResults(
                         PartitionCaller.listPartitionIds(state.getTopology()),
-                        partitionId -> readPartition(partitionId, query, new ArrayList<>()))
+                        partitionId -> readPartition(state.getTopology(), partitionId, query, new ArrayList<>()))
                 .thenApplyAsync(
                         results -> {
                             List<PartitionTotals.Robot> robots = results.stream()
@@ -55,17 +55,19 @@ record TotalsReader(PartitionCaller partitions, Executor worker) {
 
     /** Returns the last page, with the robots of all pages. */
     private CompletableFuture<PartitionTotals> readPartition(
-            int partitionId, TotalsQuery query, List<PartitionTotals.Robot> earlier) {
+            Topology topology, int partitionId, TotalsQuery query, List<PartitionTotals.Robot> earlier) {
         return partitions
                 .sendRequest(
                         partitionId,
                         IngestRequest.newBuilder().setTotalsQuery(query).build(),
                         PartitionCaller.QUERY_TIMEOUT)
-                .thenApply(IngestResponse::getTotals)
-                .thenCompose(page -> {
+                .thenCompose(response -> {
+                    StoredPartitions.requireAttached(topology, response.getPartitionCount());
+                    PartitionTotals page = response.getTotals();
                     earlier.addAll(page.getRobotsList());
                     return page.hasNextRobotId()
                             ? readPartition(
+                                    topology,
                                     partitionId,
                                     query.toBuilder()
                                             .setStartRobotId(page.getNextRobotId())

@@ -64,6 +64,9 @@ final class ClusterControl {
         }
         if (change.hasReportRetentionDays()) {
             settings.setReportRetentionDays(change.getReportRetentionDays());
+            if (transaction.hasThirdLevel()) {
+                settings.setRetentionGeneration(state.getStamp().getGeneration());
+            }
         }
         if (change.hasDashboardUrl()) {
             settings.setDashboardUrl(change.getDashboardUrl());

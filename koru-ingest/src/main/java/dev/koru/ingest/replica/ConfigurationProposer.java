@@ -105,10 +105,10 @@ final class ConfigurationProposer {
 
     private PartitionConfiguration buildConfiguration(ClusterView view, PartitionConfiguration applied) {
         PartitionInventory inventory = buildInventory(view, applied);
-        int retentionDays = view.settings().getReportRetentionDays();
+
         PartitionConfiguration.Builder configuration = PartitionConfiguration.newBuilder()
                 .setStamp(view.stamp())
-                .setRetentionDays(retentionDays > 0 ? retentionDays : DEFAULT_RETENTION_DAYS)
+                .setRetentionDays(selectRetentionDays(view, applied))
                 .setInventory(inventory)
                 .setIssuedMetricIdCount(countIssuedMetricIds(view, applied))
                 .addAllMetrics(view.settings().getMetricsList());
@@ -120,6 +120,15 @@ final class ConfigurationProposer {
                 .getRolloutsList()
                 .forEach(rollout -> configuration.addAllCriticalMetrics(rollout.getCriticalMetricsList()));
         return configuration.build();
+    }
+
+    /** A restore can have lost a longer retention, so only an operator of the current generation shortens it. */
+    private static int selectRetentionDays(ClusterView view, PartitionConfiguration applied) {
+        int settingDays = view.settings().getReportRetentionDays();
+        int retentionDays = settingDays > 0 ? settingDays : DEFAULT_RETENTION_DAYS;
+        return view.stamp().getGeneration() == Math.max(1, view.settings().getRetentionGeneration())
+                ? retentionDays
+                : Math.max(retentionDays, applied.getRetentionDays());
     }
 
     private PartitionInventory buildInventory(ClusterView view, PartitionConfiguration applied) {

@@ -4,12 +4,14 @@ import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.runtime.Connection;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A node's connections to the controllers, on their own event loop so that no report delays them. Thread-safe. */
 public final class ControllerLink {
@@ -19,17 +21,30 @@ public final class ControllerLink {
     private final ControllerClient client;
     private volatile List<Connection<ControllerRequest>> writableConnections = List.of();
     private Consumer<ClusterView> viewListener = changed -> {};
+    private Supplier<NodeHeartbeat> heartbeatSource = NodeHeartbeat::getDefaultInstance;
     private volatile ClusterView view = ClusterView.EMPTY;
     private volatile boolean leaderReachable;
 
     public ControllerLink(NodeContext context) {
         eventLoop = context.environment().createEventLoop("ingest-controllers");
 
-        client = new ControllerClient(context, eventLoop, this::onView);
+        client = new ControllerClient(context, eventLoop, new ControllerClient.Listener() {
+            @Override
+            public void onView(ClusterView changed) {
+                view = changed;
+                viewListener.accept(changed);
+            }
+
+            @Override
+            public NodeHeartbeat createHeartbeat() {
+                return heartbeatSource.get();
+            }
+        });
     }
 
-    /** Starts connecting. {@code listener} runs on the link's event loop. */
-    public void start(Consumer<ClusterView> listener) {
+    /** Starts connecting. {@code listener} and {@code heartbeats} run on the link's event loop. */
+    public void start(Consumer<ClusterView> listener, Supplier<NodeHeartbeat> heartbeats) {
+        heartbeatSource = heartbeats;
         viewListener = listener;
         client.start();
         eventLoop.scheduleRepeating(POLL_PERIOD, () -> {
@@ -54,10 +69,5 @@ public final class ControllerLink {
 
     void sendRequest(Connection<ControllerRequest> connection, ControllerRequest request) {
         eventLoop.execute(() -> connection.send(request));
-    }
-
-    private void onView(ClusterView changed) {
-        view = changed;
-        viewListener.accept(changed);
     }
 }

@@ -27,6 +27,7 @@ public final class PartitionHost {
     private final int partitionId;
     private final EventLoop eventLoop;
     private volatile @Nullable PartitionReplica replica;
+    private volatile Optional<Boolean> dataPresence = Optional.empty();
     private boolean changingFiles;
 
     private PartitionHost(NodeServices services, int partitionId, EventLoop eventLoop) {
@@ -64,6 +65,11 @@ public final class PartitionHost {
     public boolean isReady() {
         PartitionReplica current = replica;
         return current != null && current.isReady();
+    }
+
+    /** Returns whether the replica has data, or empty until that is known. Any thread may call it. */
+    public Optional<Boolean> findDataPresence() {
+        return dataPresence;
     }
 
     EventLoop getEventLoop() {
@@ -119,6 +125,7 @@ public final class PartitionHost {
 
     private void runTick() {
         PartitionReplica current = replica;
+        dataPresence = current == null ? Optional.of(false) : current.findDataPresence();
         if (current == null) {
             if (!changingFiles && new ReplicaContext(services, partitionId, eventLoop).isAssigned()) {
                 openReplica();

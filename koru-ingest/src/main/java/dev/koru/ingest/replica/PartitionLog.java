@@ -1,6 +1,7 @@
 package dev.koru.ingest.replica;
 
 import dev.koru.consensus.LogPosition;
+import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.ReplicatedLog;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.state.ApplyResult;
@@ -59,6 +60,13 @@ final class PartitionLog {
 
     void setLeader(boolean leader) {
         this.leader = leader;
+    }
+
+    /** Returns true if this replica's snapshot or log may hold anything but the log clock, committed or not. */
+    boolean mayHaveData() {
+        return getState().getConfiguration().hasInventory()
+                || group.getStatus().participation() == LogStatus.Participation.HALTED
+                || group.listUnappliedCommands().stream().anyMatch(EntryParser::hasBody);
     }
 
     long getClockMillis() {

@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 /** Assembles one replica and drives its periodic work. Construct and call it on the partition's event loop. */
 final class PartitionReplica implements PartitionStateMachine.Listener {
     private static final long MAINTENANCE_PERIOD_MILLIS = 1000;
+    /** A replica that has no generation this long after it was opened has an empty log. */
+    private static final long LOAD_TIMEOUT_MILLIS = 60_000;
 
     private final ReplicaContext context;
     private final SegmentStore store;
@@ -25,10 +27,12 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
     private final SegmentFetcher fetcher;
     private final RequestHandler requestHandler;
     private final IngestMetrics.ReplicaGauges gauges;
+    private final long openMillis;
     private long nextMaintenanceMillis = Long.MIN_VALUE;
 
     PartitionReplica(ReplicaContext context) {
         this.context = context;
+        openMillis = context.eventLoop().getTimeMillis();
         StorageServices storage = context.services().storage();
         store = storage.createStore(context.getGroupName(), context.eventLoop(), this::fetchFromLeader);
         archiver = storage.createArchiver(store, context.getGroupName(), context.eventLoop());
@@ -91,16 +95,34 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
                 && status.leaderName().isPresent();
     }
 
-    /** Returns true if the replica belongs to an attempt at a split that a later one has replaced. It never had data. */
+    /** Returns true if the replica has no data, and belongs to an attempt at a split that a later one has replaced. */
     boolean isAbandoned() {
+        return precedesLatestSplit() && store.isListed() && !hasData();
+    }
+
+    /** Returns whether the replica has data, or empty while it is loading files that the topology does not mention. */
+    Optional<Boolean> findDataPresence() {
+        boolean loading = log.getGroup().getStatus().generation() == 0
+                && !context.isAssigned()
+                && context.eventLoop().getTimeMillis() - openMillis < LOAD_TIMEOUT_MILLIS;
+        return loading ? Optional.empty() : Optional.of(hasData());
+    }
+
+    private boolean hasData() {
+        return log.mayHaveData() || store.hasFiles();
+    }
+
+    /** Controllers that were restored can start a split again, although the first attempt succeeded. */
+    private boolean precedesLatestSplit() {
         long generation = log.getGroup().getStatus().generation();
         return generation > 0 && generation < context.getPartition().getFirstGeneration();
     }
 
     boolean isRedundant() {
-        return placement.isRedundant()
+        return !precedesLatestSplit()
+                && placement.isRedundant()
                 && store.isListed()
-                && archiver.map(SegmentArchiver::hasArchivedAll).orElse(true);
+                && archiver.map(SegmentArchiver::confirmAllArchived).orElse(true);
     }
 
     void onViewChanged() {
@@ -147,7 +169,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
 
     private void runMaintenance() {
         store.runMaintenance(
-                id -> archiver.map(archive -> archive.isArchived(id)).orElse(true));
+                ids -> archiver.map(archive -> archive.confirmArchived(ids)).orElse(ids));
         archiver.ifPresent(SegmentArchiver::archiveSegments);
         placement.followTopology();
         fetcher.repairSegments();

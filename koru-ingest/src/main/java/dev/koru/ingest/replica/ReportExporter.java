@@ -1,6 +1,7 @@
 package dev.koru.ingest.replica;
 
 import com.google.protobuf.ByteString;
+import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.ReportFilter;
@@ -81,9 +82,9 @@ final class ReportExporter {
         ByteString token = query.getPageToken();
         long generation = log.getGroup().getStatus().generation();
         if (token.isEmpty()) {
-            return log.getGroup()
-                    .confirmLeadership()
-                    .thenCompose(position -> log.getState()
+            // Once this entry is applied, so is every report whose arrival time precedes the query.
+            return log.proposeEntry(PartitionEntry.newBuilder())
+                    .thenCompose(applied -> log.getState()
                                     .hasUnsealedArrivalBefore(
                                             ReportFilter.fromQuery(query).toEpochMillis())
                             ? CompletableFuture.allOf(log.proposeSeal())

@@ -66,8 +66,10 @@ final class RequestHandler {
                         ? heldRequests.holdRequest(arrivalMillis, () -> dispatchRequest(received, arrivalMillis))
                         : dispatchRequest(received, arrivalMillis))
                 .exceptionally(failure -> describeFailure(request, failure))
-                .thenApply(response -> response.setGateReachable(
-                        context.services().controllers().isLeaderReachable() && !configuration.hasFailed()));
+                .thenApply(response -> response.setPartitionCount(
+                                log.getState().getSplits().getPartitionCount())
+                        .setGateReachable(
+                                context.services().controllers().isLeaderReachable() && !configuration.hasFailed()));
     }
 
     /** Answers the batches that have waited for the handoff, once it has arrived or cannot be expected soon. */

@@ -30,18 +30,28 @@ public final class ArchiveReader {
                 .filter(name -> name.matches("partition-\\d+"))
                 .toList()) {
             SegmentFiles files = new SegmentFiles(() -> archive, partitionName, "");
-            for (SegmentId id : files.listAllSegments()) {
+            List<SegmentId> ids = files.listAllSegments();
+            PageConsumer partitionConsumer =
+                    ids.stream().map(SegmentId::generation).distinct().count() > 1
+                            ? omitDuplicates(consumer)
+                            : consumer;
+            for (SegmentId id : ids) {
                 readSegment(
                         new SegmentScanner.Position(id, ReportFilter.fromQuery(query), 0),
                         readFile(files, id),
                         query.getLimit(),
-                        consumer);
+                        partitionConsumer);
                 segmentCount++;
             }
         }
         if (segmentCount == 0) {
             throw new IOException("the archive has no partition-N directory with report segments");
         }
+    }
+
+    private static PageConsumer omitDuplicates(PageConsumer consumer) {
+        DuplicateFilter filter = new DuplicateFilter();
+        return page -> consumer.acceptPage(page.stream().filter(filter::addRow).toList());
     }
 
     private static void readSegment(SegmentScanner.Position start, byte[] file, int limit, PageConsumer consumer)

@@ -7,7 +7,7 @@ import dev.koru.protocol.report.ReportCursor;
 /**
  * Consecutive reports, encoded in {@code sizeBytes} of {@code bytes} from {@code offset}. A gap has no bytes.
  *
- * @param ageMillis the age of the end of the last report on arrival at the gateway
+ * @param ageMillis the age of the end of the last report on arrival
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record EncodedBlock(
@@ -21,6 +21,12 @@ public record EncodedBlock(
 
     public ReportCursor openCursor() {
         return new ReportCursor(bytes, offset, sizeBytes, MetricNames.MAX_COUNT);
+    }
+
+    /** Returns the block as it is {@code delayMillis} later. The age saturates, because the robot chooses it. */
+    public EncodedBlock withDelay(long delayMillis) {
+        return new EncodedBlock(
+                firstSequence, reportCount, Math.max(ageMillis, ageMillis + delayMillis), bytes, offset, sizeBytes);
     }
 
     public long getLastSequence() {

@@ -1,12 +1,14 @@
 package dev.koru.ingest.segment;
 
 import dev.koru.runtime.Futures;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,11 +16,19 @@ import org.slf4j.LoggerFactory;
 public final class SegmentArchiver {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
     private static final long RETRY_DELAY_MILLIS = 30_000;
+    /** An unreachable network file system blocks instead of failing. */
+    private static final long STALL_TIMEOUT_MILLIS = 60_000;
 
     private final SegmentStore store;
     private final SegmentFiles archive;
     private final BlockingWorker worker;
     private final Set<SegmentId> unarchivedIds = new LinkedHashSet<>();
+    /** The segments that wait for their deletion, and that were marked as unarchived again for it. */
+    private Set<SegmentId> recheckedIds = Set.of();
+
+    private boolean recheckedAll;
+    private boolean running;
+    private long progressMillis;
     private long nextRunMillis = Long.MIN_VALUE;
     private String problem = "";
 
@@ -30,23 +40,37 @@ public final class SegmentArchiver {
         store.setFileListener(unarchivedIds::add);
     }
 
-    public boolean isArchived(SegmentId id) {
-        return !unarchivedIds.contains(id);
+    /**
+     * Returns the segments among {@code ids} that may be deleted. The archive can have lost a file since it was copied, so
+     * the first call for a segment starts a new check and omits it.
+     */
+    public Set<SegmentId> confirmArchived(Set<SegmentId> ids) {
+        recheckSegments(ids.stream().filter(id -> !recheckedIds.contains(id)).toList());
+        recheckedIds = ids;
+        return ids.stream().filter(id -> !unarchivedIds.contains(id)).collect(Collectors.toSet());
     }
 
-    /** Returns why the last attempt failed, or the empty string. */
+    /** Returns why the last attempt failed or the current one is overdue, or the empty string. */
     public String getProblem() {
-        return problem;
+        return running && worker.eventLoop().getTimeMillis() - progressMillis > STALL_TIMEOUT_MILLIS
+                ? "a file operation has not returned for over " + STALL_TIMEOUT_MILLIS / 1000 + " s"
+                : problem;
     }
 
-    public boolean hasArchivedAll() {
+    /** Like {@link #confirmArchived}, for the deletion of the whole replica. */
+    public boolean confirmAllArchived() {
+        if (!recheckedAll) {
+            recheckedAll = true;
+            recheckSegments(store.listFileIds());
+        }
         return unarchivedIds.isEmpty();
     }
 
     /** Starts to copy the segments that are not archived yet, unless a copy is in progress or failed recently. */
     public void archiveSegments() {
-        if (worker.eventLoop().getTimeMillis() >= nextRunMillis) {
-            nextRunMillis = Long.MAX_VALUE;
+        if (!running && worker.eventLoop().getTimeMillis() >= nextRunMillis) {
+            running = true;
+            progressMillis = worker.eventLoop().getTimeMillis();
             worker.submitTask(archive::getFreeBytes).whenComplete((freeBytes, failure) -> {
                 problem = failure == null ? "" : failure.toString();
                 archiveNextSegment(List.copyOf(unarchivedIds).iterator());
@@ -54,9 +78,17 @@ public final class SegmentArchiver {
         }
     }
 
+    private void recheckSegments(Collection<SegmentId> ids) {
+        if (unarchivedIds.addAll(ids)) {
+            nextRunMillis = Long.MIN_VALUE;
+        }
+    }
+
     private void archiveNextSegment(Iterator<SegmentId> ids) {
+        progressMillis = worker.eventLoop().getTimeMillis();
         if (!ids.hasNext()) {
-            nextRunMillis = worker.eventLoop().getTimeMillis() + RETRY_DELAY_MILLIS;
+            running = false;
+            nextRunMillis = progressMillis + RETRY_DELAY_MILLIS;
             return;
         }
         SegmentId id = ids.next();

@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -136,6 +139,16 @@ public final class SegmentStore implements SegmentSink {
         return listed;
     }
 
+    public boolean hasFiles() {
+        return index.findOldestSegment().isPresent() || !unreadableIds.isEmpty();
+    }
+
+    /** Returns the segments that have a file, readable or not. */
+    List<SegmentId> listFileIds() {
+        return Stream.concat(index.listSegments(0, Long.MAX_VALUE).stream(), unreadableIds.stream())
+                .toList();
+    }
+
     /** Returns why this replica cannot store more reports, or the empty string. */
     public String getStorageProblem() {
         if (freeBytes < reservedBytes) {
@@ -148,8 +161,8 @@ public final class SegmentStore implements SegmentSink {
         return writeFailure;
     }
 
-    /** Runs about once a second. An expired segment is deleted only if {@code isDeletable} accepts it. */
-    public void runMaintenance(Predicate<SegmentId> isDeletable) {
+    /** Runs about once a second. Of the expired segments, only those that {@code selectDeletable} returns are deleted. */
+    public void runMaintenance(UnaryOperator<Set<SegmentId>> selectDeletable) {
         writeNextSegment();
         if (maintaining) {
             return;
@@ -158,7 +171,8 @@ public final class SegmentStore implements SegmentSink {
         CompletableFuture.allOf(
                         // Reads precede the deletion, so that they do not change the index while it runs.
                         scrubSegments()
-                                .thenCompose(scrubbed -> listed ? deleteExpiredDirectory(isDeletable) : listFiles()),
+                                .thenCompose(
+                                        scrubbed -> listed ? deleteExpiredDirectory(selectDeletable) : listFiles()),
                         worker.submitTask(files::getFreeBytes).thenAccept(bytes -> freeBytes = bytes))
                 .whenComplete((result, failure) -> {
                     maintaining = false;
@@ -242,14 +256,20 @@ public final class SegmentStore implements SegmentSink {
         });
     }
 
-    private CompletableFuture<Void> deleteExpiredDirectory(Predicate<SegmentId> isDeletable) {
+    private CompletableFuture<Void> deleteExpiredDirectory(UnaryOperator<Set<SegmentId>> selectDeletable) {
         SegmentId oldest = index.findOldestSegment().filter(catalog::isExpired).orElse(null);
-        if (oldest == null || !index.listDirectory(oldest).stream().allMatch(isDeletable)) {
+        if (oldest == null) {
             return CompletableFuture.allOf();
         }
         Predicate<SegmentId> isInDirectory = id -> id.directoryName().equals(oldest.directoryName());
-        unreadableIds.removeIf(isInDirectory.and(isDeletable));
         List<SegmentId> readableIds = index.listDirectory(oldest);
+        Set<SegmentId> expiredIds = new LinkedHashSet<>(readableIds);
+        unreadableIds.stream().filter(isInDirectory).forEach(expiredIds::add);
+        Set<SegmentId> deletableIds = selectDeletable.apply(expiredIds);
+        if (!deletableIds.containsAll(readableIds)) {
+            return CompletableFuture.allOf();
+        }
+        unreadableIds.removeIf(deletableIds::contains);
         BlockingWorker.Action deletion = unreadableIds.stream().anyMatch(isInDirectory)
                 ? () -> files.deleteSegments(readableIds)
                 : () -> files.deleteDirectory(oldest.directoryName());

@@ -62,6 +62,15 @@ public final class EntryParser {
         }
     }
 
+    /** Returns false only if {@code command} is known to do nothing but advance the log clock. */
+    public static boolean hasBody(ByteString command) {
+        try {
+            return parseEntry(command).getBodyCase() != PartitionEntry.BodyCase.BODY_NOT_SET;
+        } catch (UnreadableDataException e) {
+            return true;
+        }
+    }
+
     static void checkFeatureLevel(int level) {
         if (level < FeatureLevels.FIRST || level > FeatureLevels.MAX_SUPPORTED) {
             throw new UnreadableDataException(

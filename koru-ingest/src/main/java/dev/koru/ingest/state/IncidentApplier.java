@@ -96,9 +96,9 @@ final class IncidentApplier {
                                 incident.getKeyHash(),
                                 knownModelId.orElse(0L),
                                 names)),
-                new EncodedBlock(
-                        EncodedBlock.POSTED_SEQUENCE, 1, ageMillis, ReportCodec.encode(List.of(report), names)),
-                state.epochMillis,
+                new EncodedBlock(EncodedBlock.POSTED_SEQUENCE, 1, ageMillis, ReportCodec.encode(List.of(report), names))
+                        .withDelay(state.arrivalEpochMillis - state.epochMillis),
+                state.arrivalEpochMillis,
                 false);
     }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.ingest.proto.PartitionConfiguration;
+import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.PartitionSnapshot;
 import dev.koru.ingest.proto.RobotSnapshot;
@@ -39,6 +40,8 @@ final class PartitionState {
     static final long MAX_DELAY_MILLIS = 2000;
 
     private static final long SILENCE_MASK_MILLIS = 20_000;
+    /** A wall clock that steps back by more was wrong, and waiting for it would misdate every report meanwhile. */
+    private static final long MAX_CLOCK_SKEW_MILLIS = 300_000;
 
     /** A posted incident can be this old when its retention starts, and needs the cohort that its robot had then. */
     private static final long MAX_ARRIVAL_DELAY_DAYS = 30;
@@ -69,7 +72,11 @@ final class PartitionState {
 
     /** The leader's wall clock in the entry that is being applied. */
     long epochMillis;
-
+    /**
+     * The arrival time of the rows that the entry stores. From feature level 3 it does not decrease along the log, so a window
+     * that has ended gains no rows.
+     */
+    long arrivalEpochMillis;
     /** Keeps the compiler from removing the loads that prefetch robot state. It has no meaning. */
     long prefetchChecksum;
 
@@ -90,6 +97,7 @@ final class PartitionState {
         catalog = new SegmentCatalog(snapshot.getPeriodsList(), snapshot.getNextSegmentNumber());
         clockMillis = snapshot.getClockMillis();
         term = snapshot.getTerm();
+        arrivalEpochMillis = snapshot.getArrivalEpochMillis();
     }
 
     static PartitionState createEmpty() {
@@ -145,6 +153,7 @@ final class PartitionState {
         builder.setFeatureLevel(featureLevel)
                 .setClockMillis(clockMillis)
                 .setTerm(term)
+                .setArrivalEpochMillis(hasThirdLevel() ? arrivalEpochMillis : 0)
                 .setConfiguration(configuration)
                 .setRobotCount(robotSnapshots.size());
         gateways.writeTo(builder);
@@ -165,6 +174,20 @@ final class PartitionState {
             incidents.writeTo(messages);
             messages.flush();
         };
+    }
+
+    boolean hasThirdLevel() {
+        return featureLevel >= FeatureLevels.THIRD;
+    }
+
+    /** Takes the feature level and the wall clock of the entry that is about to be applied. */
+    void beginEntry(PartitionEntry entry) {
+        long skewMillis = arrivalEpochMillis - entry.getEpochMillis();
+        if (!hasThirdLevel() || skewMillis < 0 || skewMillis > MAX_CLOCK_SKEW_MILLIS) {
+            arrivalEpochMillis = entry.getEpochMillis();
+        }
+        epochMillis = entry.getEpochMillis();
+        featureLevel = Math.max(featureLevel, entry.getFeatureLevel());
     }
 
     /** Returns true if the ids in {@code batch} mean the same as in the configuration. */

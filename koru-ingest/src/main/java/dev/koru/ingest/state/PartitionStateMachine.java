@@ -62,8 +62,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         PartitionEntry entry = EntryParser.parseEntry(command);
         EntryParser.Change change = parser.parseChange(entry);
         position = entryPosition;
-        state.featureLevel = Math.max(state.featureLevel, entry.getFeatureLevel());
-        state.epochMillis = entry.getEpochMillis();
+        state.beginEntry(entry);
         advanceClock(Math.max(state.clockMillis, entry.getClockMillis()));
         ApplyResult result = change.applyTo(state);
         if (state.splits.hasReceivedHandoff()) {

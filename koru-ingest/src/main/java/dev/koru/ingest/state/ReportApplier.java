@@ -225,8 +225,13 @@ final class ReportApplier {
             recordPastModel(row, block.ageMillis() + totals.spanMillis());
         }
         addCounters(row, counters);
+        long gatewayEpochMillis = state.epochMillis - getMillisSinceArrival(row);
+        long arrivalEpochMillis = state.hasThirdLevel() ? state.arrivalEpochMillis : gatewayEpochMillis;
         state.openSegment.appendBlock(
-                findStreamIndex(row), block, state.epochMillis - getMillisSinceArrival(row), late);
+                findStreamIndex(row),
+                block.withDelay(arrivalEpochMillis - gatewayEpochMillis),
+                arrivalEpochMillis,
+                late);
     }
 
     private void recordPastModel(int row, long ageMillis) {

@@ -46,11 +46,31 @@ class ArchiveReaderTest {
     }
 
     private int archiveSegment(String partitionName) throws IOException {
-        SegmentRows rows = SegmentEncoderTest.createJitteredRows(2, 300);
-        SegmentId id =
-                SegmentCatalog.EMPTY.withSegment(rows, 1, 0).findSegment(0).orElseThrow();
+        return archiveSegment(partitionName, 1, 300);
+    }
+
+    private int archiveSegment(String partitionName, long generation, int size) throws IOException {
+        SegmentRows rows = SegmentEncoderTest.createJitteredRows(2, size);
+        SegmentId id = SegmentCatalog.EMPTY
+                .withSegment(rows, generation, 0)
+                .findSegment(0)
+                .orElseThrow();
         new SegmentFiles(() -> archive.getRoot(), partitionName, "a")
                 .writeSegment(id, SegmentEncoder.encodeSegment(rows));
         return rows.getRowCount();
+    }
+
+    @Test
+    void readsEachReportOnceIfTwoGenerationsHaveIt() throws IOException {
+        archiveSegment("partition-0", 1, 300);
+        int rowCount = archiveSegment("partition-0", 2, 400);
+        List<StoredReport> reports = new ArrayList<>();
+
+        ArchiveReader.readReports(archive.getRoot(), QUERY, reports::addAll);
+
+        assertThat(reports)
+                .extracting(StoredReport::getSequence)
+                .hasSize(rowCount / 2)
+                .doesNotHaveDuplicates();
     }
 }

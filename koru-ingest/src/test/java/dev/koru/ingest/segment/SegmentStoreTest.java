@@ -14,8 +14,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,7 +52,7 @@ class SegmentStoreTest {
     void encodesSegmentIfPeerCopyIsCorrupt() throws IOException {
         peerCopy = CompletableFuture.completedFuture(Optional.of(new byte[100]));
         SegmentId id = sealSegment(0);
-        runSeconds(2, () -> store.runMaintenance(expired -> true));
+        runSeconds(2, () -> store.runMaintenance(expired -> expired));
 
         assertThat(files.readSegment(id)).isEqualTo(SegmentEncoder.encodeSegment(ROWS));
         assertThat(store.getStorageProblem()).isEmpty();
@@ -82,14 +85,14 @@ class SegmentStoreTest {
     void keepsSegmentInMemoryUntilTheDiskAcceptsIt() throws IOException {
         machine.getDisk().setFreeBytes(0);
         SegmentId id = sealSegment(0);
-        runSeconds(2, () -> store.runMaintenance(expired -> true));
+        runSeconds(2, () -> store.runMaintenance(expired -> expired));
         assertThat(store.getStorageProblem()).contains("cannot be written");
         assertThatThrownBy(store.capturePendingWrites()::flush).isInstanceOf(IOException.class);
         assertThat(simulation.awaitResult(store.readSegment(id), Duration.ofSeconds(1)))
                 .isPresent();
 
         machine.getDisk().setFreeBytes(1 << 20);
-        runSeconds(2, () -> store.runMaintenance(expired -> true));
+        runSeconds(2, () -> store.runMaintenance(expired -> expired));
 
         assertThat(store.getStorageProblem()).isEmpty();
         assertThat(files.listAllSegments()).containsExactly(id);
@@ -123,7 +126,7 @@ class SegmentStoreTest {
         restarted.setCatalog(store.getCatalog());
         assertThat(restarted.getCoverage(1).missingSegments()).isEqualTo(ids);
 
-        runSeconds(1, () -> restarted.runMaintenance(expired -> true));
+        runSeconds(1, () -> restarted.runMaintenance(expired -> expired));
         assertThat(restarted.getCoverage(1).storedNumbers().toBounds()).containsExactly(0L, 5L);
 
         environment
@@ -139,7 +142,7 @@ class SegmentStoreTest {
         simulation.awaitResult(restarted.storeCopy(ids.get(3), content), Duration.ofSeconds(1));
         restarted.setCatalog(
                 store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
-        runSeconds(1, () -> restarted.runMaintenance(expired -> true));
+        runSeconds(1, () -> restarted.runMaintenance(expired -> expired));
         assertThat(restarted.getCoverage(1).storedNumbers().toBounds()).containsExactly(2L, 5L);
         assertThat(restarted.getCoverage(1).storedBytes()).isEqualTo(4L * content.length);
     }
@@ -148,7 +151,7 @@ class SegmentStoreTest {
     void keepsUnreadableSegmentUntilItIsArchived() throws IOException {
         Runnable maintenance = createArchivingMaintenance();
         List<SegmentId> ids = Stream.of(0, 0, 1).map(this::sealSegment).toList();
-        runSeconds(2, () -> store.runMaintenance(expired -> false));
+        runSeconds(2, () -> store.runMaintenance(expired -> Set.of()));
         store.setCatalog(
                 store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
         Disk directory = environment
@@ -177,16 +180,47 @@ class SegmentStoreTest {
         SegmentStore restarted = new SegmentStore(localFiles, worker, 0, id -> peerCopy);
         restarted.setCatalog(store.getCatalog());
 
-        runSeconds(1, () -> restarted.runMaintenance(expired -> true));
+        runSeconds(1, () -> restarted.runMaintenance(expired -> expired));
 
         assertThat(restarted.isListed()).isTrue();
         assertThat(restarted.getCoverage(1).missingSegments()).containsExactly(ids.get(0));
     }
 
+    @Test
+    void copiesASegmentAgainIfTheArchiveHasLostItBeforeItExpires() throws IOException {
+        Runnable maintenance = createArchivingMaintenance();
+        SegmentId id = sealSegment(0);
+        runSeconds(40, maintenance);
+        archiveDisk.wipe();
+
+        store.setCatalog(
+                store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
+        runSeconds(40, maintenance);
+
+        assertThat(files.listAllSegments()).isEmpty();
+        assertThat(archive.listAllSegments()).containsExactly(id);
+    }
+
+    @Test
+    void reportsAnArchiveThatHangs() {
+        Queue<Runnable> blockedTasks = new ArrayDeque<>();
+        SegmentArchiver archiver =
+                new SegmentArchiver(store, archive, new BlockingWorker(blockedTasks::add, worker.eventLoop()));
+        runSeconds(30, archiver::archiveSegments);
+        assertThat(archiver.getProblem()).isEmpty();
+
+        runSeconds(40, archiver::archiveSegments);
+        assertThat(archiver.getProblem()).contains("has not returned");
+
+        blockedTasks.remove().run();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(archiver.getProblem()).isEmpty();
+    }
+
     private Runnable createArchivingMaintenance() {
         SegmentArchiver archiver = new SegmentArchiver(store, archive, worker);
         return () -> {
-            store.runMaintenance(archiver::isArchived);
+            store.runMaintenance(archiver::confirmArchived);
             archiver.archiveSegments();
         };
     }

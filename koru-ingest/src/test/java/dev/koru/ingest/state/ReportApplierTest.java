@@ -98,7 +98,10 @@ class ReportApplierTest {
         assertThat(partition.readReports()).extracting(StoredReport::getLate).containsExactly(true, true, false, false);
         assertThat(partition.readReports())
                 .extracting(StoredReport::getArrivalEpochMillis)
-                .containsOnly(995_000L);
+                .containsOnly(1_000_000L);
+        assertThat(partition.readReports())
+                .extracting(StoredReport::getEndEpochMillis)
+                .containsExactly(988_000L, 989_000L, 990_000L, 991_000L);
         assertThat(partition.getCounts().getLateReportCount()).isEqualTo(2);
     }
 

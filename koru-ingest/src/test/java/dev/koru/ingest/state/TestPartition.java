@@ -37,11 +37,19 @@ final class TestPartition implements SegmentSink {
     SegmentCatalog catalog = SegmentCatalog.EMPTY;
     long clockMillis;
     long term = 1;
+    int featureLevel = FeatureLevels.MAX_SUPPORTED;
 
     private final List<SegmentRows> segments = new ArrayList<>();
 
     TestPartition() {
         configure(1, "pick");
+    }
+
+    static TestPartition createAtLevel(int featureLevel) {
+        TestPartition partition = new TestPartition(0);
+        partition.featureLevel = featureLevel;
+        partition.configure(1, "pick");
+        return partition;
     }
 
     /** Creates the child of a split, which has no state yet. */
@@ -89,7 +97,7 @@ final class TestPartition implements SegmentSink {
 
     ApplyResult applyEntry(PartitionEntry.Builder entry) {
         PartitionEntry stamped = PartitionEntry.newBuilder()
-                .setFeatureLevel(FeatureLevels.MIN_WRITTEN)
+                .setFeatureLevel(featureLevel)
                 .setSealThresholdBytes(4096)
                 .setClockMillis(clockMillis)
                 .setEpochMillis(1_000_000 + clockMillis)

@@ -342,6 +342,46 @@ class RestoreTest {
                 .containsOnly("tote", "pick");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void splitAttachesPartitionsThatTheBackupLacks(boolean parentsLost) throws IOException {
+        byte[] backup = createBackup();
+        Topology topology =
+                StateCodec.readState(new ByteArrayInputStream(backup)).getTopology();
+        SplitRequest split = new SplitRequest(2 * topology.getPartitionsCount());
+        client.mutate((api, context) -> api.reports().splitPartitions(context, split));
+        runSeconds(20);
+        fleet.robots().forEach(VirtualRobot::stopReporting);
+        runSeconds(10);
+        int childId = topology.getPartitionsCount();
+        ReportQuery childQuery = new ReportQuery(null, null, null, null, false, childId + "-", 0);
+        List<StoredReport> expected =
+                client.call(api -> api.reports().queryReports(childQuery)).reports();
+        for (VirtualNode node : parentsLost ? fleet.cluster().listControllers() : List.<VirtualNode>of()) {
+            node.getMachine().losePower();
+            Disk disk = node.getMachine().getDisk().getRoot();
+            for (int parentId = 0; parentId < childId; parentId++) {
+                disk.openDirectory("ingest").openDirectory("segments").delete("partition-" + parentId);
+            }
+            IngestNode.format(disk, node.getName(), topology, 2);
+        }
+        restoreBackup(backup, false);
+
+        String totalsFailure = client.call(api -> api.cluster()
+                .getSettings()
+                .thenCompose(settings -> api.reports()
+                        .getTotals(new TotalsQuery(null, false))
+                        .handle((totals, failure) -> String.valueOf(failure))));
+        assertThat(totalsFailure).contains("cluster split");
+        assertThat(client.call(api -> api.cluster().getStatus()).warnings())
+                .anyMatch(warning -> warning.contains("cluster split"));
+        client.mutate((api, context) -> api.reports().splitPartitions(context, split));
+
+        assertThat(client.call(api -> api.reports().queryReports(childQuery)).reports())
+                .isNotEmpty()
+                .isEqualTo(expected);
+    }
+
     @Test
     void metricDoesNotGetTheIdOfALostOne() throws IOException {
         byte[] backup = createBackup();
