@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldArmCohortCount cohorts that run the old model at present for a probe or a swap
  * @param awaitingAcknowledgement whether a cohort rollback holds the rollout until an operator acknowledges it
  * @param watchedUntil end of the gate's watch; absent unless the rollout is promoted and still watched
+ * @param omittedCohorts only in the response to a rollback: the cohorts that it covers and that keep the model, because they have no fallback or, if the request selects cohorts, because another decision assigns the model
  */
 public record RolloutStatus(
         String id,
@@ -53,4 +54,34 @@ public record RolloutStatus(
         int excludedCohortCount,
         int oldArmCohortCount,
         boolean awaitingAcknowledgement,
-        @Nullable Instant watchedUntil) {}
+        @Nullable Instant watchedUntil,
+        List<String> omittedCohorts) {
+    public RolloutStatus withOmittedCohorts(List<String> cohortNames) {
+        return new RolloutStatus(
+                id,
+                name,
+                modelName,
+                modelDigest,
+                state,
+                revision,
+                stage,
+                stages,
+                shadow,
+                targetCohortCount,
+                canaryCohortCount,
+                canaryRobotCount,
+                rolledBackCohortCount,
+                awaitingApproval,
+                overdue,
+                holdReasons,
+                dataAgeMillis,
+                startedAt,
+                stageStartedAt,
+                stamp,
+                excludedCohortCount,
+                oldArmCohortCount,
+                awaitingAcknowledgement,
+                watchedUntil,
+                cohortNames);
+    }
+}

@@ -78,10 +78,17 @@ final class RollbackCommand extends DecisionCommand {
 
     /** A rollback omits the cohorts that it would leave without a model. */
     private void checkCoverage(RolloutStatus status) {
-        if (cohorts.isEmpty() && selector.findSelector().isEmpty() && status.state() != RolloutState.ROLLED_BACK) {
+        List<String> omitted = status.omittedCohorts();
+        boolean wholeRollout = cohorts.isEmpty() && selector.findSelector().isEmpty();
+        if (!omitted.isEmpty() || (wholeRollout && status.state() != RolloutState.ROLLED_BACK)) {
             output.printProgress(
-                    "error: cohorts without a fallback keep model %1$s. Roll out another model, or stop them with: koru model recall %1$s --confirm"
-                            .formatted(status.modelName()));
+                    "error: cohorts without a fallback%2$s keep model %1$s%3$s. Roll out another model, or stop them with: koru model recall %1$s --confirm"
+                            .formatted(
+                                    status.modelName(),
+                                    wholeRollout ? "" : ", or to which another decision assigns it,",
+                                    omitted.isEmpty()
+                                            ? ""
+                                            : " (%d, such as %s)".formatted(omitted.size(), omitted.get(0))));
             setExitCode(ExitCodes.REVERT_INCOMPLETE);
         }
     }

@@ -32,6 +32,7 @@ import dev.koru.controller.state.ModelChanges;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.SigningKeys;
 import dev.koru.controller.state.StoredDocuments;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.BlockingCall;
@@ -86,6 +87,7 @@ public final class ModelService implements ModelApi {
             }
             ModelManifest manifest = SigningKeys.identifySigner(state, createManifest(registration), trustRoots);
             Models.checkUniqueness(state, manifest);
+            checkSignatureReplacement(state, manifest);
             return accessDisk(() ->
                     new Registration(registration, new ModelReceiver(uploads, manifest, registration.listingBytes())));
         });
@@ -145,6 +147,16 @@ public final class ModelService implements ModelApi {
                 requests.revertAndSave(requests.createDecision(context, "model.recall", model, request.reason())
                         .setConfirmed(request.confirm())
                         .setRecallModel(model)));
+    }
+
+    private static void checkSignatureReplacement(ControllerState state, ModelManifest manifest) {
+        if (!FeatureLevels.hasThirdLevel(state.getSettings())
+                && Models.findIndex(state, manifest.getDigest()).stream()
+                        .anyMatch(index -> SigningKeys.isSignerRevoked(
+                                state, state.getModels(index).getManifest()))) {
+            throw ApiException.conflict("the revoked signature of model '" + manifest.getName()
+                    + "' can be replaced only once every node is upgraded");
+        }
     }
 
     private static SetBaseline.Builder createBaseline(ControllerState state, String model, BaselineRequest request) {

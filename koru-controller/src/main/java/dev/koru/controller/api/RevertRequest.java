@@ -29,7 +29,8 @@ record RevertRequest(Replica replica, Command command) {
                 // This replica may lag, so the leader decides.
                 return replica.confirmAndPropose(command);
             }
-            throw rejection.code() != ErrorCode.NOT_FOUND
+            // A majority may have a rollout, model, cohort or label that this replica lacks.
+            throw rejection.code() != ErrorCode.NOT_FOUND && rejection.code() != ErrorCode.INVALID
                     ? rejection
                     : new ApiException(
                             ErrorCode.NO_MAJORITY,

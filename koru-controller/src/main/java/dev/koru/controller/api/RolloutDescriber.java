@@ -59,7 +59,8 @@ record RolloutDescriber(ControllerState state, Map<Long, Explanation> explanatio
                 rollout.getExcludedCohortIdsCount(),
                 rollout.getOldArmCohortIdsCount(),
                 Rollouts.hasUnacknowledgedRollback(rollout),
-                Rollouts.isWatched(rollout) ? Instant.ofEpochMilli(rollout.getWatchEndEpochMillis()) : null);
+                Rollouts.isWatched(rollout) ? Instant.ofEpochMilli(rollout.getWatchEndEpochMillis()) : null,
+                List.of());
     }
 
     Explanation explainRollout(String nameOrId) {

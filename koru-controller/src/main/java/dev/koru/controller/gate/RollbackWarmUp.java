@@ -6,6 +6,7 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.OrderBuilder;
 import dev.koru.controller.state.OrderControl;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
@@ -59,7 +60,7 @@ final class RollbackWarmUp {
     ControllerState runRound(ControllerState state, RolloutRecord rollout, GateStep step) {
         Command command = GateCommands.createRollback(state, rollout, step.getRollbacks(0));
         Policies.checkCommand(state, command);
-        RevertOrder order = OrderSignatures.signAsNode(OrderControl.createOrder(state, command), identity);
+        RevertOrder order = OrderSignatures.signAsNode(OrderBuilder.createOrder(state, command), identity);
         return Commands.applyCommand(state, OrderControl.createCommand(state, order));
     }
 

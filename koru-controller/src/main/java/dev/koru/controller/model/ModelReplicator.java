@@ -15,7 +15,6 @@ import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
 import dev.koru.transfer.ModelServices;
 import dev.koru.transfer.ModelStore;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,9 +40,15 @@ public final class ModelReplicator {
     private final ModelStore store;
     private final EventLoop eventLoop;
     private final Executor verificationWorker;
+    private final Executor deletionWorker;
     private final ModelDownloader downloader;
     private final Set<String> checkedDigests = new HashSet<>();
+    /** These files are not served, so that a registration never counts a copy that is about to be deleted. */
+    private final Set<String> deletingDigests = new HashSet<>();
+
     private ControllerState state = ControllerState.getDefaultInstance();
+    /** The sizes of the files of stored and announced models, by digest. The deletion worker reads it too. */
+    private volatile Map<String, Long> usedFileSizes = Map.of();
 
     /** Starts serving. It blocks, so do not call it on an event loop. */
     public ModelReplicator(NodeContext context, ModelStore store, EventLoop eventLoop) {
@@ -51,6 +56,7 @@ public final class ModelReplicator {
         this.eventLoop = eventLoop;
         Environment environment = context.environment();
         verificationWorker = environment.createWorker("controller-model-verification");
+        deletionWorker = environment.createWorker("controller-model-deletion");
         downloader = new ModelDownloader(new ModelDownloader.Context(
                 store,
                 environment.getNetwork(),
@@ -63,7 +69,7 @@ public final class ModelReplicator {
                     /** A refusal sends the client to another controller at once. */
                     @Override
                     public boolean isAuthorized(String peerName, String digest) {
-                        return !context.diskHealth().isHung();
+                        return !context.diskHealth().isHung() && !deletingDigests.contains(digest);
                     }
 
                     @Override
@@ -91,8 +97,9 @@ public final class ModelReplicator {
 
     private void updateFiles(ControllerState previous) {
         checkRegisteredModels();
-        Map<String, Long> announced = collectFileSizes(state.getAnnouncedModelsList().stream());
-        Predicate<String> isUnused = digest -> !announced.containsKey(digest) && !checkedDigests.contains(digest);
+        usedFileSizes = collectFileSizes(
+                Stream.concat(Models.listStoredModels(state).stream(), state.getAnnouncedModelsList().stream()));
+        Predicate<String> isUnused = digest -> !usedFileSizes.containsKey(digest);
         collectFileSizes(previous.getAnnouncedModelsList().stream()).keySet().stream()
                 .filter(isUnused)
                 .forEach(downloader::cancelDownload);
@@ -146,15 +153,37 @@ public final class ModelReplicator {
         }
     }
 
+    /** The file can be announced again before the worker runs, or while it deletes. */
     private void deleteFile(String digest) {
         downloader.cancelDownload(digest);
-        verificationWorker.execute(() -> {
-            try {
-                store.deleteModel(digest);
-            } catch (IOException e) {
-                LOG.warn("Cannot delete model file {}; the next start tries again: {}", digest, e.toString());
-            }
-        });
+        if (!deletingDigests.add(digest)) {
+            return;
+        }
+        BlockingCall.submit(
+                deletionWorker,
+                eventLoop,
+                () -> {
+                    boolean isUnused = !usedFileSizes.containsKey(digest);
+                    if (isUnused) {
+                        store.deleteModel(digest);
+                    }
+                    return isUnused;
+                },
+                deleted -> finishDeletion(digest, !deleted),
+                failure -> {
+                    LOG.warn("Cannot delete model file {}; the next start tries again: {}", digest, failure.toString());
+                    finishDeletion(digest, false);
+                });
+    }
+
+    private void finishDeletion(String digest, boolean skipped) {
+        deletingDigests.remove(digest);
+        Long sizeBytes = usedFileSizes.get(digest);
+        if (sizeBytes != null) {
+            fetchFile(digest, sizeBytes);
+        } else if (skipped) {
+            deleteFile(digest);
+        }
     }
 
     private static Map<String, Long> collectFileSizes(Stream<ModelManifest> models) {

@@ -13,6 +13,7 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.Models;
+import dev.koru.controller.state.RollbackScope;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.ModelManifest;
@@ -59,7 +60,7 @@ final class TokenScope {
     }
 
     private static void checkRollback(ControllerState state, TokenRecord token, Command command) {
-        RollBack rollback = command.getRollBack();
+        RollBack rollback = RollbackScope.resolveCohorts(state, command.getRollBack());
         BitSet targets = getTargets(state, rollback.getRollout());
         BitSet named = rollback.getCohortIdsCount() == 0
                 ? targets

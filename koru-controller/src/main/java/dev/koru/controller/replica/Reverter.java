@@ -8,7 +8,10 @@ import dev.koru.consensus.UnreadableDataException;
 import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Origin;
+import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
+import dev.koru.controller.state.OrderBuilder;
 import dev.koru.controller.state.OrderControl;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.RevertOrder;
@@ -25,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,23 +77,18 @@ public final class Reverter {
 
     /**
      * Sends the order for a rollback or recall. The result is empty, and nothing is sent, if that order is already
-     * settled or exceeds a limit.
+     * settled, exceeds a limit, or would stop robots that a saved decision keeps in service.
      *
      * @throws ApiException if {@code command} is invalid as far as this replica knows
      */
     public Optional<PendingOrder> issueOrder(Command command) {
-        ControllerState state = replica.publishState();
-        if (replica.getLogStatus().leaderName().isEmpty()) {
-            state = applyLogTail(state, (previous, entry) -> {});
+        ControllerState applied = replica.publishState();
+        if (AuditLog.containsRequest(applied, command)) {
+            return Optional.empty();
         }
+        ControllerState state =
+                applyLogTail(applied, entry -> !repeatsRequest(entry, command), (previous, entry) -> {});
         Policies.checkCommand(state, command);
-        if (!command.getOrigin().getIdempotencyKey().isEmpty()) {
-            // An earlier order may have taken the fallback that this one relies on.
-            for (RevertOrder earlier : listOrders()) {
-                state = tryApply(state, OrderControl.createCommand(state, earlier))
-                        .orElse(state);
-            }
-        }
         return issueOrder(state, command);
     }
 
@@ -151,7 +150,7 @@ public final class Reverter {
         if (log.leaderName().isEmpty() && log.appliedIndex() >= log.commitIndex() && scannedIndex != log.lastIndex()) {
             // Without a leader, no replica may know that the last entries were committed.
             scannedIndex = log.lastIndex();
-            applyLogTail(replica.getState(), this::resendRevert);
+            applyLogTail(replica.getState(), entry -> true, this::resendRevert);
         }
     }
 
@@ -161,12 +160,42 @@ public final class Reverter {
                     .setCommand(entry.toByteString())
                     .build());
         } else if (OrderControl.isRevert(entry)) {
-            issueOrder(state, entry);
+            try {
+                issueOrder(state, entry);
+            } catch (ApiException rejection) {
+                LOG.info("Not sending a revert of the log, because of an unsettled order: {}", rejection.getMessage());
+            }
         }
     }
 
-    private Optional<PendingOrder> issueOrder(ControllerState state, Command command) {
-        RevertOrder.Builder unsigned = OrderControl.createOrder(state, command);
+    private Optional<PendingOrder> issueOrder(ControllerState logged, Command command) {
+        ControllerState published =
+                applyLogTail(replica.getState(), entry -> !OrderControl.isRevert(entry), (previous, entry) -> {});
+        ControllerState state = logged;
+        // An earlier order may have taken the fallback that this one relies on.
+        for (RevertOrder earlier : listOrders()) {
+            if (!hasOrigin(command, earlier.getActor(), earlier.getIdempotencyKey())) {
+                state = tryApply(state, OrderControl.createCommand(state, earlier))
+                        .orElse(state);
+            }
+        }
+        return OrderBuilder.tryCreateOrder(published, state, command).flatMap(this::signAndAdoptOrder);
+    }
+
+    /** Only an operator's requests have keys. */
+    private static boolean repeatsRequest(Command entry, Command command) {
+        Origin origin = entry.getOrigin();
+        return !origin.getIdempotencyKey().isEmpty()
+                && hasOrigin(command, origin.getActor(), origin.getIdempotencyKey())
+                && entry.getOperation().equals(command.getOperation());
+    }
+
+    private static boolean hasOrigin(Command command, String actor, String idempotencyKey) {
+        return command.getOrigin().getActor().equals(actor)
+                && command.getOrigin().getIdempotencyKey().equals(idempotencyKey);
+    }
+
+    private Optional<PendingOrder> signAndAdoptOrder(RevertOrder.Builder unsigned) {
         if (pendingOrders.containsKey(unsigned.getOrderId()) || pendingOrders.size() >= MAX_ISSUED_ORDERS) {
             return findOrder(unsigned.getOrderId());
         }
@@ -185,13 +214,20 @@ public final class Reverter {
         }
     }
 
-    /** Returns the state after the unapplied entries, and passes each valid one to {@code visitor} with the state before it. */
-    private ControllerState applyLogTail(ControllerState applied, BiConsumer<ControllerState, Command> visitor) {
+    /**
+     * Returns {@code applied} while this replica has a leader. Otherwise it applies the unapplied entries that match
+     * {@code filter}, and passes each valid one to {@code visitor} with the state before it.
+     */
+    private ControllerState applyLogTail(
+            ControllerState applied, Predicate<Command> filter, BiConsumer<ControllerState, Command> visitor) {
+        if (replica.getLogStatus().leaderName().isPresent()) {
+            return applied;
+        }
         ControllerState state = applied;
         try {
             for (ByteString bytes : replica.listUnappliedCommands()) {
                 Command entry = DecisionStateMachine.parseCommand(bytes);
-                Optional<ControllerState> next = tryApply(state, entry);
+                Optional<ControllerState> next = filter.test(entry) ? tryApply(state, entry) : Optional.empty();
                 if (next.isPresent()) {
                     visitor.accept(state, entry);
                     state = next.get();

@@ -46,9 +46,6 @@ public final class AccessControl {
             case CHANGE_NOT_SET -> throw ApiException.invalid("the command has no change");
         }
         transaction.getState().setAccess(access);
-        if (transaction.hasThirdLevel()) {
-            SigningKeys.pauseRollouts(transaction);
-        }
     }
 
     /** Rejects a command that was authenticated before its token was revoked. */

@@ -9,6 +9,7 @@ import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Operation;
 import dev.koru.controller.proto.Origin;
+import dev.koru.protocol.FeatureLevels;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +42,9 @@ public final class AuditLog {
                         && record.getOrigin().getActor().equals(origin.getActor()))
                 .map(AuditRecord::getOperation)
                 .findFirst();
-        if (saved.isPresent() && !saved.get().equals(command.getOperation())) {
+        if (saved.isPresent()
+                && !normalizeOperation(state, command, saved.get())
+                        .equals(normalizeOperation(state, command, command.getOperation()))) {
             throw ApiException.conflict("idempotency key " + Validation.quote(origin.getIdempotencyKey())
                     + " was already used for a different request ("
                     + saved.get().getAction() + ")");
@@ -82,6 +85,15 @@ public final class AuditLog {
                 .setOrigin(command.getOrigin())
                 .setOperation(command.getOperation());
         state.setAuditPages(pageIndex, page.toBuilder().addRecords(record));
+    }
+
+    /** A revert that was saved from a robot's copy of its order has only the start of its reason. */
+    private static Operation normalizeOperation(ControllerState state, CommandOrBuilder command, Operation operation) {
+        return OrderControl.isRevert(command) && FeatureLevels.hasThirdLevel(state.getSettings())
+                ? operation.toBuilder()
+                        .setDetail(OrderBuilder.abbreviateReason(operation.getDetail()))
+                        .build()
+                : operation;
     }
 
     private static void removeEnrollments(ControllerState.Builder state, int pageIndex) {

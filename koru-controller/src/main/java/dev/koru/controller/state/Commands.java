@@ -52,12 +52,17 @@ public final class Commands {
             return state;
         }
         Transaction transaction = new Transaction(Upgrades.raiseLevel(state, command.getFeatureLevel()), command);
-        AccessControl.checkActor(transaction);
+        if (!OrderControl.isReturnedOrder(state, command)) {
+            AccessControl.checkActor(transaction);
+        }
         if (command.getFeatureLevel() > FeatureLevels.FIRST || !FirstLevelRules.tryApply(transaction, command)) {
             applyBody(transaction, command);
         }
         if (transaction.hasFirstLevel()) {
             FirstLevelRules.clearLaterFields(transaction.getState());
+        }
+        if (transaction.hasThirdLevel()) {
+            SigningKeys.pauseRollouts(transaction);
         }
         AuditLog.appendRecord(transaction.getState(), command);
         return transaction.getState().build();
@@ -82,7 +87,7 @@ public final class Commands {
             case STEP_ROLLOUT -> GateStepControl.stepRollout(transaction, command.getStepRollout());
             case SAVE_ROBOT_RANKINGS -> RolloutControl.saveRankings(transaction, command.getSaveRobotRankings());
             case ROLL_BACK ->
-                OrderControl.resolveRollback(transaction.getState(), command)
+                OrderControl.resolveRollback(transaction.getPreviousState(), command)
                         .ifPresent(rollback -> RollbackControl.rollBack(transaction, rollback));
             case CREATE_TOKEN -> AccessControl.createToken(transaction, command.getCreateToken());
             case REVOKE_TOKEN -> AccessControl.revokeToken(transaction, command.getRevokeToken());

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -89,6 +90,13 @@ public final class DesiredStates {
         return desired.hasCandidate() ? desired.getCandidate() : desired.getKnownGood();
     }
 
+    /** Returns the fallbacks that robots store ahead of time. */
+    static List<String> listStoredFallbacks(Lineage lineage) {
+        return Lineages.listFallbacks(lineage).stream()
+                .limit(MAX_FALLBACK_COUNT)
+                .toList();
+    }
+
     private static void addParticipations(
             ControllerStateOrBuilder state, int rolloutIndex, Participation[] participations) {
         RolloutRecord rollout = state.getRollouts(rolloutIndex);
@@ -143,8 +151,7 @@ public final class DesiredStates {
         Lineages.findKnownGood(lineage)
                 .ifPresent(promotion -> desired.setKnownGood(
                         Models.getModel(state, promotion.getDigest()).getManifest()));
-        Lineages.listFallbacks(lineage).stream()
-                .limit(MAX_FALLBACK_COUNT)
+        listStoredFallbacks(lineage)
                 .forEach(digest -> desired.addFallbacks(
                                 Models.getModel(state, digest).getManifest())
                         .addFallbackRolloutIds(Lineages.getRevertibleRolloutId(lineage, digest)));

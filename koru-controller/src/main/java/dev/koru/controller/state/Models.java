@@ -79,7 +79,7 @@ public final class Models {
                         () -> ApiException.notFound("model " + Validation.quote(nameOrDigest) + " is not registered"));
     }
 
-    static OptionalInt findIndex(ControllerStateOrBuilder state, String nameOrDigest) {
+    public static OptionalInt findIndex(ControllerStateOrBuilder state, String nameOrDigest) {
         return Lists.findIndex(
                 state.getModelsList(),
                 model -> model.getManifest().getName().equals(nameOrDigest)

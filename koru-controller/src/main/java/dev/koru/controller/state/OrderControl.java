@@ -1,14 +1,15 @@
 package dev.koru.controller.state;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.FeatureLevels;
-import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.BitSet;
@@ -16,11 +17,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
-/** Converts between commands and revert orders, and saves orders. {@code specs/revert-scope.pml} checks the rules. */
+/** Saves revert orders. {@code specs/revert-scope.pml} checks the rules. */
 public final class OrderControl {
-    /** Robots receive this much of a reason, so that an order and its directive fit in one packet. */
-    private static final int MAX_REASON_CODE_POINTS = 120;
-
     private OrderControl() {}
 
     /** Returns whether {@code command} takes a model off robots. */
@@ -32,48 +30,27 @@ public final class OrderControl {
         return state.getRevocations().getSettledOrderIdsList().contains(orderId);
     }
 
-    /**
-     * Returns the unsigned order for a rollback or recall. It has ids and digests instead of names, which a restore frees.
-     *
-     * @throws ApiException if {@code command} is invalid in {@code state}
-     */
-    public static RevertOrder.Builder createOrder(ControllerState state, Command command) {
-        Commands.applyCommand(state, command);
-        RevertOrder.Builder order = RevertOrder.newBuilder()
-                .setClusterId(state.getSettings().getClusterId())
-                .setActor(command.getOrigin().getActor())
-                .setIdempotencyKey(command.getOrigin().getIdempotencyKey())
-                .setReason(abbreviateReason(command.getReason()));
-        Command.Builder resolved =
-                command.toBuilder().setFeatureLevel(Math.max(FeatureLevels.MIN_WRITTEN, command.getFeatureLevel()));
-        if (command.hasRollBack()) {
-            RolloutRecord rollout =
-                    Rollouts.getRollout(state, command.getRollBack().getRollout());
-            resolved.getRollBackBuilder().setRollout(Rollouts.formatId(rollout));
-            order.setDigest(rollout.getModel().getDigest())
-                    .setRolloutId(rollout.getId())
-                    .addAllStableCohortIds(command.getRollBack().getCohortIdsList().stream()
-                            .map(cohortId -> StableIds.getStableCohortId(
-                                    state.getInventory().getTable(), cohortId))
-                            .distinct()
-                            .sorted()
-                            .toList());
-        } else {
-            order.setDigest(Models.getModel(state, command.getRecallModel())
-                    .getManifest()
-                    .getDigest());
-            resolved.setRecallModel(order.getDigest());
-        }
-        return order.setOrderId(RevertOrders.computeId(order))
-                .setCommand(resolved.build().toByteString());
-    }
-
     /** Returns the command that saves {@code order}. */
     public static Command createCommand(ControllerState state, RevertOrder order) {
-        return parseIssuedCommand(order)
-                .orElseGet(() -> reconstructCommand(state, order))
-                .setRevertOrder(order.toBuilder().clearCommand())
-                .build();
+        Command.Builder command = parseRevert(order.getCommand()).orElseGet(() -> reconstructCommand(state, order));
+        if (order.getGeneration() != 0 && predatesRestore(state, order)) {
+            // The earlier generation may have saved the recall, with fallbacks that the restore has erased.
+            command.setConfirmed(true);
+        }
+        return command.setRevertOrder(order.toBuilder().clearCommand()).build();
+    }
+
+    /** An order from below feature level 3 has no generation, and counts as one of the first. */
+    static boolean predatesRestore(ControllerStateOrBuilder state, RevertOrder order) {
+        return Math.max(1, order.getGeneration()) < state.getStamp().getGeneration();
+    }
+
+    /** Returns whether an earlier generation may have saved {@code command} while its token was valid. */
+    static boolean isReturnedOrder(ControllerState state, Command command) {
+        RevertOrder order = command.getRevertOrder();
+        return command.hasRevertOrder()
+                && (order.getGeneration() != 0 || FeatureLevels.hasThirdLevel(state.getSettings()))
+                && predatesRestore(state, order);
     }
 
     /** Settles the order of {@code command}, if it has one. A rejected order is settled too, or robots would obey it for ever. */
@@ -125,65 +102,67 @@ public final class OrderControl {
                 lineage -> Lineages.hasModel(lineage, digest) ? lineage : Lineages.addRevocation(lineage, digest));
     }
 
-    /** Returns the rollback of {@code command} with the current ids of its order's cohorts, or empty if a restore has erased them all. */
-    static Optional<RollBack> resolveRollback(ControllerStateOrBuilder state, Command command) {
-        if (command.getRevertOrder().getStableCohortIdsCount() == 0) {
-            return Optional.of(command.getRollBack());
+    /** Returns the rollback of {@code command} with the current ids of its cohorts, or empty if it has none left. */
+    static Optional<RollBack> resolveRollback(ControllerState state, Command command) {
+        RevertOrder order = command.getRevertOrder();
+        if (!order.getRequest().isEmpty()) {
+            return RollbackScope.resolveOrderedRequest(state, command.getRollBack(), order);
         }
-        return Optional.of(findCohortIds(state, command.getRevertOrder()))
-                .filter(cohortIds -> !cohortIds.isEmpty())
-                .map(cohortIds -> command.getRollBack().toBuilder()
-                        .clearCohortIds()
-                        .addAllCohortIds(cohortIds)
-                        .build());
+        return order.getStableCohortIdsCount() == 0
+                ? Optional.of(RollbackScope.resolveCohorts(state, command.getRollBack()))
+                : RollbackScope.replaceCohorts(command.getRollBack(), findCohortIds(state, order));
     }
 
     private static List<Integer> findCohortIds(ControllerStateOrBuilder state, RevertOrder order) {
         return StableIds.findCohortIds(state.getInventory().getTable(), order.getStableCohortIdsList());
     }
 
-    private static Optional<Command.Builder> parseIssuedCommand(RevertOrder order) {
+    private static Optional<Command.Builder> parseRevert(ByteString command) {
         try {
-            return Optional.of(Command.newBuilder().mergeFrom(order.getCommand()))
-                    .filter(OrderControl::isRevert);
+            return Optional.of(Command.newBuilder().mergeFrom(command)).filter(OrderControl::isRevert);
         } catch (InvalidProtocolBufferException e) {
             return Optional.empty();
         }
     }
 
-    /** An order has no command if the operator key signed it, or if only a robot kept it. The result has no idempotency key,
-     * because a repetition of the original request would conflict with it.
+    /**
+     * An order has no command if the operator key signed it, or if only a robot kept it. Unless it has a request, the result
+     * has no idempotency key, because a repetition of the original request would conflict with it.
      */
     private static Command.Builder reconstructCommand(ControllerState state, RevertOrder order) {
         boolean suspension = order.getActor().isEmpty();
-        Command.Builder command = Commands.createCommand(suspension ? Commands.SYSTEM_ACTOR : order.getActor())
+        Optional<Command.Builder> request = parseRevert(order.getRequest());
+        // After a restore, the key may belong to another request.
+        boolean keepsKey =
+                request.isPresent() && !order.getIdempotencyKey().isEmpty() && !predatesRestore(state, order);
+        Command.Builder command = Commands.createCommand(Origin.newBuilder()
+                        .setActor(suspension ? Commands.SYSTEM_ACTOR : order.getActor())
+                        .setIdempotencyKey(keepsKey ? order.getIdempotencyKey() : ""))
                 .setReason(order.getReason());
         if (order.getRolloutId() == 0) {
-            // The issuer has required a confirmation if one was needed.
-            return command.setOperation(Commands.createOperation("model.recall", order.getDigest(), order.getReason()))
-                    .setConfirmed(true)
+            String model = request.map(Command.Builder::getRecallModel).orElse(order.getDigest());
+            // Below feature level 3, only the issuer knows whether the operator has confirmed.
+            return command.setOperation(Commands.createOperation("model.recall", model, order.getReason()))
+                    .setConfirmed(request.map(Command.Builder::getConfirmed).orElse(true))
                     .setRecallModel(order.getDigest());
         }
         String rolloutId = Rollouts.formatId(RolloutRecord.newBuilder().setId(order.getRolloutId()));
-        return command.setOperation(Commands.createOperation(
-                        suspension ? "rollout.suspend" : "rollout.rollback",
-                        findRollout(state, order).map(RolloutRecord::getName).orElse(rolloutId),
-                        order.getReason()))
-                .setRollBack(RollBack.newBuilder()
-                        .setRollout(rolloutId)
+        RollBack rollback = request.map(Command.Builder::getRollBack)
+                .orElseGet(() -> RollBack.newBuilder()
                         .addAllCohortIds(findCohortIds(state, order))
-                        .setSuspend(suspension));
+                        .setSuspend(suspension)
+                        .build());
+        String target = keepsKey
+                ? RollbackScope.formatTarget(rollback)
+                : findRollout(state, order).map(RolloutRecord::getName).orElse(rolloutId);
+        return command.setOperation(Commands.createOperation(
+                        suspension ? "rollout.suspend" : "rollout.rollback", target, order.getReason()))
+                .setRollBack(rollback.toBuilder().setRollout(rolloutId));
     }
 
     private static Optional<RolloutRecord> findRollout(ControllerStateOrBuilder state, RevertOrder order) {
         return state.getRolloutsList().stream()
                 .filter(rollout -> rollout.getId() == order.getRolloutId())
                 .findFirst();
-    }
-
-    private static String abbreviateReason(String reason) {
-        return reason.codePointCount(0, reason.length()) <= MAX_REASON_CODE_POINTS
-                ? reason
-                : reason.substring(0, reason.offsetByCodePoints(0, MAX_REASON_CODE_POINTS)) + "...";
     }
 }

@@ -7,6 +7,7 @@ import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
+import dev.koru.protocol.FeatureLevels;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +29,7 @@ final class RollbackControl {
         BitSet received = findReceivingCohorts(state, rollout);
         BitSet requested = command.getCohortIdsCount() == 0
                 ? received
-                : selectCohorts(transaction, rollout, received, command.getCohortIdsList());
+                : selectCohorts(transaction, rollout.build(), received, command.getCohortIdsList());
         if (ended) {
             // Only a rollout that a restore has ended can still have such cohorts.
             requested = Cohorts.intersect(requested, findUnleasedCohorts(state, rollout));
@@ -66,8 +67,18 @@ final class RollbackControl {
         }
     }
 
+    /** Returns the cohorts that a rollback of {@code rollout} may name. No rollback shrinks the set, so one can be repeated. */
+    static BitSet findSelectableCohorts(ControllerState state, RolloutRecord rollout) {
+        BitSet cohortIds = Cohorts.unite(Rollouts.getTargetCohorts(rollout), findReceivingCohorts(state, rollout));
+        rollout.getRolledBackCohortIdsList().forEach(cohortIds::set);
+        if (rollout.getState() == RolloutRecord.State.ROLLED_BACK && FeatureLevels.hasThirdLevel(state.getSettings())) {
+            Withdrawal.listWithdrawals(state, rollout).forEach(withdrawal -> cohortIds.or(withdrawal.cohortIds()));
+        }
+        return cohortIds;
+    }
+
     /** Returns the cohorts that got the model from this rollout, also by inheritance, and were not rolled back since. */
-    private static BitSet findReceivingCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
+    static BitSet findReceivingCohorts(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
         return Cohorts.unite(
                 Cohorts.subtract(
                         Rollouts.getExposedCohorts(rollout), Cohorts.toSet(rollout.getRolledBackCohortIdsList())),
@@ -83,9 +94,9 @@ final class RollbackControl {
 
     /** Returns those of {@code cohortIds} that are not rolled back yet. An order can name cohorts that a restore has erased. */
     private static BitSet selectCohorts(
-            Transaction transaction, RolloutRecordOrBuilder rollout, BitSet received, List<Integer> cohortIds) {
+            Transaction transaction, RolloutRecord rollout, BitSet received, List<Integer> cohortIds) {
         BitSet rolledBack = Cohorts.subtract(Cohorts.toSet(rollout.getRolledBackCohortIdsList()), received);
-        BitSet members = Cohorts.unite(Rollouts.getTargetCohorts(rollout), Cohorts.unite(received, rolledBack));
+        BitSet members = findSelectableCohorts(transaction.getState().build(), rollout);
         for (int cohortId : cohortIds) {
             if (cohortId < 0 || !(members.get(cohortId) || transaction.hasRevertOrder())) {
                 throw ApiException.invalid(

@@ -75,7 +75,7 @@ public final class SigningKeys {
         return Models.getModel(state, rollout.getModel().getDigest()).getManifest();
     }
 
-    private static boolean isSignerRevoked(ControllerStateOrBuilder state, ModelManifest model) {
+    public static boolean isSignerRevoked(ControllerStateOrBuilder state, ModelManifest model) {
         return model.hasSigningKey()
                 && getKey(state.getAccess(), model.getSigningKey().getName()).getRevoked();
     }

@@ -8,16 +8,20 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenRequest;
+import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.Selector;
+import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.controller.testing.Inventories;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.NodeHeartbeat;
@@ -30,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ReverterTest {
@@ -169,6 +174,71 @@ class ReverterTest {
         divergent.runSeconds(10);
 
         assertThat(divergent.startRelease().id()).isEqualTo(release.id());
+    }
+
+    @Test
+    void isolatedReplicaSavesItsSelectorForASiteThatItLacks() {
+        new ScriptedGateway();
+        promoteRollout("release");
+        cluster.isolateController(follower);
+        cluster.mutate((api, context) ->
+                api.fleet().importInventory(context, new InventoryImport(Inventories.createRows(11, 10), false, true)));
+        String task = Inventories.createRows(1, 1).get(0).task();
+        RollbackRequest request =
+                new RollbackRequest(List.of(), null, List.of(), new Selector(List.of(), List.of(), List.of(task)));
+        MutationContext context = cluster.createContext();
+        cluster.runSeconds(5);
+
+        assertFails(
+                ErrorCode.NO_MAJORITY,
+                "is not a target",
+                () -> cluster.await(cluster.getApi(follower)
+                        .rollouts()
+                        .rollBack(cluster.createContext(), "release", new RollbackRequest(List.of(40), null))));
+        assertFails(
+                ErrorCode.REVERTING,
+                "not yet saved",
+                () -> cluster.await(cluster.getApi(follower).rollouts().rollBack(context, "release", request)));
+        cluster.runSeconds(3);
+
+        assertThat(cluster.callForList(api -> api.fleet().listCohorts()))
+                .hasSize(44)
+                .allMatch(cohort -> cluster.getEdge()
+                        .getDesiredDigest(cohort.id())
+                        .equals(ControllerCluster.getDigest(cohort.task().equals(task) ? "v1" : "v2")));
+        assertThat(cluster.call(api -> api.rollouts().rollBack(context, "release", request))
+                        .omittedCohorts())
+                .isEmpty();
+    }
+
+    @Test
+    void thirdRollbackInARowNeedsAMajority() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        promoteRollout("release");
+        for (String name : List.of("v3", "v4")) {
+            cluster.registerModel(name, false);
+            cluster.startRollout(RolloutSpec.of(name, name, List.of(ControllerCluster.LAST_STAGE), 1L));
+            promoteRollout(name);
+        }
+        restartAlone(follower);
+        Consumer<String> rollback = name -> cluster.await(cluster.getApi(follower)
+                .rollouts()
+                .rollBack(cluster.createContext(), name, new RollbackRequest(List.of(), null)));
+
+        assertFails(ErrorCode.REVERTING, "not yet saved", () -> rollback.accept("v4"));
+        assertFails(ErrorCode.REVERTING, "not yet saved", () -> rollback.accept("v3"));
+        assertFails(ErrorCode.NO_MAJORITY, "", () -> rollback.accept("release"));
+
+        assertThat(gateway.orders).hasSize(2);
+    }
+
+    private void promoteRollout(String name) {
+        for (RolloutStatus status = cluster.call(api -> api.rollouts().getStatus(name));
+                status.state().isActive(); ) {
+            AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test", false);
+            status = cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, name, request));
+        }
+        cluster.runSeconds(1);
     }
 
     private CompletableFuture<RolloutStatus> requestRollback(String nodeName, MutationContext context) {

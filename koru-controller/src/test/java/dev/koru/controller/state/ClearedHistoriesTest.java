@@ -136,7 +136,7 @@ class ClearedHistoriesTest {
         Command command = Commands.createCommand("admin")
                 .setRollBack(RollBack.newBuilder().setRollout(rolloutName).addAllCohortIds(List.of(cohortIds)))
                 .build();
-        return OrderControl.createOrder(fixture.getState(), command)
+        return OrderBuilder.createOrder(fixture.getState(), command)
                 .clearCommand()
                 .build();
     }

@@ -114,6 +114,8 @@ final class ReferenceFleet {
         final Set<Integer> reached = new HashSet<>();
         final Set<Integer> exposed = new HashSet<>();
         final Set<Integer> rolledBack = new HashSet<>();
+        /** The cohorts that had the promotion when the release ended. A rollback can still name them. */
+        final Set<Integer> formerHolders = new HashSet<>();
 
         /** True for the candidate arm. */
         final Map<Integer, Boolean> arms = new HashMap<>();
@@ -248,18 +250,13 @@ final class ReferenceFleet {
     boolean rollBack(Release release, Set<Integer> cohortIds) {
         Set<Integer> promoted = selectCohorts(
                 cohortId -> cohorts.get(cohortId).history.stream().anyMatch(entry -> entry.release == release));
-        Set<Integer> unleased = selectCohorts(cohortId -> promoted.contains(cohortId)
-                || (release.interrupted
-                        && cohorts.get(cohortId).history.isEmpty()
-                        && !cohorts.get(cohortId).revoked.contains(release.model)
-                        && (release.targets.contains(cohortId)
-                                || cohorts.get(cohortId).mayHaveCopied(release))
-                        && !cohorts.get(cohortId).hasModelFromOtherDecision(release)));
+        Set<Integer> unleased = findUnleasedCohorts(release);
         Set<Integer> received = selectCohorts(cohortId -> unleased.contains(cohortId)
                 || (release.exposed.contains(cohortId) && !release.rolledBack.contains(cohortId)));
         if (!cohortIds.stream()
                 .allMatch(cohortId -> release.targets.contains(cohortId)
                         || received.contains(cohortId)
+                        || release.formerHolders.contains(cohortId)
                         || release.rolledBack.contains(cohortId))) {
             return false;
         }
@@ -286,6 +283,7 @@ final class ReferenceFleet {
                 && reverted.equals(requested)
                 && (cohortIds.isEmpty() || reverted.containsAll(holders.isEmpty() ? release.members : holders));
         if (ends) {
+            release.formerHolders.addAll(unleased);
             release.endWith(RolloutState.ROLLED_BACK);
         } else {
             release.rolledBack.addAll(reverted);
@@ -317,6 +315,17 @@ final class ReferenceFleet {
         });
     }
 
+    private Set<Integer> findUnleasedCohorts(Release release) {
+        return selectCohorts(
+                cohortId -> cohorts.get(cohortId).history.stream().anyMatch(entry -> entry.release == release)
+                        || (release.interrupted
+                                && cohorts.get(cohortId).history.isEmpty()
+                                && !cohorts.get(cohortId).revoked.contains(release.model)
+                                && (release.targets.contains(cohortId)
+                                        || cohorts.get(cohortId).mayHaveCopied(release))
+                                && !cohorts.get(cohortId).hasModelFromOtherDecision(release)));
+    }
+
     boolean recallModel(String model, boolean confirmed) {
         for (int cohortId : selectCohorts(id ->
                 countRobots(id) > 0 && cohorts.get(id).listLastKnownModels().contains(model))) {
@@ -335,8 +344,11 @@ final class ReferenceFleet {
         }
         recalled.add(model);
         releases.stream()
-                .filter(release -> release.model.equals(model))
-                .forEach(release -> release.endWith(RolloutState.ROLLED_BACK));
+                .filter(release -> release.model.equals(model) && release.state != RolloutState.ROLLED_BACK)
+                .forEach(release -> {
+                    release.formerHolders.addAll(findUnleasedCohorts(release));
+                    release.endWith(RolloutState.ROLLED_BACK);
+                });
         cohorts.forEach(cohort -> cohort.revoked.add(model));
         return forgetModel(model);
     }
