@@ -30,7 +30,7 @@ public abstract class SingleRobotFixture {
 
     protected void promoteCandidate() {
         activateCandidate();
-        cluster.publishState(createStableState(MODEL_B));
+        cluster.publishState(createStableState(MODEL_B).toBuilder().addFallbacks(MODEL_A).build());
         cluster.runSeconds(2);
     }
 }

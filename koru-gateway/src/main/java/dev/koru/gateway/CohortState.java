@@ -78,6 +78,9 @@ final class CohortState {
     /** Returns whether a robot that follows {@code earlier} must now leave its model. */
     private boolean withdrawsTarget(CohortState earlier) {
         DesiredState before = earlier.masked;
+        if (!before.getFormerRevokedModelIdsList().containsAll(masked.getFormerRevokedModelIdsList())) {
+            return true;
+        }
         String digest = getTargetDigest(before);
         if (digest.isEmpty()) {
             // The robots run a model that the view does not name.

@@ -3,11 +3,14 @@ package dev.koru.agent.fencing;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.AgentStateOrBuilder;
 import dev.koru.agent.storage.ModelSlot;
+import dev.koru.agent.storage.ModelSlotOrBuilder;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -16,24 +19,24 @@ import java.util.stream.Stream;
 
 /** The rules by which directives and revert orders change the models that a robot may run without a grant. */
 final class ModelSlots {
+    /** A directive with fewer fallbacks lists its cohort's whole history. */
+    private static final int MAX_LISTED_FALLBACKS = 2;
+
     private ModelSlots() {}
 
     static void applyDirective(AgentState.Builder state, Directive directive) {
         DesiredState desired = directive.getDesired();
-        // After a move, a stored fallback remains usable if the new cohort has it too.
-        state.getFallbacksBuilderList().stream()
-                .filter(slot -> listFallbackDigests(desired).contains(slot.getDigest()))
-                .forEach(slot -> slot.setCohortId(directive.getStableCohortId()));
-        List<String> revokedDigests = desired.getRevokedDigestsList();
-        if (revokedDigests.contains(state.getPrevious().getDigest())) {
+        state.setCohortLacksModel(!desired.hasKnownGood());
+        labelSlots(state, directive);
+        if (isRevoked(state.getPrevious(), directive)) {
             state.clearPrevious();
         }
         retainFallbacks(
                 state,
-                slot -> !revokedDigests.contains(slot.getDigest())
+                slot -> !isRevoked(slot, directive)
                         || (isKnownGood(state.getKnownGood(), desired)
                                 && listFallbackDigests(desired).contains(slot.getDigest())));
-        if (revokedDigests.contains(state.getKnownGood().getDigest())) {
+        if (isRevoked(state.getKnownGood(), directive)) {
             replaceKnownGood(
                     state,
                     streamSpareSlots(state)
@@ -48,7 +51,7 @@ final class ModelSlots {
                     state.getFallbacksList().stream()
                             .filter(slot -> isKnownGood(slot, desired))
                             .findFirst());
-            state.setPrevious(demoted);
+            state.setPrevious(demoted.toBuilder().setUnlisted(true));
         }
         if (isKnownGood(state.getPrevious(), desired)) {
             state.getPreviousBuilder().setRolloutId(getPromotingRolloutId(desired));
@@ -106,8 +109,12 @@ final class ModelSlots {
                 .filter(slot -> !isForbidden(state, slot.getDigest(), slot.getRolloutId()))
                 .sorted(Comparator.comparing(slot ->
                         streamOrders(state).anyMatch(order -> order.getDigest().equals(slot.getDigest()))));
-        // Another cohort's known-good model can be newer than anything that this cohort allows.
-        return slots.filter(slot -> !slot.hasCohortId() || slot.getCohortId() == state.getCohortId())
+        // Another cohort's known-good model can be newer than anything that this cohort allows, if it has any model.
+        return slots.filter(slot -> !slot.getUnlisted())
+                .filter(slot -> !slot.hasCohortId()
+                        || slot.getCohortId() == state.getCohortId()
+                        || (state.getCohortLacksModel()
+                                && slot.getCohortId() == state.getKnownGood().getCohortId()))
                 .findFirst();
     }
 
@@ -121,6 +128,48 @@ final class ModelSlots {
 
     static Stream<ModelSlot> streamSpareSlots(AgentStateOrBuilder state) {
         return Stream.concat(state.getFallbacksList().stream(), streamPrevious(state));
+    }
+
+    /** Records which of the robot's models the directive allows, whichever cohort the robot has them from. */
+    private static void labelSlots(AgentState.Builder state, Directive directive) {
+        DesiredState desired = directive.getDesired();
+        if (!desired.hasKnownGood()) {
+            return;
+        }
+        if (listFallbackDigests(desired).contains(state.getKnownGood().getDigest())) {
+            adoptSlot(state.getKnownGoodBuilder(), directive);
+        }
+        List<ModelSlot.Builder> spareSlots = new ArrayList<>(state.getFallbacksBuilderList());
+        if (state.hasPrevious()) {
+            spareSlots.add(state.getPreviousBuilder());
+        }
+        for (ModelSlot.Builder slot : spareSlots) {
+            if (isKnownGood(slot, desired) || listFallbackDigests(desired).contains(slot.getDigest())) {
+                adoptSlot(slot, directive);
+            } else if (!slot.hasCohortId()
+                    || (slot.getCohortId() == directive.getStableCohortId()
+                            && desired.getFallbacksCount() < MAX_LISTED_FALLBACKS)) {
+                slot.setUnlisted(true);
+            }
+        }
+    }
+
+    private static void adoptSlot(ModelSlot.Builder slot, Directive directive) {
+        if (!slot.hasCohortId() || slot.getCohortId() != directive.getStableCohortId()) {
+            slot.setCohortId(directive.getStableCohortId())
+                    .setRolloutId(RevertOrders.getFallbackRolloutId(directive.getDesired(), slot.getDigest()));
+        }
+        slot.clearUnlisted();
+    }
+
+    /** A rollback in the cohort that a robot has left applies to the models that it still has from there. */
+    private static boolean isRevoked(ModelSlot slot, Directive directive) {
+        DesiredState desired = directive.getDesired();
+        return desired.getRevokedDigestsList().contains(slot.getDigest())
+                || (slot.hasCohortId()
+                        && slot.getCohortId() != directive.getStableCohortId()
+                        && !isKnownGood(slot, desired)
+                        && desired.getFormerRevokedModelIdsList().contains(ModelDigests.toModelId(slot.getDigest())));
     }
 
     /** A probe makes a stored fallback the known-good model again. That is a revert, so it needs no grant. */
@@ -159,7 +208,7 @@ final class ModelSlots {
         state.clearFallbacks().addAllFallbacks(fallbacks);
     }
 
-    private static boolean isKnownGood(ModelSlot slot, DesiredState desired) {
+    private static boolean isKnownGood(ModelSlotOrBuilder slot, DesiredState desired) {
         return desired.hasKnownGood()
                 && slot.getDigest().equals(desired.getKnownGood().getDigest());
     }

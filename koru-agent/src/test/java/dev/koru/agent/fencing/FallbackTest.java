@@ -181,7 +181,9 @@ class FallbackTest extends SingleRobotFixture {
                 .setStamp(cluster.directive.getStamp().toBuilder().setGeneration(2))
                 .setCohortId(sameCohort ? 5 : 0)
                 .setStableCohortId(sameCohort ? 100 : 200)
-                .setDesired(createStableState(MODEL_C, MODEL_B)));
+                .setDesired(createStableState(MODEL_C, MODEL_B).toBuilder()
+                        .addFallbacks(FakeCluster.createManifest(new byte[] {'d'}))
+                        .addFallbacks(FakeCluster.createManifest(new byte[] {'e'}))));
         cluster.runSeconds(1);
 
         assertThat(robot.switchedDigests).containsExactly(sameCohort ? MODEL_A.getDigest() : null);

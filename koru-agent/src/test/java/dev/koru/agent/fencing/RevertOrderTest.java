@@ -27,7 +27,7 @@ class RevertOrderTest extends SingleRobotFixture {
             .setDigest(MODEL_B.getDigest())
             .setRolloutId(ROLLOUT_ID));
     private static final DesiredState PROMOTED =
-            createStableState(MODEL_B).toBuilder().setRolloutId(ROLLOUT_ID).build();
+            createStableState(MODEL_B).toBuilder().setRolloutId(ROLLOUT_ID).addFallbacks(MODEL_A).build();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -81,7 +81,7 @@ class RevertOrderTest extends SingleRobotFixture {
     @Test
     void stopsInsteadOfEnteringAFallbackWithAnUnsavedRecall() {
         activateCandidate();
-        cluster.publishState(PROMOTED.toBuilder().addFallbacks(MODEL_A).build());
+        cluster.publishState(PROMOTED);
         cluster.runSeconds(5);
 
         sendOrder(

@@ -137,7 +137,8 @@ final class RevertCheck {
                                     .add(describePage(
                                             reassigned.join(),
                                             robot -> reader.describeRobot(robot, "assigned_by_other_decision"))),
-                            describePage(outOfService.join(), reader::describeRobot),
+                            describePage(outOfService.join(), reader::describeRobot)
+                                    .add(describeDepartures(selectStoppedDepartures(departed.join()))),
                             describePage(revoked.join(), robot -> reader.describeRobot(robot, "revoked")));
                 });
     }
@@ -184,6 +185,17 @@ final class RevertCheck {
                                             : table.getRobotCohortIds(robot.robotId()))
                             .build());
         });
+    }
+
+    /** Returns the moved robots that are out of service, other than those that the query of the withdrawn cohorts finds. */
+    private List<RobotStatusPage.Robot> selectStoppedDepartures(RobotStatusPage page) {
+        return page.getRobotsList().stream()
+                .filter(row -> row.getConnected()
+                        && row.getStatus().getCondition() == RobotStatus.Condition.CONDITION_OUT_OF_SERVICE
+                        && !isRetired(row.getRobotId())
+                        && row.getCohortId() == table.getRobotCohortIds(row.getRobotId())
+                        && !withdrawnCohorts.get(row.getCohortId()))
+                .toList();
     }
 
     private Robots describeDepartures(List<RobotStatusPage.Robot> robots) {

@@ -4,11 +4,14 @@ import dev.koru.cluster.ClusterView;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.FormerCohorts;
 import dev.koru.controller.state.Metrics;
 import dev.koru.controller.state.RecoveryControl;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.gate.count.CriticalMetrics;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
@@ -26,16 +29,26 @@ final class ViewBuilder {
                 && state.getSettings().getFeatureLevel()
                         == previousState.getSettings().getFeatureLevel()
                 && state.getLineages().equals(previousState.getLineages());
+        boolean sameAssignments = unchanged
+                && state.getInventory().equals(previousState.getInventory())
+                && state.getSettings().getFeatureLevel() == previousState.getSettings().getFeatureLevel();
         previousState = state;
         view = new ClusterView(
                 state.getStamp(),
                 state.getSettings(),
                 state.getTopology(),
                 state.getInventory().getTable(),
-                unchanged ? view.assignments() : DesiredStates.buildAssignments(state),
+                sameAssignments ? view.assignments() : buildAssignments(state),
                 unchanged ? view.rollouts() : buildMonitoredRollouts(state),
                 RecoveryControl.describeRevocations(state));
         return view;
+    }
+
+    private static Assignments buildAssignments(ControllerState state) {
+        Assignments assignments = DesiredStates.buildAssignments(state);
+        return FeatureLevels.hasThirdLevel(state.getSettings())
+                ? FormerCohorts.addRevocations(state, assignments)
+                : assignments;
     }
 
     private static MonitoredRollouts buildMonitoredRollouts(ControllerState state) {
