@@ -30,7 +30,8 @@ public abstract class SingleRobotFixture {
 
     protected void promoteCandidate() {
         activateCandidate();
-        cluster.publishState(createStableState(MODEL_B).toBuilder().addFallbacks(MODEL_A).build());
+        cluster.publishState(
+                createStableState(MODEL_B).toBuilder().addFallbacks(MODEL_A).build());
         cluster.runSeconds(2);
     }
 }

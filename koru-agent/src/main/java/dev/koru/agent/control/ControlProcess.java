@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The program that runs the model. All calls in both directions are on the agent's event loop, and never nested. */
 public interface ControlProcess {
+    String NO_MODEL_REASON = "the robot has no valid model";
+
     /** Receives the events of the control process. */
     interface Listener {
         /** The preloaded model can be switched to now. Repeat the call if the resulting permit expires unused. */

@@ -44,6 +44,12 @@ public record ModelAssignment(
                 || (earlier.permit != null && !allowsModel(earlier.permit.digest()));
     }
 
+    /** Returns true if this withdraws a model of {@code earlier} other than by accepting its permit's model as known-good. */
+    public boolean revertsModelOf(ModelAssignment earlier) {
+        return withdrawsModelOf(earlier)
+                && (earlier.permit == null || !earlier.permit.digest().equals(fallbackDigest));
+    }
+
     /** Ignores the deadlines. Running no model is always allowed. */
     public boolean allowsModel(@Nullable String digest) {
         return digest == null || digest.equals(fallbackDigest) || (permit != null && digest.equals(permit.digest()));

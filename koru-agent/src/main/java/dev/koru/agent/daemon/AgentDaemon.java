@@ -4,6 +4,7 @@ import dev.koru.agent.Agent;
 import dev.koru.agent.AgentConfig;
 import dev.koru.agent.AgentPorts;
 import dev.koru.agent.fencing.SignatureVerifier;
+import dev.koru.agent.local.AttachmentMarker;
 import dev.koru.agent.local.ControlSocket;
 import dev.koru.agent.local.HookControlProcess;
 import dev.koru.agent.local.HookRunner;
@@ -14,6 +15,7 @@ import dev.koru.agent.local.ModelChecker;
 import dev.koru.agent.local.RequestDispatcher;
 import dev.koru.agent.local.SocketControlProcess;
 import dev.koru.agent.model.ModelDirectory;
+import dev.koru.agent.model.ModelFingerprints;
 import dev.koru.agent.storage.DiskStorage;
 import dev.koru.agent.storage.SpoolOwner;
 import dev.koru.netty.SystemEnvironment;
@@ -68,8 +70,11 @@ public final class AgentDaemon implements Closeable {
         addresses.useStorage(storage);
         // LocalDisk would create a private directory, and the control process may run as another user.
         ModelStore store = ModelStore.open(LocalDisk.open(LocalDisk.createDirectories(directory.getModelDirectory())));
+        ModelFingerprints fingerprints = new ModelFingerprints(
+                directory.getModelDirectory(), environment.createWorker("model-fingerprints"), eventLoop);
         ModelDirectory models = new ModelDirectory(
                 directory.getModelDirectory(),
+                fingerprints,
                 new ModelDownloader.Context(
                         store,
                         network,
@@ -82,7 +87,7 @@ public final class AgentDaemon implements Closeable {
                 store, Optional.ofNullable(config.installedModel()).map(directory.root()::resolve));
         AgentConfig agentConfig =
                 config.toAgentConfig(storage.needsInstalledModel() ? installedModel.importModel() : "");
-        control = createControlProcess(directory, config, createChecker(models, installedModel));
+        control = createControlProcess(directory, config, createChecker(models, installedModel), fingerprints);
         AgentPorts ports = new AgentPorts(storage, models, control, new SignatureVerifier(credentials.trustRoots()));
         agent = CompletableFuture.supplyAsync(
                         () -> new Agent(eventLoop, network, environment.createRandom(), agentConfig, ports, addresses),
@@ -144,7 +149,8 @@ public final class AgentDaemon implements Closeable {
         return (digest, onResult) -> BlockingCall.submit(
                 worker,
                 eventLoop,
-                () -> models.verifyModel(digest) || installedModel.tryRestoreModel(digest),
+                () -> models.verifyModel(digest)
+                        || (installedModel.tryRestoreModel(digest) && models.verifyModel(digest)),
                 onResult,
                 failure -> {
                     LOG.warn("Cannot read model {}: {}", digest, failure.toString());
@@ -153,16 +159,20 @@ public final class AgentDaemon implements Closeable {
     }
 
     private LocalControlProcess createControlProcess(
-            AgentDirectory directory, DaemonConfig config, ModelChecker checker) {
+            AgentDirectory directory, DaemonConfig config, ModelChecker checker, ModelFingerprints fingerprints) {
         Hooks hooks = Objects.requireNonNullElse(config.hooks(), Hooks.NONE);
         HookRunner hookRunner = new HookRunner(eventLoop, hooks, directory.root(), directory.getModelDirectory());
         return hooks.activate().isEmpty()
                 ? new SocketControlProcess(
                         eventLoop,
-                        config.toSocketOptions(directory.getModelDirectory(), new LeaseWatchdog(eventLoop, hookRunner)),
+                        config.toSocketOptions(
+                                directory.getModelDirectory(),
+                                new LeaseWatchdog(eventLoop, hookRunner),
+                                new AttachmentMarker(
+                                        directory.getAttachmentMarker(), environment.createWorker("attachment"))),
                         hookRunner,
                         checker)
-                : new HookControlProcess(eventLoop, hookRunner, checker);
+                : new HookControlProcess(eventLoop, hookRunner, checker, fingerprints);
     }
 
     private void describeInstallation(Credentials credentials) {

@@ -25,6 +25,10 @@ public record AgentDirectory(Path root) {
         return root.resolve("control.sock");
     }
 
+    public Path getAttachmentMarker() {
+        return root.resolve("control.attached");
+    }
+
     public Path getDataDirectory() {
         return root.resolve("data");
     }

@@ -2,6 +2,7 @@ package dev.koru.agent.daemon;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.koru.agent.AgentConfig;
+import dev.koru.agent.local.AttachmentMarker;
 import dev.koru.agent.local.Hooks;
 import dev.koru.agent.local.LeaseWatchdog;
 import dev.koru.agent.local.SocketControlProcess;
@@ -86,12 +87,15 @@ public record DaemonConfig(
         return Objects.requireNonNullElse(discoverNodes, true);
     }
 
-    SocketControlProcess.Options toSocketOptions(Path modelDirectory, LeaseWatchdog leaseWatchdog) {
+    SocketControlProcess.Options toSocketOptions(
+            Path modelDirectory, LeaseWatchdog leaseWatchdog, AttachmentMarker marker) {
         return new SocketControlProcess.Options(
                 modelDirectory,
                 Duration.ofSeconds(Objects.requireNonNullElse(loadTimeoutSeconds, DEFAULT_LOAD_TIMEOUT_SECONDS)),
                 Objects.requireNonNullElse(keepPreviousModelLoaded, true),
-                leaseWatchdog);
+                leaseWatchdog,
+                marker.isSet(),
+                marker::setAttached);
     }
 
     AgentConfig toAgentConfig(String installedDigest) {

@@ -23,12 +23,19 @@ final class ControlMonitor {
     private long assignedMillis;
     private int switchMillis;
 
+    /** A model was withdrawn that the control process may have entered without announcing it. */
+    private boolean revertPending;
+
+    private boolean revertOverdue;
+
     ControlMonitor(EventLoop eventLoop, ControlProcess control, Duration revertTimeout) {
         this.eventLoop = eventLoop;
         this.control = control;
         revertTimeoutMillis = revertTimeout.toMillis();
-        revertTimer = new DeadlineTimer(
-                eventLoop, () -> control.stopSafely("the revert did not complete in " + revertTimeoutMillis + " ms"));
+        revertTimer = new DeadlineTimer(eventLoop, () -> {
+            revertOverdue = true;
+            control.stopSafely("the revert did not complete in " + revertTimeoutMillis + " ms");
+        });
     }
 
     @Nullable
@@ -49,9 +56,7 @@ final class ControlMonitor {
     }
 
     Optional<Diagnosis> findProblem() {
-        return assignment != null
-                        && !assignment.allowsModel(runningDigest)
-                        && eventLoop.getTimeMillis() - assignedMillis >= revertTimeoutMillis
+        return revertOverdue
                 ? Optional.of(new Diagnosis(
                         RobotStatus.Condition.CONDITION_REVERT_OVERDUE,
                         "the control process has not left a withdrawn model, and was ordered to stop"))
@@ -66,17 +71,20 @@ final class ControlMonitor {
             assignedDigest = nextDigest;
             assignedMillis = eventLoop.getTimeMillis();
         }
+        boolean reverts = assignment != null && next.revertsModelOf(assignment);
         if (!next.equals(assignment)) {
             assignment = next;
             control.applyAssignment(next);
         }
 
         if (wasInService && next.fallbackDigest() == null && next.permit() == null) {
-            control.stopSafely("the robot has no valid model");
+            control.stopSafely(ControlProcess.NO_MODEL_REASON);
         }
-        if (next.allowsModel(runningDigest)) {
+        revertPending = (revertPending || reverts) && control.isSwitchPending();
+        if (next.allowsModel(runningDigest) && !revertPending) {
             revertTimer.cancel();
-        } else if (!revertTimer.isPending()) {
+            revertOverdue = false;
+        } else if (!revertTimer.isPending() && (reverts || !revertOverdue)) {
             revertTimer.setDelay(revertTimeoutMillis);
         }
     }

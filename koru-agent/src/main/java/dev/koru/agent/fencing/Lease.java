@@ -9,10 +9,19 @@ final class Lease {
     /** The lease ends early by this fraction, which covers a slow clock and a late timer. */
     private static final int MARGIN_DIVISOR = 100;
 
+    /** A revert that began at a deadline may be announced this much later. */
+    private static final long REVERT_MILLIS = 20_000;
+
     private final Activation activation;
     private final long grantDeadlineMillis;
     private long deadlineMillis = Long.MIN_VALUE;
     private boolean used;
+
+    /** The control process's deadline can precede the agent's by up to the validity of a grant, or it would miss each. */
+    private long clockErrorMillis;
+
+    /** Until this time, the control process may act on a deadline whose renewal reached it too late. */
+    private long lateRenewalEndMillis = Long.MIN_VALUE;
 
     Lease(Activation activation, Directive directive, long nonceSendTimeMillis) {
         this.activation = activation;
@@ -20,8 +29,21 @@ final class Lease {
         renew(directive, nonceSendTimeMillis);
     }
 
+    /** Returns true if a return to the fallback at {@code nowMillis} can result from the lease deadline. */
+    boolean explainsRevert(long nowMillis) {
+        return nowMillis + clockErrorMillis >= deadlineMillis || nowMillis < lateRenewalEndMillis;
+    }
+
+    /** Call it before {@link #renew}. */
+    void recordRenewalTime(long nowMillis) {
+        if (nowMillis + clockErrorMillis >= deadlineMillis) {
+            lateRenewalEndMillis = nowMillis + REVERT_MILLIS;
+        }
+    }
+
     void renew(Directive directive, long nonceSendTimeMillis) {
         int durationMillis = directive.getLeaseMillis() - directive.getLeaseMillis() / MARGIN_DIVISOR;
+        clockErrorMillis = (long) directive.getGrantTtlMillis() + directive.getLeaseMillis() / MARGIN_DIVISOR;
         deadlineMillis = Math.max(deadlineMillis, nonceSendTimeMillis + durationMillis);
     }
 

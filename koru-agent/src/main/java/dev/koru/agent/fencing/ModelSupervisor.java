@@ -156,6 +156,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         if (lease != null
                 && lease.getActivation().getCandidate()
                 && lease.getActivation().getRolloutId() == acknowledgement.getLeaseRolloutId()) {
+            lease.recordRenewalTime(eventLoop.getTimeMillis());
             lease.renew(planner.getDirective(), sendTimeMillis);
         }
         reconcile();
@@ -182,6 +183,9 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 lease.markUsed();
                 retryPolicy.onCandidateStarted(activation);
             } else if (digest == null) {
+                endLease();
+            } else if (!leased && lease.isUsed() && lease.explainsRevert(eventLoop.getTimeMillis())) {
+                retryPolicy.onLeaseExpired(activation);
                 endLease();
             } else if (!leased && lease.isUsed()) {
                 listener.onSignal(createSummary(activation.getDigest()).setSelfReverted(true));

@@ -35,6 +35,7 @@ final class Attachment {
     private final SocketControlProcess.Options options;
     private final ModelChecker checker;
     private final Consumer<String> onDamage;
+    private final Runnable onSent;
     private final DeadlineTimer holdTimer;
     private final DeadlineTimer recheckTimer;
     private final Map<String, FileState> fileStates = new HashMap<>();
@@ -50,12 +51,14 @@ final class Attachment {
             int version,
             SocketControlProcess.Options options,
             ModelChecker checker,
-            Consumer<String> onDamage) {
+            Consumer<String> onDamage,
+            Runnable onSent) {
         this.client = client;
         this.version = version;
         this.options = options;
         this.checker = checker;
         this.onDamage = onDamage;
+        this.onSent = onSent;
         holdTimer = new DeadlineTimer(eventLoop, this::sendAssignment);
         recheckTimer = new DeadlineTimer(
                 eventLoop,
@@ -76,6 +79,11 @@ final class Attachment {
 
     boolean isDamaged(@Nullable String digest) {
         return fileStates.get(digest) == FileState.DAMAGED;
+    }
+
+    /** Returns true unless the client has been told that {@code digest} is its fallback. */
+    boolean isWithheld(String digest) {
+        return sentAssignment == null || !digest.equals(sentAssignment.fallbackDigest());
     }
 
     void applyAssignment(ModelAssignment next, long nextRevertSequence) {
@@ -101,6 +109,14 @@ final class Attachment {
         }
         if (listAssignedDigests().contains(digest) && loadedDigests.add(digest)) {
             sendOrHoldAssignment();
+        }
+    }
+
+    /** A client of the previous agent must not keep a withdrawn model while the fallback is being checked. */
+    void recordRunningModel(@Nullable String digest) {
+        recordLoadedModel(Objects.requireNonNullElse(digest, ""));
+        if (sentAssignment == null && !assignment.allowsModel(digest) && !holdTimer.isPending()) {
+            holdTimer.setDelay(MAX_HOLD_MILLIS);
         }
     }
 
@@ -192,6 +208,7 @@ final class Attachment {
                 client.send(next);
                 options.leaseWatchdog().accept(OptionalLong.empty());
             }
+            onSent.run();
         }
     }
 }

@@ -95,13 +95,14 @@ public final class ControlSocket implements Closeable {
         try {
             for (Optional<byte[]> line = client.readLine(); line.isPresent(); line = client.readLine()) {
                 byte[] content = line.get();
+                int burstLineCount = client.getBurstLineCount();
                 runOrRefuse(client, () -> {
                     ControlRequest request = ControlRequest.parse(content);
                     requestPermit.acquireUninterruptibly();
                     eventLoop.execute(() -> {
                         requestPermit.release();
                         if (server.isOpen()) {
-                            runOrRefuse(client, () -> dispatcher.handleRequest(client, request));
+                            runOrRefuse(client, () -> dispatcher.handleRequest(client, request, burstLineCount));
                         }
                     });
                 });

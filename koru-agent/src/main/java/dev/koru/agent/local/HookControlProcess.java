@@ -2,6 +2,8 @@ package dev.koru.agent.local;
 
 import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.control.ModelAssignment;
+import dev.koru.agent.model.ModelFingerprints;
+import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
@@ -10,43 +12,75 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Switches models with command hooks, one at a time. A revert kills the running hook instead of waiting for it. */
+/**
+ * Switches models with command hooks. Only exit code 0 of a hook that ran alone completes a switch: {@code activate} for
+ * a model, and {@code safe_stop} for none. A revert kills a running {@code activate} or {@code preload}. A safe stop
+ * never waits, so it can overlap an {@code activate}, which is then repeated.
+ */
 public final class HookControlProcess extends LocalControlProcess {
     private static final Logger LOG = LoggerFactory.getLogger(HookControlProcess.class);
+
+    /** {@code EX_TEMPFAIL}: {@code activate} has missed its grant deadline, and has changed nothing. */
+    private static final int DECLINED_EXIT_CODE = 75;
+
     /** Lets a live agent act first. */
     private static final long WATCHDOG_GRACE_MILLIS = 500;
 
+    private static final long WATCHDOG_UPDATE_PERIOD_MILLIS = 1000;
+
+    /** During a revert, the watchdog takes over from an agent that is silent for this long and runs no hook. */
+    private static final long AGENT_TIMEOUT_MILLIS = 5000;
+
     private static final long FALLBACK_RETRY_MILLIS = 10_000;
 
-    private final ModelChecker checker;
+    private final HookModelChecks checks;
+    private final ModelFingerprints fingerprints;
     private final HookRunner hookRunner;
     private final HookWatchdog watchdog;
+    private final SafeStopHook safeStop;
     private final DeadlineTimer retryTimer;
+    private final DeadlineTimer watchdogTimer;
+
+    /** The hooks and the watchdog of the previous agent. Its revert continues until this agent starts a switch. */
+    private List<ProcessHandle> orphans;
+
     private @Nullable Listener listener;
     private ModelAssignment assignment = ModelAssignment.NONE;
     private @Nullable String selectedDigest;
     private @Nullable String preloadedDigest;
     private HookRunner.@Nullable Execution execution;
-    private boolean switchPending;
+    private @Nullable Cancellable pendingCheck;
     private @Nullable Diagnosis fallbackProblem;
+    private long declinedGrantDeadlineMillis = Long.MIN_VALUE;
 
-    /** Identifies the file check that precedes the next hook. */
-    private @Nullable Object pendingCheck;
+    /** The switch to {@link #selectedDigest} has not started. */
+    private boolean switchDue = true;
+
+    private boolean switchPending = true;
+
+    /** The fallback is known to run, apart from the effects of a running {@code activate}. */
+    private boolean fallbackRunning;
+
+    private boolean watchdogNeeded;
+    private boolean exiting;
 
     /** {@code eventLoop} must have the {@code CLOCK_BOOTTIME} clock. */
-    public HookControlProcess(EventLoop eventLoop, HookRunner hookRunner, ModelChecker checker) {
+    public HookControlProcess(
+            EventLoop eventLoop, HookRunner hookRunner, ModelChecker checker, ModelFingerprints fingerprints) {
         super(eventLoop);
-        this.checker = checker;
         this.hookRunner = hookRunner;
+        this.fingerprints = fingerprints;
+        checks = new HookModelChecks(checker, fingerprints);
+        orphans = hookRunner.findProcesses();
         watchdog = new HookWatchdog(hookRunner);
-        retryTimer = new DeadlineTimer(eventLoop, () -> {
-            selectedDigest = null;
-            followAssignment();
-        });
+        safeStop = new SafeStopHook(eventLoop, hookRunner, this::onSafeStopExit);
+        retryTimer = new DeadlineTimer(eventLoop, this::retryFallback);
+        watchdogTimer = new DeadlineTimer(eventLoop, this::followAssignment);
     }
 
     @Override
@@ -59,6 +93,7 @@ public final class HookControlProcess extends LocalControlProcess {
         if (!Objects.equals(next.preloadDigest(), preloadedDigest)) {
             preloadedDigest = null;
         }
+        fallbackRunning &= Objects.equals(next.fallbackDigest(), assignment.fallbackDigest());
         assignment = next;
         followAssignment();
     }
@@ -71,7 +106,9 @@ public final class HookControlProcess extends LocalControlProcess {
 
     @Override
     public void stopSafely(String reason) {
-        hookRunner.runSafeStop(reason);
+        fallbackRunning = false;
+        killOrphans();
+        safeStop.stopRobot(reason);
     }
 
     @Override
@@ -82,9 +119,9 @@ public final class HookControlProcess extends LocalControlProcess {
     /** A container's other processes die with the agent, so it waits for the watchdog's revert. */
     @Override
     public CompletableFuture<?> prepareExit() {
+        exiting = true;
         retryTimer.cancel();
-        pendingCheck = null;
-        if (watchdog.isArmed()) {
+        if (watchdog.isArmed() || pendingCheck != null) {
             cancelHook();
         }
         return watchdog.startRevert();
@@ -100,13 +137,18 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     private void followAssignment() {
-        String digest = updateWatchdog()
-                ? assignment.selectModel(selectedDigest, eventLoop.getTimeMillis())
-                : assignment.fallbackDigest();
-        String preloadDigest = assignment.preloadDigest();
+        if (exiting) {
+            return;
+        }
+        String digest = updateWatchdog() ? selectModel() : assignment.fallbackDigest();
         if (!Objects.equals(digest, selectedDigest)) {
-            activateModel(digest);
-            updateWatchdog();
+            requestSwitch(digest);
+        }
+        String preloadDigest = assignment.preloadDigest();
+        if (switchDue) {
+            if (!safeStop.isRunning()) {
+                startSwitch();
+            }
         } else if (!isBusy()
                 && preloadDigest != null
                 && !preloadDigest.equals(selectedDigest)
@@ -115,33 +157,158 @@ public final class HookControlProcess extends LocalControlProcess {
         }
     }
 
-    private void preloadModel(String digest) {
-        preloadedDigest = digest;
-        Runnable announceSafePoint = () -> Objects.requireNonNull(listener).onSafePoint(digest);
-        List<String> command = hookRunner.getHooks().preload();
-        runIfIntact(
-                digest, command.isEmpty() ? announceSafePoint : () -> startHook(command, digest, announceSafePoint));
+    /** A switch under a permit starts at once or not at all, because of its grant deadline. */
+    private @Nullable String selectModel() {
+        ModelAssignment.Permit permit = assignment.permit();
+        boolean blocked = permit != null
+                && !permit.digest().equals(selectedDigest)
+                && (safeStop.isRunning() || permit.grantDeadlineMillis() == declinedGrantDeadlineMillis);
+        return blocked
+                ? assignment.fallbackDigest()
+                : assignment.selectModel(selectedDigest, eventLoop.getTimeMillis());
     }
 
-    private void activateModel(@Nullable String digest) {
+    private void requestSwitch(@Nullable String digest) {
+        fallbackRunning &= !switchPending;
         selectedDigest = digest;
+        switchDue = true;
         switchPending = true;
-        preloadedDigest = null;
         retryTimer.cancel();
         cancelHook();
-        Runnable announceSwitch = () -> {
-            fallbackProblem = null;
-            switchPending = !Objects.equals(digest, selectedDigest);
-            LOG.info("Running model: {}", Objects.requireNonNullElse(digest, "none"));
-            Objects.requireNonNull(listener).onModelRunning(digest);
-        };
-        if (digest == null) {
-            eventLoop.execute(announceSwitch);
-        } else if (digest.equals(assignment.fallbackDigest())) {
-            runIfIntact(digest, () -> startHook(hookRunner.getHooks().activate(), digest, announceSwitch));
+    }
+
+    /** Makes {@link #followAssignment} switch even to the model that was selected before. */
+    private void forgetRunningModel() {
+        fallbackRunning = false;
+        requestSwitch(null);
+    }
+
+    private void retryFallback() {
+        // The robot is out of service, and the preload of its replacement must be able to complete.
+        if (isBusy()) {
+            retryTimer.setDelay(FALLBACK_RETRY_MILLIS);
         } else {
-            startHook(hookRunner.getHooks().activate(), digest, announceSwitch);
+            forgetRunningModel();
+            followAssignment();
         }
+    }
+
+    private void startSwitch() {
+        switchDue = false;
+        preloadedDigest = null;
+        String digest = selectedDigest;
+        if (digest == null) {
+            stopSafely(NO_MODEL_REASON);
+        } else if (digest.equals(assignment.fallbackDigest())) {
+            fallbackRunning = false;
+            long stopCount = safeStop.getStartCount();
+            pendingCheck = checks.checkFallback(digest, (intact, contentRead) -> {
+                finishCheck(digest, intact, () -> activateModel(digest, stopCount, !contentRead));
+            });
+        } else {
+            activateModel(digest, safeStop.getStartCount(), false);
+        }
+    }
+
+    /** {@code stopCount} is the number of safe stops that had ended at the start of the switch. */
+    private void activateModel(String digest, long stopCount, boolean verifyAfterwards) {
+        killOrphans();
+        if (safeStop.getStartCount() == stopCount) {
+            safeStop.cancelRetries();
+        }
+        Map<String, String> variables = hookRunner.createModelVariables(digest);
+        ModelAssignment.Permit permit = assignment.permit();
+        boolean granted = permit != null && permit.digest().equals(digest);
+        long grantDeadlineMillis = permit == null ? 0 : permit.grantDeadlineMillis();
+        if (granted) {
+            variables.put("KORU_GRANT_DEADLINE_MILLIS", Long.toString(grantDeadlineMillis));
+        }
+        startHook(hookRunner.getHooks().activate(), variables, exitCode -> {
+            if (granted && exitCode == DECLINED_EXIT_CODE) {
+                declineGrant(grantDeadlineMillis);
+            } else if (exitCode != 0) {
+                reportFailure(digest);
+            } else if (safeStop.getStartCount() != stopCount) {
+                safeStop.cancelRetries();
+                forgetRunningModel();
+            } else {
+                completeSwitch();
+                if (verifyAfterwards) {
+                    checks.verifyContent(digest, () -> reportDamage(digest));
+                }
+            }
+        });
+        writeWatchdogDeadline();
+    }
+
+    private void declineGrant(long grantDeadlineMillis) {
+        declinedGrantDeadlineMillis = grantDeadlineMillis;
+        if (fallbackRunning) {
+            selectedDigest = assignment.fallbackDigest();
+            completeSwitch();
+        } else {
+            forgetRunningModel();
+        }
+    }
+
+    private void onSafeStopExit(boolean succeeded) {
+        if (succeeded && selectedDigest == null && switchPending && !switchDue) {
+            completeSwitch();
+        }
+        followAssignment();
+    }
+
+    private void completeSwitch() {
+        fallbackProblem = null;
+        switchPending = false;
+        fallbackRunning = Objects.equals(selectedDigest, assignment.fallbackDigest());
+        LOG.info("Running model: {}", Objects.requireNonNullElse(selectedDigest, "none"));
+        Objects.requireNonNull(listener).onModelRunning(selectedDigest);
+    }
+
+    private void preloadModel(String digest) {
+        preloadedDigest = digest;
+        Listener events = Objects.requireNonNull(listener);
+        List<String> command = hookRunner.getHooks().preload();
+        Runnable preload = command.isEmpty()
+                ? () -> events.onSafePoint(digest)
+                : () -> startHook(command, hookRunner.createModelVariables(digest), exitCode -> {
+                    if (exitCode == 0) {
+                        events.onSafePoint(digest);
+                    } else {
+                        reportFailure(digest);
+                    }
+                });
+        pendingCheck = checks.checkContent(digest, intact -> finishCheck(digest, intact, preload));
+    }
+
+    private void finishCheck(String digest, boolean intact, Runnable action) {
+        pendingCheck = null;
+        if (intact) {
+            action.run();
+        } else {
+            reportDamage(digest);
+        }
+        continueAfterStep();
+    }
+
+    /** A completed preload is repeated by the next update of the watchdog, if its grant was missed. */
+    private void continueAfterStep() {
+        if (switchDue || preloadedDigest == null) {
+            followAssignment();
+        }
+    }
+
+    private void startHook(List<String> command, Map<String, String> variables, IntConsumer onExit) {
+        execution = hookRunner.startHook(command, variables, exitCode -> {
+            execution = null;
+            // The result of a hook is void if the watchdog has acted meanwhile.
+            updateWatchdog();
+            if (!switchDue) {
+                onExit.accept(exitCode);
+            }
+            continueAfterStep();
+        });
     }
 
     private boolean isBusy() {
@@ -149,32 +316,23 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     private void cancelHook() {
-        pendingCheck = null;
+        if (pendingCheck != null) {
+            pendingCheck.cancel();
+            pendingCheck = null;
+        }
         if (execution != null) {
             execution.cancel();
             execution = null;
         }
     }
 
-    private void runIfIntact(String digest, Runnable action) {
-        Object check = new Object();
-        pendingCheck = check;
-        checker.checkModel(digest, intact -> {
-            if (pendingCheck != check) {
-                return;
-            }
-            pendingCheck = null;
-            if (intact) {
-                action.run();
-            } else {
-                reportDamage(digest);
-            }
-            followAssignment();
-        });
+    private void killOrphans() {
+        orphans.forEach(ProcessTrees::killTree);
+        orphans = List.of();
     }
 
     private void reportDamage(String digest) {
-        if (digest.equals(assignment.fallbackDigest())) {
+        if (digest.equals(assignment.fallbackDigest()) && digest.equals(selectedDigest)) {
             retryTimer.setDelay(FALLBACK_RETRY_MILLIS);
             fallbackProblem = DAMAGED_FALLBACK;
             stopSafely(DAMAGED_FALLBACK.cause());
@@ -182,24 +340,8 @@ public final class HookControlProcess extends LocalControlProcess {
         Objects.requireNonNull(listener).onModelDamaged(digest);
     }
 
-    private void startHook(List<String> command, String digest, Runnable onSuccess) {
-        Map<String, String> variables = hookRunner.createModelVariables(digest);
-        ModelAssignment.Permit permit = assignment.permit();
-        if (permit != null && permit.digest().equals(selectedDigest)) {
-            variables.put("KORU_GRANT_DEADLINE_MILLIS", Long.toString(permit.grantDeadlineMillis()));
-        }
-        execution = hookRunner.startHook(command, variables, succeeded -> {
-            execution = null;
-            if (succeeded) {
-                onSuccess.run();
-            } else {
-                reportFailure(digest);
-            }
-            followAssignment();
-        });
-    }
-
     private void reportFailure(String digest) {
+        fallbackRunning &= !digest.equals(selectedDigest);
         if (digest.equals(assignment.fallbackDigest())) {
             fallbackProblem = FAILED_FALLBACK;
             retryTimer.setDelay(FALLBACK_RETRY_MILLIS);
@@ -207,21 +349,45 @@ public final class HookControlProcess extends LocalControlProcess {
         Objects.requireNonNull(listener).onModelFailed(digest);
     }
 
-    /** Keeps the watchdog armed from a permit until the end of the revert. Returns false if it cannot be armed. */
+    /** Takes over from a watchdog that may have started its revert. Returns false if it is needed and cannot be armed. */
     private boolean updateWatchdog() {
+        if (exiting) {
+            return false;
+        }
+        long previousDeadlineMillis = watchdog.getDeadlineMillis();
+        boolean armed = writeWatchdogDeadline();
+        if (eventLoop.getTimeMillis() + CLOCK_RESOLUTION_MILLIS < previousDeadlineMillis) {
+            return armed;
+        }
+        watchdog.cancelRevert();
+        forgetRunningModel();
+        return writeWatchdogDeadline();
+    }
+
+    /** Keeps the watchdog armed from a permit until a hook has completed the revert. */
+    private boolean writeWatchdogDeadline() {
         ModelAssignment.Permit permit = assignment.permit();
-        boolean reverted = !isBusy() && Objects.equals(selectedDigest, assignment.fallbackDigest());
-        if (permit == null && (reverted || !watchdog.isArmed())) {
+        String fallbackDigest = assignment.fallbackDigest();
+        watchdogNeeded = permit != null
+                || (watchdogNeeded && (switchPending || !Objects.equals(selectedDigest, fallbackDigest)));
+        if (!watchdogNeeded) {
             watchdog.cancelRevert();
             return true;
         }
+        watchdogTimer.setDelay(WATCHDOG_UPDATE_PERIOD_MILLIS);
+        if (fallbackDigest != null && permit != null) {
+            checks.verifyIfChanged(fallbackDigest, () -> reportDamage(fallbackDigest));
+        }
+        long hookMillis = execution == null && !safeStop.isRunning()
+                ? 0
+                : hookRunner.getHooks().resolveTimeout().toMillis();
         long deadlineMillis = permit != null
                 ? permit.leaseDeadlineMillis()
-                : eventLoop.getTimeMillis()
-                        + hookRunner.getHooks().resolveTimeout().toMillis();
+                : eventLoop.getTimeMillis() + hookMillis + AGENT_TIMEOUT_MILLIS;
         try {
             watchdog.scheduleRevert(
-                    assignment.fallbackDigest(),
+                    fallbackDigest,
+                    Optional.ofNullable(fallbackDigest).flatMap(fingerprints::findFingerprint),
                     deadlineMillis + WATCHDOG_GRACE_MILLIS,
                     execution == null ? 0 : execution.getProcessGroupId());
             return true;

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +16,11 @@ import org.slf4j.LoggerFactory;
 /** Starts hooks. Each runs in its own process group, which is killed at the timeout. Confined to the agent's event loop. */
 public final class HookRunner {
     private static final Logger LOG = LoggerFactory.getLogger(HookRunner.class);
+
+    /** The exit code of a hook that could not be started. */
+    private static final int NOT_STARTED = -1;
+
+    private static final List<String> TIMEOUT_COMMAND = List.of("timeout", "-s", "KILL");
 
     private final EventLoop eventLoop;
     private final Hooks hooks;
@@ -33,30 +38,35 @@ public final class HookRunner {
         return hooks;
     }
 
-    /** Starts a hook, and passes whether it succeeded to {@code onExit} in a later task, unless it is cancelled. */
-    Execution startHook(List<String> command, Map<String, String> variables, Consumer<Boolean> onExit) {
-        List<String> arguments = new ArrayList<>(List.of(
-                "timeout", "-s", "KILL", Long.toString(hooks.resolveTimeout().toSeconds())));
+    /** Starts a hook, and passes its exit code to {@code onExit} in a later task, unless it is cancelled. */
+    Execution startHook(List<String> command, Map<String, String> variables, IntConsumer onExit) {
+        List<String> arguments = new ArrayList<>(TIMEOUT_COMMAND);
+        arguments.add(Long.toString(hooks.resolveTimeout().toSeconds()));
         arguments.addAll(command);
         Execution execution = new Execution(command.get(0), onExit);
         try {
             Process process = createProcessBuilder(arguments, variables).start();
             execution.process = process;
             process.getOutputStream().close();
-            process.onExit()
-                    .thenRun(() ->
-                            execution.finish(process.exitValue() == 0 ? null : "exit code " + process.exitValue()));
+            process.onExit().thenRun(() -> execution.finish(process.exitValue(), "exit code " + process.exitValue()));
         } catch (IOException e) {
-            execution.finish(e.toString());
+            execution.finish(NOT_STARTED, e.toString());
         }
         return execution;
     }
 
-    void runSafeStop(String reason) {
-        LOG.error("Stopping the robot: {}", reason);
-        if (!hooks.safeStop().isEmpty()) {
-            startHook(hooks.safeStop(), Map.of("KORU_REASON", reason), succeeded -> {});
-        }
+    /** Returns the running hooks and watchdogs of this agent directory, whichever agent started them. */
+    List<ProcessHandle> findProcesses() {
+        return ProcessTrees.findProcesses(
+                workingDirectory, arguments -> WatchdogProcess.isWatchdog(arguments) || isHook(arguments));
+    }
+
+    private boolean isHook(List<String> arguments) {
+        int prefixSize = TIMEOUT_COMMAND.size();
+        return arguments.size() > prefixSize + 1
+                && arguments.subList(0, prefixSize).equals(TIMEOUT_COMMAND)
+                && List.of(hooks.preload(), hooks.activate(), hooks.safeStop())
+                        .contains(arguments.subList(prefixSize + 1, arguments.size()));
     }
 
     Map<String, String> createModelVariables(String digest) {
@@ -79,11 +89,11 @@ public final class HookRunner {
     /** One run of a hook. Cancellation kills it and its descendants. */
     final class Execution implements Cancellable {
         private final String program;
-        private final Consumer<Boolean> onExit;
+        private final IntConsumer onExit;
         private @Nullable Process process;
         private boolean cancelled;
 
-        private Execution(String program, Consumer<Boolean> onExit) {
+        private Execution(String program, IntConsumer onExit) {
             this.program = program;
             this.onExit = onExit;
         }
@@ -97,20 +107,17 @@ public final class HookRunner {
         public void cancel() {
             cancelled = true;
             if (process != null) {
-                List<ProcessHandle> descendants = process.descendants().toList();
-                // timeout forwards SIGTERM to its group, which includes a child that is not in the list yet.
-                process.destroy();
-                descendants.forEach(ProcessHandle::destroyForcibly);
+                ProcessTrees.killTree(process.toHandle());
             }
         }
 
-        private void finish(@Nullable String error) {
+        private void finish(int exitCode, String description) {
             eventLoop.execute(() -> {
                 if (!cancelled) {
-                    if (error != null) {
-                        LOG.warn("Hook {} failed or timed out: {}", program, error);
+                    if (exitCode != 0) {
+                        LOG.warn("Hook {} failed or timed out: {}", program, description);
                     }
-                    onExit.accept(error == null);
+                    onExit.accept(exitCode);
                 }
             });
         }

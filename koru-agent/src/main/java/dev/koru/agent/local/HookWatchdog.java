@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class HookWatchdog {
     private final HookRunner hookRunner;
     private final WatchdogProcess process;
     private @Nullable String armedFallbackDigest;
+    private long armedDeadlineMillis = Long.MAX_VALUE;
 
     HookWatchdog(HookRunner hookRunner) {
         this.hookRunner = hookRunner;
@@ -24,9 +26,11 @@ final class HookWatchdog {
     /**
      * Starts or updates the watchdog.
      *
+     * @param fingerprint that of the verified fallback, without which the watchdog reads the whole model
      * @param hookProcessGroupId the running hook, which the watchdog kills first, or 0
      */
-    void scheduleRevert(@Nullable String fallbackDigest, long deadlineMillis, long hookProcessGroupId)
+    void scheduleRevert(
+            @Nullable String fallbackDigest, Optional<Long> fingerprint, long deadlineMillis, long hookProcessGroupId)
             throws IOException {
         if (!Objects.equals(fallbackDigest, armedFallbackDigest)) {
             cancelRevert();
@@ -39,9 +43,16 @@ final class HookWatchdog {
         arguments.addAll(hooks.activate());
         arguments.addAll(hooks.safeStop());
         process.writeLine(
-                deadlineMillis + " " + hookProcessGroupId,
+                deadlineMillis + " " + hookProcessGroupId + " "
+                        + fingerprint.map(Object::toString).orElse("none"),
                 arguments,
                 hookRunner.createModelVariables(Objects.requireNonNullElse(fallbackDigest, "")));
+        armedDeadlineMillis = deadlineMillis;
+    }
+
+    /** Returns when the watchdog starts its revert, or {@link Long#MAX_VALUE} if it is not armed. */
+    long getDeadlineMillis() {
+        return armedDeadlineMillis;
     }
 
     boolean isArmed() {
@@ -55,5 +66,6 @@ final class HookWatchdog {
 
     void cancelRevert() {
         process.kill();
+        armedDeadlineMillis = Long.MAX_VALUE;
     }
 }

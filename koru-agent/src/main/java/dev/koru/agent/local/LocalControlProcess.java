@@ -16,6 +16,10 @@ public abstract sealed class LocalControlProcess implements ControlProcess
             "the known-good model's file is damaged or missing, and has not been downloaded again yet");
     static final Diagnosis FAILED_FALLBACK = new Diagnosis(
             RobotStatus.Condition.CONDITION_OUT_OF_SERVICE, "the known-good model failed to load or to run");
+
+    /** The agent's clock can lag by this much. */
+    static final long CLOCK_RESOLUTION_MILLIS = 10;
+
     private static final long REPORT_TIMEOUT_MILLIS = 10_000;
 
     final EventLoop eventLoop;

@@ -7,11 +7,15 @@ import java.util.Map;
 
 /**
  * Estimates when reports ended. Those that waited in the socket while the agent was frozen get consecutive times from the
- * start of the pause, so that the cluster flags them as late. Confined to the agent's event loop.
+ * start of the pause, so that the cluster flags them as late. A client that was suspended together with the agent leaves no
+ * such backlog. Confined to the agent's event loop.
  */
 final class ReportClock {
     private static final Duration TICK_PERIOD = Duration.ofSeconds(1);
     private static final long MIN_PAUSE_MILLIS = 2500;
+
+    /** Fewer reports can accumulate while the agent resumes. */
+    private static final long MIN_BACKLOG_MILLIS = 1500;
 
     private final EventLoop eventLoop;
     private final Map<SocketClient, Long> endTimesMillis = new HashMap<>();
@@ -25,9 +29,11 @@ final class ReportClock {
         eventLoop.scheduleRepeating(TICK_PERIOD, this::detectPause);
     }
 
-    long estimateEndMillis(SocketClient client, int intervalMillis) {
+    /** See {@link SocketClient#getBurstLineCount}. */
+    long estimateEndMillis(SocketClient client, int intervalMillis, int burstLineCount) {
         detectPause();
-        if (tickMillis > pauseEndMillis + MIN_PAUSE_MILLIS) {
+        if (tickMillis > pauseEndMillis + MIN_PAUSE_MILLIS
+                || (burstLineCount - 1L) * intervalMillis < MIN_BACKLOG_MILLIS) {
             return tickMillis;
         }
         long endMillis = Math.min(tickMillis, endTimesMillis.getOrDefault(client, pauseStartMillis) + intervalMillis);

@@ -44,13 +44,14 @@ public final class RequestDispatcher {
         control.onClientClosed(client);
     }
 
-    /** Throws {@link IllegalArgumentException} to refuse {@code request}. */
-    void handleRequest(SocketClient client, ControlRequest request) {
+    /** Throws {@link IllegalArgumentException} to refuse {@code request}. See {@link SocketClient#getBurstLineCount}. */
+    void handleRequest(SocketClient client, ControlRequest request, int burstLineCount) {
         client.recordRequest(control.eventLoop.getTimeMillis());
         if (request instanceof ControlRequest.Report report) {
             HealthReport healthReport = report.toHealthReport(this::recordOmission);
             control.onReport(healthReport);
-            agent.submitReport(healthReport, reportClock.estimateEndMillis(client, healthReport.intervalMillis()));
+            agent.submitReport(
+                    healthReport, reportClock.estimateEndMillis(client, healthReport.intervalMillis(), burstLineCount));
             if (report.confirm()) {
                 requestConfirmation(client, 1);
             }

@@ -19,8 +19,13 @@ class SocketClient {
     private static final ControlResponse END_MARKER = new ControlResponse.Refusal("");
 
     private final SocketChannel channel;
-    private final ByteBuffer input = ByteBuffer.allocate(4096).flip();
+    private final ByteBuffer input = ByteBuffer.allocate(MAX_LINE_BYTES).flip();
     private final BlockingQueue<ControlResponse> responses = new ArrayBlockingQueue<>(MAX_QUEUED_RESPONSES);
+
+    /** Confined to the reading thread, as is {@link #inputFilled}. */
+    private int burstLineCount;
+
+    private boolean inputFilled;
 
     /** Confined to the agent's event loop. */
     private long lastRequestMillis;
@@ -47,27 +52,54 @@ class SocketClient {
         }
     }
 
-    /** Returns the next line, or empty at the end of the stream. An overlong line is an {@link IOException}. */
+    /**
+     * Returns how many lines were waiting in the socket together with the last one read, including it, or {@link
+     * Integer#MAX_VALUE} if they exceeded the buffer.
+     */
+    int getBurstLineCount() {
+        return burstLineCount;
+    }
+
+    /** Returns the next line, or empty at the end of the stream. An overlong line is refused and skipped. */
     Optional<byte[]> readLine() throws IOException {
         ByteArrayOutputStream line = new ByteArrayOutputStream();
-        while (line.size() < MAX_LINE_BYTES) {
-            if (!input.hasRemaining()) {
-                if (channel.read(input.clear()) < 0) {
-                    return Optional.empty();
-                }
-                input.flip();
-            }
+        boolean overlong = false;
+        while (input.hasRemaining() || fillInput()) {
             int end = input.position();
             while (end < input.limit() && input.array()[end] != '\n') {
                 end++;
             }
-            line.write(input.array(), input.position(), end - input.position());
+            if (!overlong && line.size() + end - input.position() >= MAX_LINE_BYTES) {
+                overlong = true;
+                line.reset();
+                send(new ControlResponse.Refusal("a line is longer than " + MAX_LINE_BYTES + " bytes"));
+            }
+            if (!overlong) {
+                line.write(input.array(), input.position(), end - input.position());
+            }
             if (input.position(end).hasRemaining()) {
                 input.get();
-                return Optional.of(line.toByteArray());
+                if (!overlong) {
+                    return Optional.of(line.toByteArray());
+                }
+                overlong = false;
             }
         }
-        throw new IOException("a line is longer than " + MAX_LINE_BYTES + " bytes");
+        return Optional.empty();
+    }
+
+    /** Returns false at the end of the stream. */
+    private boolean fillInput() throws IOException {
+        int byteCount = channel.read(input.clear());
+        input.flip();
+        int lineCount = 0;
+        for (int index = 0; index < byteCount; index++) {
+            lineCount += input.get(index) == '\n' ? 1 : 0;
+        }
+        boolean filled = byteCount == input.capacity();
+        burstLineCount = filled || inputFilled ? Integer.MAX_VALUE : lineCount;
+        inputFilled = filled;
+        return byteCount >= 0;
     }
 
     void writeLine(Object message) throws IOException {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,9 +27,6 @@ public final class SocketControlProcess extends LocalControlProcess {
     /** A control process that has outlived the previous agent attaches within this time. */
     private static final long ATTACH_TIMEOUT_MILLIS = 20_000;
 
-    /** The agent's clock can lag by this much. */
-    private static final long CLOCK_RESOLUTION_MILLIS = 10;
-
     /** A client that has been silent for this long gives way to a new one. A forked worker may be holding its socket. */
     private static final long TAKEOVER_SILENCE_MILLIS = 5000;
 
@@ -37,18 +35,23 @@ public final class SocketControlProcess extends LocalControlProcess {
      *
      * @param loadTimeout a slower load counts as a failure of its model
      * @param leaseWatchdog see {@link LeaseWatchdog#accept}
+     * @param previouslyAttached the previous agent left a control process attached, which may still run any model
+     * @param attachmentListener receives whether a control process is attached
      */
     public record Options(
             Path modelDirectory,
             Duration loadTimeout,
             boolean keepPreviousModelLoaded,
-            Consumer<OptionalLong> leaseWatchdog) {}
+            Consumer<OptionalLong> leaseWatchdog,
+            boolean previouslyAttached,
+            Consumer<Boolean> attachmentListener) {}
 
     private final Options options;
-    private final HookRunner hookRunner;
+    private final SafeStopHook safeStop;
     private final ModelChecker checker;
     private final DeadlineTimer attachTimer;
     private final DeadlineTimer loadTimer;
+    private final DeadlineTimer fallbackLoadTimer;
     private @Nullable Listener listener;
     private @Nullable Attachment attachment;
     private ModelAssignment assignment = ModelAssignment.NONE;
@@ -57,6 +60,7 @@ public final class SocketControlProcess extends LocalControlProcess {
     private @Nullable String failedDigest;
     private long revertSequence;
     private boolean revertConfirmed;
+    private boolean awaitingPreviousProcess;
 
     public SocketControlProcess(EventLoop eventLoop, Options options, HookRunner hookRunner, ModelChecker checker) {
         super(eventLoop);
@@ -64,7 +68,9 @@ public final class SocketControlProcess extends LocalControlProcess {
                 eventLoop, () -> Objects.requireNonNull(listener).onAssignmentConfirmed());
         loadTimer = new DeadlineTimer(eventLoop, this::onLoadTimeout);
         this.options = options;
-        this.hookRunner = hookRunner;
+        fallbackLoadTimer = new DeadlineTimer(eventLoop, this::onFallbackLoadTimeout);
+        safeStop = new SafeStopHook(eventLoop, hookRunner, succeeded -> {});
+        awaitingPreviousProcess = options.previouslyAttached();
         this.checker = checker;
     }
 
@@ -84,15 +90,19 @@ public final class SocketControlProcess extends LocalControlProcess {
             preloadedDigest = null;
             loadTimer.setDelay(options.loadTimeout().toMillis());
         }
+        if (!Objects.equals(assignment.fallbackDigest(), this.assignment.fallbackDigest())) {
+            fallbackLoadTimer.cancel();
+        }
         this.assignment = assignment;
         if (attachment != null) {
             attachment.applyAssignment(assignment, revertSequence);
         }
+        updateFallbackLoadTimer();
     }
 
     @Override
     public boolean isSwitchPending() {
-        return attachment == null ? attachTimer.isPending() : !revertConfirmed;
+        return attachment == null ? awaitingPreviousProcess || attachTimer.isPending() : !revertConfirmed;
     }
 
     @Override
@@ -100,7 +110,7 @@ public final class SocketControlProcess extends LocalControlProcess {
         if (attachment != null) {
             attachment.getClient().send(new ControlResponse.SafeStop(reason));
         }
-        hookRunner.runSafeStop(reason);
+        safeStop.stopRobot(reason);
     }
 
     @Override
@@ -128,26 +138,28 @@ public final class SocketControlProcess extends LocalControlProcess {
         } else if (request instanceof ControlRequest.Loaded loaded) {
             attachment.recordLoadedModel(loaded.digest());
         } else if (request instanceof ControlRequest.Running running) {
-            attachment.recordLoadedModel(Objects.requireNonNullElse(running.digest(), ""));
+            attachment.recordRunningModel(running.digest());
             recordRunningModel(running, events);
         } else if (request instanceof ControlRequest.Failed failed) {
             LOG.warn("Model {} failed in the control process", failed.digest());
             attachment.recordFailedModel(failed.digest());
             recordFailedModel(failed.digest(), events);
         } else if (request instanceof ControlRequest.Detach) {
-            attachment.close();
-            attachment = null;
+            closeAttachment();
             events.onDetached();
             events.onModelRunning(null);
         }
+        updateFallbackLoadTimer();
     }
 
     /** Without a {@code loaded} request, only a safe point ends a load, and an idle robot may not reach one. */
     @Override
     void onReport(HealthReport report) {
         super.onReport(report);
-        if (attachment != null && !attachment.announcesLoads() && !report.working() && loadTimer.isPending()) {
-            loadTimer.setDelay(options.loadTimeout().toMillis());
+        if (attachment != null && !attachment.announcesLoads() && !report.working()) {
+            Stream.of(loadTimer, fallbackLoadTimer)
+                    .filter(DeadlineTimer::isPending)
+                    .forEach(timer -> timer.setDelay(options.loadTimeout().toMillis()));
         }
     }
 
@@ -158,8 +170,7 @@ public final class SocketControlProcess extends LocalControlProcess {
             String digest = isLoading() || (assignment.preloadDigest() != null && assignment.permit() != null)
                     ? assignment.preloadDigest()
                     : runningDigest;
-            attachment.close();
-            attachment = null;
+            closeAttachment();
             Listener events = Objects.requireNonNull(listener);
             LOG.warn("The control process exited without detaching, on model {}", digest);
             if (digest != null) {
@@ -167,6 +178,13 @@ public final class SocketControlProcess extends LocalControlProcess {
             }
             events.onModelRunning(null);
         }
+    }
+
+    private void closeAttachment() {
+        Objects.requireNonNull(attachment).close();
+        attachment = null;
+        fallbackLoadTimer.cancel();
+        options.attachmentListener().accept(false);
     }
 
     private @Nullable Diagnosis findModelProblem(Attachment current) {
@@ -192,10 +210,37 @@ public final class SocketControlProcess extends LocalControlProcess {
 
     private void onLoadTimeout() {
         if (isLoading()) {
-            String digest = Objects.requireNonNull(assignment.preloadDigest());
-            LOG.warn("Model {} did not load within load_timeout_seconds", digest);
-            recordFailedModel(digest, Objects.requireNonNull(listener));
+            failLoad(Objects.requireNonNull(assignment.preloadDigest()));
         }
+    }
+
+    private boolean isLoadingFallback() {
+        String digest = assignment.fallbackDigest();
+        return attachment != null
+                && digest != null
+                && runningDigest == null
+                && !digest.equals(failedDigest)
+                && !attachment.isLoaded(digest)
+                && !attachment.isWithheld(digest);
+    }
+
+    private void updateFallbackLoadTimer() {
+        if (!isLoadingFallback()) {
+            fallbackLoadTimer.cancel();
+        } else if (!fallbackLoadTimer.isPending()) {
+            fallbackLoadTimer.setDelay(options.loadTimeout().toMillis());
+        }
+    }
+
+    private void onFallbackLoadTimeout() {
+        if (isLoadingFallback()) {
+            failLoad(Objects.requireNonNull(assignment.fallbackDigest()));
+        }
+    }
+
+    private void failLoad(String digest) {
+        LOG.warn("Model {} did not load within load_timeout_seconds", digest);
+        recordFailedModel(digest, Objects.requireNonNull(listener));
     }
 
     private void recordFailedModel(String digest, Listener events) {
@@ -208,6 +253,12 @@ public final class SocketControlProcess extends LocalControlProcess {
 
     private void recordRunningModel(ControlRequest.Running running, Listener events) {
         revertConfirmed = running.revertSequence() == revertSequence;
+        if (revertConfirmed && running.digest() != null && assignment.allowsModel(running.digest())) {
+            safeStop.cancelRetries();
+        }
+        if (running.digest() != null && running.digest().equals(failedDigest)) {
+            failedDigest = null;
+        }
         if (Objects.equals(running.digest(), runningDigest)) {
             events.onAssignmentConfirmed();
         } else {
@@ -227,8 +278,11 @@ public final class SocketControlProcess extends LocalControlProcess {
             onClientClosed(previous);
         }
         attachTimer.cancel();
+        awaitingPreviousProcess = false;
+        options.attachmentListener().accept(true);
         loadTimer.setDelay(options.loadTimeout().toMillis());
-        attachment = new Attachment(eventLoop, client, version, options, checker, events::onModelDamaged);
+        attachment = new Attachment(
+                eventLoop, client, version, options, checker, events::onModelDamaged, this::updateFallbackLoadTimer);
         revertConfirmed = false;
         runningDigest = null;
         preloadedDigest = null;

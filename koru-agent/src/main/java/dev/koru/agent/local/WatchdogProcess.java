@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A Bash script from this package's resources, run as a child process that reads lines. Confined to one thread. */
 final class WatchdogProcess {
+    private static final String PROCESS_NAME = "koru-watchdog";
+
     private final HookRunner hookRunner;
     private final String scriptName;
     private @Nullable Process process;
@@ -21,10 +23,16 @@ final class WatchdogProcess {
         this.scriptName = scriptName;
     }
 
+    static boolean isWatchdog(List<String> arguments) {
+        return arguments.size() > 3
+                && arguments.get(0).equals("bash")
+                && arguments.get(3).equals(PROCESS_NAME);
+    }
+
     /** Starts the script first, unless it is running. */
     void writeLine(String line, List<String> arguments, Map<String, String> variables) throws IOException {
         if (process == null || !process.isAlive()) {
-            List<String> command = new ArrayList<>(List.of("bash", "-c", readScript(), "koru-watchdog"));
+            List<String> command = new ArrayList<>(List.of("bash", "-c", readScript(), PROCESS_NAME));
             command.addAll(arguments);
             process = hookRunner.createProcessBuilder(command, variables).start();
         }
@@ -49,8 +57,11 @@ final class WatchdogProcess {
         return process.onExit();
     }
 
+    /** Also kills a hook that the script is running. */
     void kill() {
         if (process != null) {
+            ProcessTrees.killTree(process.toHandle());
+            // Closes the pipe.
             process.destroyForcibly();
             process = null;
         }

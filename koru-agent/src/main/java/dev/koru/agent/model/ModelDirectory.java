@@ -17,33 +17,35 @@ public final class ModelDirectory implements ModelSource {
     private static final Duration ASSEMBLY_RETRY_DELAY = Duration.ofSeconds(10);
 
     private final ModelDownloader.Context context;
+    private final ModelFingerprints fingerprints;
     private final ModelSource downloads;
     private final ReleaseDirectories releases;
     private List<String> retainedDigests = List.of();
 
     /** The store of {@code context} must be in {@code root}. */
-    public ModelDirectory(Path root, ModelDownloader.Context context) throws IOException {
+    public ModelDirectory(Path root, ModelFingerprints fingerprints, ModelDownloader.Context context)
+            throws IOException {
         this.context = context;
+        this.fingerprints = fingerprints;
         downloads = new DownloadingModelSource(context);
         releases = new ReleaseDirectories(root);
     }
 
     /** Returns true if the model is present and intact. It blocks, and any thread may call it. */
     public boolean verifyModel(String digest) throws IOException {
-        return releases.containsRelease(digest)
-                ? releases.verifyFiles(digest)
-                : context.store().verifyModel(digest);
+        return fingerprints.verifyModel(
+                digest,
+                () -> releases.containsRelease(digest)
+                        ? releases.verifyFiles(digest)
+                        : context.store().verifyModel(digest));
     }
 
     @Override
     public Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener) {
         // The other log lines have only digests.
         LOG.info("Model {} has the digest {}", manifest.getName(), manifest.getDigest());
-        if (manifest.getFilesCount() == 0) {
-            return downloads.fetchModel(manifest, listener);
-        }
-        ReleaseFetch fetch = new ReleaseFetch(manifest, listener);
-        fetch.verifyRelease(false);
+        ModelFetch fetch = new ModelFetch(manifest, listener);
+        fetch.start();
         return fetch;
     }
 
@@ -52,26 +54,35 @@ public final class ModelDirectory implements ModelSource {
         retainedDigests = digests;
         downloads.retainModels(digests);
         releases.retainChecksums(digests);
+        fingerprints.retainModels(digests);
     }
 
-    private final class ReleaseFetch implements ModelDownloader.Listener, Cancellable {
-        private final ModelManifest release;
+    private final class ModelFetch implements ModelDownloader.Listener, Cancellable {
+        private final ModelManifest manifest;
         private final ModelDownloader.Listener listener;
         private Cancellable step = () -> {};
         private boolean cancelled;
 
-        ReleaseFetch(ModelManifest release, ModelDownloader.Listener listener) {
-            this.release = release;
+        ModelFetch(ModelManifest manifest, ModelDownloader.Listener listener) {
+            this.manifest = manifest;
             this.listener = listener;
         }
 
-        void verifyRelease(boolean downloaded) {
+        void start() {
+            if (manifest.getFilesCount() == 0) {
+                step = downloads.fetchModel(manifest, this);
+            } else {
+                verifyRelease(false);
+            }
+        }
+
+        private void verifyRelease(boolean downloaded) {
             BlockingCall<Boolean> verification = () -> {
                 // Another fetch may have assembled it, and the control process may be reading it.
-                if (downloaded && !releases.verifyRelease(release)) {
-                    releases.assembleRelease(release);
+                if (downloaded && !releases.verifyRelease(manifest)) {
+                    releases.assembleRelease(manifest);
                 }
-                return releases.verifyRelease(release);
+                return releases.verifyRelease(manifest);
             };
             BlockingCall.submit(
                     context.worker(),
@@ -92,15 +103,16 @@ public final class ModelDirectory implements ModelSource {
 
         private void scheduleDownload(Duration delay) {
             if (!cancelled) {
-                step = context.eventLoop().schedule(delay, () -> step = downloads.fetchModel(release, this));
+                step = context.eventLoop().schedule(delay, () -> step = downloads.fetchModel(manifest, this));
             }
         }
 
         private void finishFetch(boolean downloaded) {
             // A list that lacks this release is outdated, and its successor deletes the downloaded files.
-            if (downloaded && retainedDigests.contains(release.getDigest())) {
+            if (downloaded && retainedDigests.contains(manifest.getDigest())) {
                 downloads.retainModels(retainedDigests);
             }
+            fingerprints.recordIntactModel(manifest.getDigest());
             if (!cancelled) {
                 listener.onStored();
             }
@@ -114,7 +126,11 @@ public final class ModelDirectory implements ModelSource {
 
         @Override
         public void onStored() {
-            verifyRelease(true);
+            if (manifest.getFilesCount() == 0) {
+                finishFetch(false);
+            } else {
+                verifyRelease(true);
+            }
         }
 
         @Override

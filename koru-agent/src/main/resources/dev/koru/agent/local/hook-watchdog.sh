@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Reverts to KORU_MODEL_DIGEST when standard input closes or the latest deadline passes.
 # Arguments: TIMEOUT_SECONDS ACTIVATE_ARGUMENT_COUNT ACTIVATE_ARGUMENT... SAFE_STOP_ARGUMENT...
-# Input lines: DEADLINE_MILLIS (CLOCK_BOOTTIME) HOOK_PROCESS_GROUP_ID (0 if no hook runs)
+# Input lines: DEADLINE_MILLIS (CLOCK_BOOTTIME) HOOK_PROCESS_GROUP_ID (0 if no hook runs) FINGERPRINT (or "none")
 
 # A service manager or a terminal signals the whole group, and the revert must outlive the agent.
 trap '' TERM INT HUP
+shopt -s globstar dotglob nullglob
 
 timeout_seconds=$1
 activate=("${@:3:$2}")
@@ -12,12 +13,15 @@ safe_stop=("${@:$2+3}")
 
 wait_for_agent_failure() {
   local uptime fragment line=
-  read -r deadline_millis hook_group_id || return
-  while read -r uptime _ </proc/uptime && ((10#${uptime/./}0 < deadline_millis)); do
+  read -r deadline_millis hook_group_id fingerprint || return
+  # A line that was written before the deadline counts, however late this process runs.
+  while read -r uptime _ </proc/uptime && { ((10#${uptime/./}0 < deadline_millis)) || read -r -t 0; }; do
     if IFS= read -r -t 0.2 fragment; then
       line+=$fragment
-      deadline_millis=${line% *}
+      deadline_millis=${line%% *}
+      fingerprint=${line##* }
       hook_group_id=${line#* }
+      hook_group_id=${hook_group_id% *}
       line=
     elif (($? > 128)); then
       line+=$fragment
@@ -27,10 +31,13 @@ wait_for_agent_failure() {
   done
 }
 
-# Unlike timeout(1), which forwards SIGTERM, this leaves the signal ignored in the hook.
+# The hook has its own process group. It and its programs must not inherit the ignored signals.
 run_hook() (
   set -m
-  "$@" </dev/null &
+  (
+    trap - TERM INT HUP
+    exec "$@"
+  ) </dev/null &
   hook_id=$!
   { sleep "$timeout_seconds" && kill -KILL -- "-$hook_id"; } &
   timer_id=$!
@@ -38,6 +45,15 @@ run_hook() (
   trap 'disown -a; kill -KILL -- "-$timer_id" 2>/dev/null' EXIT
   wait "$hook_id"
 )
+
+# As in ModelFingerprints. Reading the content of a large model would exceed the lease.
+is_model_unchanged() {
+  local field sum=0
+  for field in $(stat -c '%i %s %.9Z' -- "$KORU_MODEL_PATH" "$KORU_MODEL_PATH"/**/*); do
+    ((sum += 10#${field//[^0-9]/}))
+  done
+  [[ $sum == "$fingerprint" ]]
+}
 
 is_model_intact() {
   if [[ -d $KORU_MODEL_PATH ]]; then
@@ -51,6 +67,10 @@ wait_for_agent_failure
 if ((hook_group_id > 1)); then
   kill -KILL -- "-$hook_group_id" 2>/dev/null
 fi
-if [[ -z $KORU_MODEL_DIGEST ]] || ! is_model_intact || ! run_hook "${activate[@]}"; then
-  KORU_REASON="the agent failed and the revert did not succeed" run_hook "${safe_stop[@]}"
+if [[ -n $KORU_MODEL_DIGEST ]] && { is_model_unchanged || is_model_intact; } && run_hook "${activate[@]}"; then
+  exit
 fi
+for delay_seconds in 2 2 0; do
+  KORU_REASON="the agent failed and the revert did not succeed" run_hook "${safe_stop[@]}" && exit
+  sleep "$delay_seconds"
+done

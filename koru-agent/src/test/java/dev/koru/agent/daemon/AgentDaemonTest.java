@@ -79,11 +79,20 @@ class AgentDaemonTest {
     }
 
     @Test
-    void overlongLineClosesOnlyItsConnection() throws IOException {
+    void overlongLineIsRefused() throws IOException {
         for (int index = 0; index < 20; index++) {
             try (SocketChannel channel = connect()) {
                 assertThat(exchangeLines(channel, "x".repeat(70_000))).contains("longer than 65536 bytes");
             }
+        }
+    }
+
+    @Test
+    void overlongLineChangesNothingForTheControlProcess() throws IOException {
+        try (SocketChannel channel = connect()) {
+            assertThat(exchangeLines(channel, ATTACH)).contains("assignment");
+            assertThat(exchangeLines(channel, "x".repeat(140_000))).contains("longer than 65536 bytes");
+            assertThat(exchangeLines(channel, ATTACH)).contains("already attached");
         }
     }
 

@@ -5,9 +5,12 @@ import static dev.koru.agent.FakeCluster.MODEL_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.agent.FakeGateway;
+import dev.koru.agent.SimulatedRobot;
 import dev.koru.agent.SingleRobotFixture;
+import dev.koru.agent.control.ModelAssignment;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.RobotStatus.Condition;
+import dev.koru.protocol.wire.Summary;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +64,29 @@ class LeaseTest extends SingleRobotFixture {
             robot.assertCondition(Condition.CONDITION_BACKING_OFF);
             robot.waitForModel(MODEL_B, 10);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"117900, false, false", "116600, true, false", "100000, false, true"})
+    void revertThatTheLeaseExplainsIsNoFailure(long revertMillis, boolean renewed, boolean expectedFailure) {
+        cluster.acknowledging = false;
+        publishCandidate();
+        robot.waitForModel(MODEL_B, 1);
+        cluster.simulation.runFor(Duration.ofMillis(revertMillis));
+        cluster.acknowledging = renewed;
+        if (renewed) {
+            robot.agent.submitReport(SimulatedRobot.NORMAL_REPORT);
+            cluster.runSeconds(3);
+            robot.assertSwitches(MODEL_A, MODEL_B);
+        }
+
+        robot.control.applyAssignment(new ModelAssignment(MODEL_A.getDigest(), null, null, null));
+        robot.waitForModel(MODEL_A, 1);
+        cluster.acknowledging = true;
+        robot.waitForModel(MODEL_B, 60);
+
+        assertThat(cluster.listSummaries().stream().anyMatch(Summary::getSelfReverted))
+                .isEqualTo(expectedFailure);
     }
 
     @Test

@@ -70,10 +70,15 @@ class ModelSlotTest extends SingleRobotFixture {
         robot.disconnect();
         cluster.runSeconds(10);
         cluster.publishState(createStableState(MODEL_B));
-        cluster.publishState(createStableState(MODEL_C));
+        cluster.publishState(createStableState(MODEL_C).toBuilder()
+                .addFallbacks(MODEL_B)
+                .addFallbacks(MODEL_A)
+                .build());
         cluster.simulation.getNetwork().heal();
         robot.waitForModel(MODEL_C, 10);
-        cluster.publishState(createStableState(MODEL_B, MODEL_C));
+        cluster.publishState(createStableState(MODEL_B, MODEL_C).toBuilder()
+                .addFallbacks(MODEL_A)
+                .build());
         robot.waitForModel(MODEL_B, 2);
         robot.assertSwitches(MODEL_A, MODEL_C, MODEL_A, MODEL_B);
     }
@@ -161,6 +166,20 @@ class ModelSlotTest extends SingleRobotFixture {
 
         cluster.runSeconds(3);
         assertThat(isDirectiveConfirmed()).isTrue();
+    }
+
+    @Test
+    void revertOfAModelThatWasNeverAnnouncedIsOverdueToo() {
+        robot.switchTime = Duration.ofHours(1);
+        publishCandidate();
+        cluster.runSeconds(2);
+        cluster.publishState(createStableState(MODEL_A, MODEL_B));
+        cluster.runSeconds(19);
+        assertThat(robot.control.getRunningDigest()).isEqualTo(MODEL_A.getDigest());
+
+        cluster.runSeconds(2);
+        assertThat(robot.control.getRunningDigest()).isNull();
+        robot.assertCondition(Condition.CONDITION_REVERT_OVERDUE);
     }
 
     private boolean isDirectiveConfirmed() {

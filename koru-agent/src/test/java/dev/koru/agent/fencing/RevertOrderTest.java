@@ -26,8 +26,10 @@ class RevertOrderTest extends SingleRobotFixture {
             .setClusterId(FakeCluster.CLUSTER_ID)
             .setDigest(MODEL_B.getDigest())
             .setRolloutId(ROLLOUT_ID));
-    private static final DesiredState PROMOTED =
-            createStableState(MODEL_B).toBuilder().setRolloutId(ROLLOUT_ID).addFallbacks(MODEL_A).build();
+    private static final DesiredState PROMOTED = createStableState(MODEL_B).toBuilder()
+            .setRolloutId(ROLLOUT_ID)
+            .addFallbacks(MODEL_A)
+            .build();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

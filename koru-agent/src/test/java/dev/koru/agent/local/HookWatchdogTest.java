@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -23,7 +24,9 @@ class HookWatchdogTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             touch "activated $(cat "$KORU_MODEL_PATH")" | old | activated old
-            kill -TERM 0 $PPID; sleep 0.2; touch done   | old | done
+            kill -TERM $PPID; sleep 0.2; touch done     | old | done
+            sleep 600 & kill $!; wait $!; touch done    | old | done
+            kill -HUP $$; touch ignored                 | old | stopped
             touch activated                             | olf | stopped
             exit 1                                      | old | stopped
             sleep 600                                   | old | stopped
@@ -36,10 +39,10 @@ class HookWatchdogTest {
         Hooks hooks = new Hooks(List.of(), List.of("sh", "-c", activateScript), List.of("touch", "stopped"), 2);
         HookWatchdog watchdog = new HookWatchdog(new HookRunner(null, hooks, directory, modelDirectory));
         try {
-            watchdog.scheduleRevert(digest, Long.MAX_VALUE, 0);
+            watchdog.scheduleRevert(digest, Optional.empty(), Long.MAX_VALUE, 0);
             Thread.sleep(500);
             assertThat(directory).isEmptyDirectory();
-            watchdog.scheduleRevert(digest, 1, 0);
+            watchdog.scheduleRevert(digest, Optional.empty(), 1, 0);
             while (directory.toFile().list().length == 0) {
                 Thread.sleep(20);
             }

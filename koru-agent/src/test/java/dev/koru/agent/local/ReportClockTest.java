@@ -35,7 +35,18 @@ class ReportClockTest {
         assertThat(getNextAgeMillis()).isZero();
     }
 
+    @Test
+    void reportsOfAClientThatWasSuspendedTooAreCurrent() {
+        machine.pause();
+        simulation.runFor(Duration.ofSeconds(25));
+        machine.resume();
+
+        for (int burstLineCount : new int[] {3, 3, 3, 1, 1}) {
+            assertThat(clock.estimateEndMillis(client, 100, burstLineCount)).isEqualTo(eventLoop.getTimeMillis());
+        }
+    }
+
     private long getNextAgeMillis() {
-        return eventLoop.getTimeMillis() - clock.estimateEndMillis(client, 1000);
+        return eventLoop.getTimeMillis() - clock.estimateEndMillis(client, 1000, 25);
     }
 }

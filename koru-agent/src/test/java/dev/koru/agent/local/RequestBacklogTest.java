@@ -54,7 +54,8 @@ class RequestBacklogTest {
             eventLoop = agentLoop;
             control = new SocketControlProcess(
                     eventLoop,
-                    new SocketControlProcess.Options(directory, Duration.ofMinutes(10), true, deadline -> {}),
+                    new SocketControlProcess.Options(
+                            directory, Duration.ofMinutes(10), true, deadline -> {}, false, attached -> {}),
                     new HookRunner(eventLoop, Hooks.NONE, directory, directory),
                     (digest, onResult) -> eventLoop.execute(() -> onResult.accept(true)));
             return control;

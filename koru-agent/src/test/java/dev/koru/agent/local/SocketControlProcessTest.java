@@ -35,19 +35,71 @@ class SocketControlProcessTest implements ControlProcess.Listener {
     private Duration checkTime = Duration.ZERO;
     private OptionalLong guardedDeadlineMillis = OptionalLong.empty();
     private boolean permitSentAtWatchdogChange;
-    private final SocketControlProcess control = new SocketControlProcess(
-            eventLoop,
-            new SocketControlProcess.Options(directory, Duration.ofMinutes(10), true, this::recordGuardedDeadline),
-            new HookRunner(eventLoop, Hooks.NONE, directory, directory),
-            (digest, onResult) ->
-                    eventLoop.schedule(checkTime, () -> onResult.accept(!damagedDigests.contains(digest))));
+    private boolean attached;
+    private SocketControlProcess control;
     private SocketClient client;
     private ControlResponse.Assignment assignment;
     private int confirmationCount;
 
     @BeforeEach
     void startControlProcess() {
+        control = new SocketControlProcess(
+                eventLoop,
+                new SocketControlProcess.Options(
+                        directory,
+                        Duration.ofMinutes(10),
+                        true,
+                        this::recordGuardedDeadline,
+                        attached,
+                        value -> attached = value),
+                new HookRunner(eventLoop, Hooks.NONE, directory, directory),
+                (digest, onResult) ->
+                        eventLoop.schedule(checkTime, () -> onResult.accept(!damagedDigests.contains(digest))));
         control.start(this);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void processThatThePreviousAgentLeftAttachedMayRunAnyModelUntilItReturns(boolean detached) throws IOException {
+        runModel(2, NEW);
+        if (detached) {
+            control.handleRequest(client, new ControlRequest.Detach());
+        }
+        startControlProcess();
+        assignModels(OLD, null, null);
+        simulation.runFor(Duration.ofHours(1));
+        assertThat(control.isSwitchPending()).isEqualTo(!detached);
+
+        runModel(2, OLD);
+        assertThat(control.isSwitchPending()).isFalse();
+    }
+
+    @Test
+    void returningProcessLeavesAWithdrawnModelBeforeTheFallbackIsChecked() throws IOException {
+        checkTime = Duration.ofMinutes(1);
+        assignModels(OLD, null, null);
+        attachClient(2);
+        control.handleRequest(client, new ControlRequest.Running(NEW, 0));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(assignment.fallbackDigest()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadOfTheKnownGoodModelHasTheSameTimeout(boolean loaded) throws IOException {
+        attachClient(2);
+        assignModels(OLD, null, null);
+        control.handleRequest(client, new ControlRequest.Running(null, 0));
+        simulation.runFor(Duration.ofMinutes(9));
+        assertThat(events).isEmpty();
+        if (loaded) {
+            control.handleRequest(client, new ControlRequest.Loaded(OLD));
+        }
+
+        simulation.runFor(Duration.ofHours(1));
+
+        assertThat(events).isEqualTo(loaded ? List.of() : List.of("failed " + OLD));
     }
 
     @Test

@@ -387,7 +387,9 @@ class ModelTransferTest {
                 .setDigest(Releases.computeDigest(files))
                 .addAllFiles(files)
                 .build();
-        ModelDirectory models = new ModelDirectory(directory, createRobotContext(LocalDisk.open(directory)));
+        ModelDownloader.Context context = createRobotContext(LocalDisk.open(directory));
+        ModelDirectory models = new ModelDirectory(
+                directory, new ModelFingerprints(directory, context.worker(), context.eventLoop()), context);
         models.retainModels(List.of(release.getDigest()));
         Path weights = directory.resolve(release.getDigest()).resolve("weights/layer 1.bin");
         for (int fetchIndex = 0; fetchIndex < 2; fetchIndex++) {

@@ -31,7 +31,8 @@ final class ViewBuilder {
                 && state.getLineages().equals(previousState.getLineages());
         boolean sameAssignments = unchanged
                 && state.getInventory().equals(previousState.getInventory())
-                && state.getSettings().getFeatureLevel() == previousState.getSettings().getFeatureLevel();
+                && state.getSettings().getFeatureLevel()
+                        == previousState.getSettings().getFeatureLevel();
         previousState = state;
         view = new ClusterView(
                 state.getStamp(),

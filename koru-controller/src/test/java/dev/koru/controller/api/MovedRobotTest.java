@@ -31,7 +31,8 @@ class MovedRobotTest {
                 .findFirst()
                 .orElseThrow();
         cluster.await(cluster.requestRollback(cluster.awaitLeader()));
-        List<InventoryRow> rows = List.of(new InventoryRow("robot-" + robotId, control.site(), control.hardwareRevision(), control.task()));
+        List<InventoryRow> rows = List.of(
+                new InventoryRow("robot-" + robotId, control.site(), control.hardwareRevision(), control.task()));
         cluster.mutate((api, context) -> api.fleet().importInventory(context, new InventoryImport(rows, false, true)));
         cohortId = cluster.awaitView().fleet().getRobotCohortIds(robotId);
     }

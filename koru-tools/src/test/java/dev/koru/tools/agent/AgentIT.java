@@ -61,6 +61,7 @@ class AgentIT {
                                 "right",
                                 "killed",
                                 "hung",
+                                "updated",
                                 "python",
                                 "cache",
                                 "cached",
@@ -109,6 +110,22 @@ class AgentIT {
         waitForText("killed/active", "unattended weights");
         agent.destroyForcibly();
         waitForText("killed/active", GOOD_MODEL);
+    }
+
+    @Test
+    void hooksSurviveAnUpdateOfTheJdk() throws Exception {
+        Path javaHome = directory.resolve("jdk");
+        assertThat(startProcess("copy", "cp", "-rs", System.getProperty("java.home") + "/.", javaHome.toString())
+                        .waitFor())
+                .isZero();
+        startAgent("updated", HOOKS, "KORU_JAVA_OPTIONS=-Djava.home=" + javaHome);
+        startRollout("update", "updated weights", "updated");
+        waitForText("updated/active", "updated weights");
+
+        Files.delete(javaHome.resolve("lib/jspawnhelper"));
+        runKoru("rollout rollback update");
+
+        waitForText("updated/active", GOOD_MODEL);
     }
 
     @Test
@@ -234,9 +251,13 @@ class AgentIT {
     }
 
     private Process startAgent(String name, String extraConfig) throws Exception {
+        return startAgent(name, extraConfig, "KORU_JAVA_OPTIONS=");
+    }
+
+    private Process startAgent(String name, String extraConfig, String variable) throws Exception {
         enrollRobot(name);
         writeFile(name + "/agent.yaml", readFile(name + "/agent.yaml") + extraConfig);
-        Process agent = startProcess(name, KORU, "agent", "--directory", name);
+        Process agent = startProcess(name, "env", variable, KORU, "agent", "--directory", name);
         waitForText(name + ".log", "listens on");
         new Thread(() -> sendReports(directory.resolve(name + "/control.sock"))).start();
         return agent;

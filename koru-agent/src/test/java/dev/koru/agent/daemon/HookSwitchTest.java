@@ -1,0 +1,382 @@
+package dev.koru.agent.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.agent.FakeCluster;
+import dev.koru.agent.control.ControlProcess;
+import dev.koru.agent.control.ModelAssignment;
+import dev.koru.agent.local.HookControlProcess;
+import dev.koru.agent.local.HookRunner;
+import dev.koru.agent.local.Hooks;
+import dev.koru.agent.model.ModelFingerprints;
+import dev.koru.netty.SystemEnvironment;
+import dev.koru.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real hooks and watchdogs. The file {@code running} names the model that the robot runs, or {@code none}. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(120)
+class HookSwitchTest implements ControlProcess.Listener {
+    private static final String PRELUDE = """
+            model=${KORU_MODEL_DIGEST:-none}
+            [[ $0 != ./stop ]] || model=none
+            switch() { echo $model >running.$$; mv running.$$ running; }
+            await() { until [[ -e $1 ]]; do sleep 0.02; done; }
+            """;
+
+    private final List<String> events = new CopyOnWriteArrayList<>();
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private SystemEnvironment environment;
+    private EventLoop eventLoop;
+    private HookControlProcess control;
+    private ModelFingerprints fingerprints;
+    private ModelAssignment assignment;
+    private int timeoutSeconds = 60;
+    private volatile boolean checksBlocked;
+    private volatile boolean intact = true;
+    private volatile String announcedModel = "";
+
+    @BeforeEach
+    void createFiles() throws IOException {
+        // These files do not match their names, so a watchdog that read them would refuse them.
+        Files.createDirectories(directory.resolve("models/release/weights"));
+        for (String name : List.of("old", "good", "new", "release/.listing", "release/weights/layer 1")) {
+            Files.writeString(directory.resolve("models").resolve(name), name);
+        }
+        writeHook("preload", "true");
+        writeHook("activate", "switch");
+        writeHook("stop", "switch");
+    }
+
+    @AfterEach
+    void stopAgent() throws Exception {
+        writeHook("activate", "switch");
+        writeHook("stop", "switch");
+        assignModel(null);
+        assignModel("good");
+        waitForModel("good");
+        environment.close();
+    }
+
+    @Test
+    void stopIsConfirmedOnlyOnceItsHookSucceeds() throws Exception {
+        runModel("good");
+        writeHook("stop", "[[ -e failed ]] || { touch failed; exit 1; }; touch retried; await release; switch");
+        assignModel(null);
+        waitForFile("retried");
+        assertThat(callOnLoop(control::isSwitchPending)).isTrue();
+        assertThat(announcedModel).isEqualTo("good");
+
+        Files.createFile(directory.resolve("release"));
+        waitForModel("none");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hookOfThePreviousAgentCannotUndoASwitch(boolean byWatchdog) throws Exception {
+        runModel(byWatchdog ? "good" : "new");
+        if (byWatchdog) {
+            runCandidate("good");
+        }
+        writeHook("activate", "[[ $model != good ]] || { echo $$ >pid; touch started; await release; }; switch");
+        runOnLoop(() -> {
+            if (byWatchdog) {
+                CompletableFuture<?> unused = control.prepareExit();
+            } else {
+                applyAssignment(new ModelAssignment("good", null, null, null));
+            }
+        });
+        waitForFile("started");
+        environment.close();
+
+        runModel("old");
+        Files.createFile(directory.resolve("release"));
+        Path status = Path.of("/proc", readFile("pid"), "cwd");
+        waitUntil(() -> !Files.exists(status));
+
+        assertThat(readFile("running")).isEqualTo("old");
+    }
+
+    @Test
+    void resumedAgentEndsTheRevertOfItsOwnWatchdog() throws Exception {
+        runModel("good");
+        runCandidate("good");
+        writeHook("activate", "[[ $model != good ]] || { echo $$ >pid; touch started; await release; }; switch");
+        runOnLoop(() -> {
+            applyAssignment(createPermit("good", 0, 2000));
+            waitForFile("started");
+            applyAssignment(new ModelAssignment("old", null, null, null));
+        });
+        waitForModel("old");
+        Files.createFile(directory.resolve("release"));
+        Path status = Path.of("/proc", readFile("pid"), "cwd");
+        waitUntil(() -> !Files.exists(status));
+
+        assertThat(readFile("running")).isEqualTo("old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"good", "release"})
+    void revertDoesNotReadAVerifiedModel(String fallback) throws Exception {
+        runModel(fallback);
+        runCandidate(fallback);
+        checksBlocked = true;
+        assignModel(fallback);
+        waitForModel(fallback);
+
+        checksBlocked = false;
+        runCandidate(fallback);
+        callOnLoop(control::prepareExit).join();
+        assertThat(readFile("running")).isEqualTo(fallback);
+        environment.close();
+        startAgent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedFallbackStopsTheRobot(boolean fingerprintChanged) throws Exception {
+        runModel("old");
+        runCandidate("old");
+        intact = false;
+        if (fingerprintChanged) {
+            Files.writeString(directory.resolve("models/old"), "damaged");
+            writeHook("activate", "touch activated");
+        }
+        assignModel("old");
+
+        waitUntil(() -> events.contains("damaged old") && readFile("running").equals("none"));
+        assertThat(directory.resolve("activated")).doesNotExist();
+        intact = true;
+    }
+
+    @Test
+    void activationThatASafeStopOverlapsIsRepeated() throws Exception {
+        runModel("good");
+        writeHook("activate", "switch; touch started; await release");
+        assignModel("old");
+        waitForFile("started");
+        runOnLoop(() -> control.stopSafely("overdue"));
+        waitUntil(() -> readFile("running").equals("none"));
+
+        Files.createFile(directory.resolve("release"));
+        waitForModel("old");
+    }
+
+    @Test
+    void declinedGrantIsNoFailureAndNeedsNoRevert() throws Exception {
+        runModel("good");
+        writeHook("activate", "echo $model >>calls; [[ -e declined ]] || { touch declined; exit 75; }; switch");
+        runOnLoop(() -> applyAssignment(createPermit("good", 30_000, 600_000)));
+        waitUntil(() -> events.contains("safe point new"));
+        waitForModel("good");
+
+        runCandidate("good");
+        assertThat(events).doesNotContain("failed new");
+        assertThat(readFile("calls")).isEqualTo("new\nnew");
+    }
+
+    @Test
+    void retryOfAFailedFallbackLetsThePreloadOfItsReplacementComplete() throws Exception {
+        writeHook("activate", "exit 1");
+        writeHook("preload", "sleep 11");
+        startAgent();
+        runOnLoop(() -> applyAssignment(new ModelAssignment("old", "new", null, null)));
+
+        waitUntil(() -> events.contains("safe point new"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void confirmedModelIsTheRunningOneWhateverTheHooksDo(long seed) throws Exception {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<String> behaviours = List.of(
+                "switch",
+                "switch",
+                "sleep 0.3; switch",
+                "switch; sleep 0.3",
+                "exit 1",
+                "switch; exit 1",
+                "(sleep 0.4; switch) & wait",
+                "switch; sleep 600");
+        timeoutSeconds = 2;
+        runModel("good");
+        for (int step = 0; step < 50; step++) {
+            writeHook("activate", behaviours.get(random.nextInt(behaviours.size())));
+            writeHook("stop", behaviours.get(random.nextInt(behaviours.size())));
+            switch (random.nextInt(8)) {
+                case 0 -> assignModel(null);
+                case 1, 2 -> assignModel("good");
+                case 3 -> assignModel("old");
+                case 4, 5 -> runOnLoop(() -> applyAssignment(createPermit("good", 1000, 600_000)));
+                case 6 ->
+                    runOnLoop(() -> {
+                        if (control.isSwitchPending()) {
+                            control.stopSafely("overdue");
+                        }
+                    });
+                default -> {
+                    CompletableFuture<?> unused = callOnLoop(control::prepareExit);
+                    environment.close();
+                    startAgent();
+                    assignModel("old");
+                }
+            }
+            for (int sampleCount = random.nextInt(20); sampleCount > 0; sampleCount--) {
+                Thread.sleep(20);
+                runOnLoop(() -> {
+                    if (!control.isSwitchPending()) {
+                        assertThat(readFile("running")).isEqualTo(announcedModel);
+                    }
+                });
+            }
+        }
+        assertThat(events).contains("running old");
+    }
+
+    @Override
+    public void onSafePoint(String digest) {
+        events.add("safe point " + digest);
+    }
+
+    @Override
+    public void onModelRunning(String digest) {
+        announcedModel = Objects.requireNonNullElse(digest, "none");
+        events.add("running " + announcedModel);
+    }
+
+    @Override
+    public void onModelFailed(String digest) {
+        events.add("failed " + digest);
+        if (digest.equals(assignment.fallbackDigest())) {
+            control.stopSafely("failed");
+        } else {
+            applyAssignment(new ModelAssignment(assignment.fallbackDigest(), null, null, null));
+        }
+    }
+
+    @Override
+    public void onModelDamaged(String digest) {
+        events.add("damaged " + digest);
+    }
+
+    @Override
+    public void onAssignmentConfirmed() {}
+
+    private void startAgent() throws IOException {
+        environment =
+                new SystemEnvironment(directory.resolve("data"), FakeCluster.AUTHORITY.issueRobotCredentials("robot"));
+        eventLoop = new BootTimeEventLoop(environment.createEventLoop("agent"));
+        Path modelDirectory = directory.resolve("models");
+        fingerprints = new ModelFingerprints(modelDirectory, Runnable::run, eventLoop);
+        Hooks hooks = new Hooks(
+                List.of("bash", "./preload"), List.of("bash", "./activate"), List.of("bash", "./stop"), timeoutSeconds);
+        control = new HookControlProcess(
+                eventLoop, new HookRunner(eventLoop, hooks, directory, modelDirectory), this::checkModel, fingerprints);
+        control.start(this);
+    }
+
+    private void checkModel(String digest, Consumer<Boolean> onResult) {
+        try {
+            if (!checksBlocked) {
+                boolean result = fingerprints.verifyModel(digest, () -> intact);
+                eventLoop.execute(() -> onResult.accept(result));
+            }
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private void runModel(String digest) throws Exception {
+        startAgent();
+        assignModel(digest);
+        waitForModel(digest);
+    }
+
+    private void runCandidate(String fallback) {
+        runOnLoop(() -> applyAssignment(createPermit(fallback, 60_000, 600_000)));
+        waitForModel("new");
+    }
+
+    private ModelAssignment createPermit(String fallback, long grantMillis, long leaseMillis) {
+        long nowMillis = eventLoop.getTimeMillis();
+        return new ModelAssignment(
+                fallback,
+                "new",
+                new ModelAssignment.Permit("new", nowMillis + grantMillis, nowMillis + leaseMillis),
+                null);
+    }
+
+    private void assignModel(String digest) {
+        runOnLoop(() -> applyAssignment(new ModelAssignment(digest, null, null, null)));
+    }
+
+    private void applyAssignment(ModelAssignment next) {
+        assignment = next;
+        control.applyAssignment(next);
+    }
+
+    private void waitForModel(String expected) {
+        waitUntil(() -> callOnLoop(() -> !control.isSwitchPending() && announcedModel.equals(expected)));
+        assertThat(readFile("running")).isEqualTo(expected);
+    }
+
+    private void waitForFile(String name) {
+        waitUntil(() -> Files.exists(directory.resolve(name)));
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) {
+        try {
+            for (int attemptCount = 0; !condition.call(); attemptCount++) {
+                assertThat(attemptCount).as("attempts to see the condition").isLessThan(3000);
+                Thread.sleep(20);
+            }
+        } catch (Exception e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private <T> T callOnLoop(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, eventLoop).join();
+    }
+
+    private void runOnLoop(Runnable task) {
+        CompletableFuture.runAsync(task, eventLoop).join();
+    }
+
+    private void writeHook(String name, String body) throws IOException {
+        Path temporaryFile = Files.writeString(directory.resolve(name + ".new"), PRELUDE + body + "\n");
+        Files.move(temporaryFile, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private String readFile(String name) {
+        try {
+            return Files.readString(directory.resolve(name)).strip();
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
