@@ -1,5 +1,6 @@
 package dev.koru.consensus;
 
+import java.util.stream.Stream;
 import dev.koru.consensus.core.RaftLog;
 import dev.koru.consensus.storage.CorruptDataException;
 import dev.koru.consensus.storage.GroupDirectory;
@@ -31,12 +32,23 @@ public final class GroupAdmin {
             Disk disk, String groupName, String nodeName, List<String> initialNodeNames, long generation)
             throws IOException {
         GroupMetadata.Builder metadata = createMetadata(nodeName, initialNodeNames, generation);
-        prepareDirectory(disk, groupName, generation).writeMetadata(metadata);
+        GroupDirectory directory = new GroupDirectory(disk, groupName);
+        try {
+            checkGeneration(readStoredGeneration(directory), groupName, generation);
+        } catch (CorruptDataException e) {
+            // A first format may not replace corrupt files, because they prove that the group exists.
+            if (generation == 1) {
+                throw e;
+            }
+        }
+        directory.discardFiles();
+        directory.writeMetadata(metadata);
     }
 
     /**
      * Creates a replica of a group that starts from {@code initialState}, such as a backup, at term 1 and index 1. Call
      * it with the same state on each initial node. Files of an earlier generation are renamed to {@code discarded-*}.
+     * An interrupted call leaves either the earlier replica or the new one.
      *
      * @param generation must exceed every generation that the group has ever had, on any node
      */
@@ -54,9 +66,10 @@ public final class GroupAdmin {
                 .setTerm(1)
                 .setConfiguration(metadata.getBootstrapConfiguration())
                 .build();
-        GroupDirectory directory = prepareDirectory(disk, groupName, generation);
-        directory.openSnapshots().saveSnapshot(snapshot, initialState::writeTo);
-        directory.writeMetadata(metadata.clearBootstrapConfiguration());
+        GroupDirectory directory = new GroupDirectory(disk, groupName);
+        // A restore may replace corrupt or unreadable files.
+        checkGeneration(generation == 1 ? readStoredGeneration(directory) : readGeneration(disk, groupName), groupName, generation);
+        directory.replaceReplica(metadata.clearBootstrapConfiguration(), snapshot, initialState::writeTo);
     }
 
     /**
@@ -70,7 +83,7 @@ public final class GroupAdmin {
         GroupMetadata metadata = readMetadata(disk, groupName);
         checkNodeName(metadata, groupName, nodeName);
         GroupDirectory directory = new GroupDirectory(disk, groupName);
-        checkGeneration(readContent(directory, metadata), groupName, generation);
+        checkGeneration(readStoredGeneration(directory), groupName, generation);
         directory.writeMetadata(metadata.toBuilder()
                 .setBootstrapConfiguration(
                         Configuration.newBuilder().setGeneration(generation).addVoters(metadata.getMember())));
@@ -86,6 +99,24 @@ public final class GroupAdmin {
         for (long index = log.getSnapshotIndex() + 1; index <= log.getLastIndex(); index++) {
             Applier.applyEntry(log, Applier.getPosition(log, index), stateMachine);
         }
+    }
+
+/** Returns the generation of the stored replica, or 0 if there is none or its files are corrupt or unreadable. */
+    public static long readGeneration(Disk disk, String groupName) {
+        try {
+            return readStoredGeneration(new GroupDirectory(disk, groupName));
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+
+    /**
+     * Returns the lowest generation from {@code minimum} on that no other of {@code nodeNames} can select. Replicas that
+     * are recovered separately into one generation would take their different logs for the same one.
+     */
+    public static long selectGeneration(long minimum, String nodeName, List<String> nodeNames) {
+        List<String> sortedNames = Stream.concat(nodeNames.stream(), Stream.of(nodeName)).distinct().sorted().toList();
+        return minimum + Math.floorMod(sortedNames.indexOf(nodeName) - minimum, sortedNames.size());
     }
 
     static void checkNodeName(GroupMetadata metadata, String groupName, String nodeName) {
@@ -120,27 +151,15 @@ public final class GroupAdmin {
                 .build();
     }
 
-    private static GroupDirectory prepareDirectory(Disk disk, String groupName, long generation) throws IOException {
-        GroupDirectory directory = new GroupDirectory(disk, groupName);
-        try {
-            Optional<GroupMetadata> metadata = directory.readMetadata();
-            if (metadata.isPresent()) {
-                checkGeneration(readContent(directory, metadata.get()), groupName, generation);
-            }
-        } catch (CorruptDataException e) {
-            // A restore may replace corrupt files. A first format may not, because they prove that the group exists.
-            if (generation == 1) {
-                throw e;
-            }
-        }
-        directory.discardFiles();
-        return directory;
+private static long readStoredGeneration(GroupDirectory directory) throws IOException {
+        Optional<GroupMetadata> metadata = directory.readMetadata();
+        return metadata.isPresent() ? readContent(directory, metadata.get()).state().generation() : 0;
     }
 
-    private static void checkGeneration(GroupDirectory.Content content, String groupName, long generation) {
-        if (generation <= content.state().generation()) {
+    private static void checkGeneration(long storedGeneration, String groupName, long generation) {
+        if (generation <= storedGeneration) {
             throw new IllegalStateException("Group %s already exists in generation %d, which is not below %d"
-                    .formatted(groupName, content.state().generation(), generation));
+                    .formatted(groupName, storedGeneration, generation));
         }
     }
 

@@ -9,6 +9,8 @@ import java.util.Optional;
  * @param isLeader true between {@link StateMachine#onLeadershipGained} and {@link StateMachine#onLeadershipLost}
  * @param awaitedNodes the peers that a {@link Participation#RECOVERING} replica has not heard from
  * @param haltReason why a {@link Participation#HALTED} replica has stopped; empty otherwise
+ * @param isLoading whether the replica is reading its files for the first time, so that the other values are unknown
+ * @param storageProblem why the replica cannot read or write its log or its snapshots; empty if it can
  */
 public record LogStatus(
         boolean isLeader,
@@ -23,7 +25,9 @@ public record LogStatus(
         Participation participation,
         List<String> awaitedNodes,
         List<Member> members,
-        String haltReason) {
+        String haltReason,
+ boolean isLoading,
+ String storageProblem) {
 
     /** Whether a replica counts toward majorities. */
     public enum Participation {

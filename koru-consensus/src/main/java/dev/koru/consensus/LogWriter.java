@@ -23,6 +23,7 @@ final class LogWriter {
     private final SegmentStore store;
     private final RandomGenerator workerRandom;
     private final int segmentBytes;
+ private String problem = "";
 
     LogWriter(ReplicaContext context, Executor replicaExecutor, RaftNode node, SegmentStore store) {
         this.context = context;
@@ -32,6 +33,11 @@ final class LogWriter {
         this.workerRandom = context.environment().createRandom();
         this.segmentBytes =
                 (int) Math.min(MAX_SEGMENT_BYTES, context.options().snapshotIntervalBytes() / SEGMENTS_PER_SNAPSHOT);
+    }
+
+    /** Returns why the pending batch cannot be written, or the empty string. */
+    String getProblem() {
+        return problem;
     }
 
     void startDueWrite() {
@@ -56,14 +62,19 @@ final class LogWriter {
         context.logWorker().execute(() -> {
             try {
                 store.appendBatch(batch, segmentBytes, workerRandom);
-                replicaExecutor.execute(node::finishWrite);
+                replicaExecutor.execute(() -> {
+ problem = "";
+ node.finishWrite();
+ });
             } catch (IOException e) {
                 if (!isRetry) {
                     LOG.error(
                             "Group {} cannot write its log and keeps retrying: {}", context.groupName(), e.toString());
                 }
-                context.eventLoop()
-                        .schedule(RETRY_DELAY, () -> replicaExecutor.execute(() -> submitBatch(batch, true)));
+                context.eventLoop().schedule(RETRY_DELAY, () -> replicaExecutor.execute(() -> {
+ problem = isRetry ? "the log cannot be written: " + e : "";
+ submitBatch(batch, true);
+ }));
             }
         });
     }

@@ -23,8 +23,10 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(2);
     private static final long WAIT_WARNING_TICKS = Duration.ofSeconds(10).dividedBy(Ticks.PERIOD);
-    private static final LogStatus UNLOADED_STATUS = new LogStatus(
-            false, Optional.empty(), 0, 0, 0, 0, 0, 0, 0, LogStatus.Participation.JOINING, List.of(), List.of(), "");
+/** After this many failed loads in a row, the files count as corrupt if a leader can supply their content. */
+    private static final int MAX_LOAD_FAILURES = 10;
+
+    private static final LogStatus UNLOADED_STATUS = createUnloadedStatus("");
 
     private final ReplicaContext context;
     private final StateMachine<R> stateMachine;
@@ -35,7 +37,10 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private @Nullable ReplicaDriver<R> driver;
     private List<String> desiredNodes = List.of();
     private int waitingTickCount;
-    private boolean isRestartRuleOverridden;
+    private @Nullable LogPosition overridePosition;
+    private int loadFailureCount;
+    private boolean hasHeardLeaderSinceFailure;
+    private boolean hasDiscardedUnreadableFiles;
     private boolean isClosed;
 
     Replica(ReplicaContext context, StateMachine<R> stateMachine, Disk hostDirectory, HostTransport hostTransport) {
@@ -90,8 +95,8 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     }
 
     @Override
-    public void overrideRestartRule() {
-        isRestartRuleOverridden = true;
+    public void overrideRestartRule(LogPosition witnessed) {
+ overridePosition = witnessed;
         applySettings();
     }
 
@@ -103,7 +108,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
                     context.groupName(),
                     generation,
                     status.generation());
-            stopDriver(() -> loadFiles(true));
+            stopDriver(() -> loadFiles(true, true));
         }
     }
 
@@ -138,6 +143,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     @Override
     public void onMessage(RaftMessage message) {
         if (driver == null) {
+            hasHeardLeaderSinceFailure |= message.hasHeartbeat();
             return;
         }
         if (driver.getNode().isSupersededBy(message)) {
@@ -160,7 +166,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     }
 
     void start() {
-        context.logWorker().execute(() -> loadFiles(false));
+        context.logWorker().execute(() -> loadFiles(false, false));
     }
 
     /** Stops for good. {@code continuation} runs on the log worker after the last write. */
@@ -190,8 +196,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
                 last.snapshotIndex(),
                 LogStatus.Participation.HALTED,
                 List.of(),
-                last.members(),
-                reason);
+                last.members(), reason, false, "");
         context.eventLoop().execute(stateMachine::onLeaderChanged);
     }
 
@@ -205,20 +210,43 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
         context.snapshotWorker().execute(() -> context.logWorker().execute(continuation));
     }
 
-    private void loadFiles(boolean shouldDiscardFiles) {
+private void loadFiles(boolean shouldDiscardFiles, boolean hasDiscardedState) {
         try {
             ReplicaLoader.Result result = loader.loadReplica(shouldDiscardFiles);
-            context.eventLoop().execute(() -> startDriver(result, shouldDiscardFiles));
+            context.eventLoop().execute(() -> startDriver(result, hasDiscardedState));
         } catch (UnreadableDataException e) {
             context.eventLoop().execute(() -> haltReplica(String.valueOf(e.getMessage())));
         } catch (IOException e) {
             LOG.error("Cannot load group {}, retrying: {}", context.groupName(), e.toString());
-            context.eventLoop().schedule(LOAD_RETRY_DELAY, () -> {
-                if (!isClosed) {
-                    context.logWorker().execute(() -> loadFiles(shouldDiscardFiles));
-                }
+            context.eventLoop().execute(() -> {
+                status = createUnloadedStatus("the log cannot be loaded: " + e);
+                loadFailureCount++;
+                hasHeardLeaderSinceFailure = false;
+                context.eventLoop().schedule(LOAD_RETRY_DELAY, () -> retryLoad(hasDiscardedState));
             });
         }
+    }
+
+    /** A leader has every committed entry. Without one, the unreadable files may be the last copy. */
+    private void retryLoad(boolean hasDiscardedState) {
+        if (isClosed) {
+            return;
+        }
+        boolean isUnreadable =
+                loadFailureCount >= MAX_LOAD_FAILURES && hasHeardLeaderSinceFailure && !hasDiscardedUnreadableFiles;
+        if (isUnreadable) {
+            LOG.error(
+                    "Group {} is unreadable. Its files are renamed to discarded-*, and it rejoins as a new member",
+                    context.groupName());
+            hasDiscardedUnreadableFiles = true;
+        }
+        context.logWorker().execute(() -> loadFiles(hasDiscardedState || isUnreadable, hasDiscardedState));
+    }
+
+    private static LogStatus createUnloadedStatus(String storageProblem) {
+        return new LogStatus(
+                false, Optional.empty(), 0, 0, 0, 0, 0, 0, 0, LogStatus.Participation.JOINING, List.of(), List.of(), "",
+                storageProblem.isEmpty(), storageProblem);
     }
 
     private void startDriver(ReplicaLoader.Result result, boolean hasDiscardedState) {
@@ -235,6 +263,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
             return;
         }
         driver = startedDriver;
+ loadFailureCount = 0;
         applySettings();
         result.snapshot().ifPresent(startedDriver::installSnapshot);
     }
@@ -242,8 +271,9 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private void applySettings() {
         if (driver != null) {
             driver.getNode().setDesiredNodes(desiredNodes);
-            if (isRestartRuleOverridden) {
-                driver.getNode().overrideRestartRule();
+            if (overridePosition != null) {
+                boolean isComparable = overridePosition.generation() == driver.getNode().getGeneration();
+                driver.getNode().overrideRestartRule(isComparable ? overridePosition.term() : 0, isComparable ? overridePosition.index() : 0);
             }
         }
     }

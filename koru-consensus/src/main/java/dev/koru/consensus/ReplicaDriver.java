@@ -146,7 +146,8 @@ final class ReplicaDriver<R> {
         }
         transport.checkTimeouts();
         node.setReadyToVote(isLearnerReadyToVote());
-        node.onTick();
+        node.setSnapshotFailing(!snapshotter.getProblem().isEmpty());
+ node.onTick();
 
         scheduleFlush();
     }
@@ -244,7 +245,7 @@ final class ReplicaDriver<R> {
                 getParticipation(),
                 node.listAwaitedNodes(),
                 Collections.unmodifiableList(members),
-                ""));
+ "", false, logWriter.getProblem().isEmpty() ? snapshotter.getProblem() : logWriter.getProblem()));
     }
 
     private LogStatus.Participation getParticipation() {

@@ -45,8 +45,15 @@ public interface ReplicatedLog<R> {
     /**
      * Lets this replica count toward majorities without satisfying the restart rule. Only an operator may request this:
      * if the disk was replaced by an older copy, committed entries can be lost.
+     *
+     * @param witnessed an entry that is known to be committed. The replica supports no candidate of its generation without it.
      */
-    void overrideRestartRule();
+    void overrideRestartRule(LogPosition witnessed);
+
+    /** Like the other overload, for a group whose entries no other process sees. */
+    default void overrideRestartRule() {
+        overrideRestartRule(new LogPosition(0, 0, 0));
+    }
 
     /**
      * Renames the files to {@code discarded-*} and rejoins as a new member, if this replica's generation is below {@code

@@ -28,6 +28,9 @@ final class Snapshotter {
     private static final int MAX_CHUNK_BYTES = 2 << 20;
     private static final long RETRY_DELAY_MILLIS = 1_000;
 
+    /** A failure is reported for this long. A download fails at the same offset each time, between successful chunks. */
+    private static final long PROBLEM_DURATION_MILLIS = 10_000;
+
     /** Random intervals keep a majority from stalling for the same snapshot. */
     private static final double MIN_INTERVAL_FRACTION = 0.75;
 
@@ -48,6 +51,8 @@ final class Snapshotter {
     private final RandomGenerator random;
     private double intervalFraction;
     private boolean isWriting;
+ private String problem = "";
+ private long problemEndMillis = Long.MIN_VALUE;
     private long captureTimeMillis = Long.MIN_VALUE;
     private long requestTimeMillis = Long.MIN_VALUE;
     private ChunkRequest nextRequest = ChunkRequest.getDefaultInstance();
@@ -71,6 +76,11 @@ final class Snapshotter {
         this.segmentReleaser = segmentReleaser;
         this.random = context.environment().createRandom();
         this.intervalFraction = random.nextDouble(MIN_INTERVAL_FRACTION, 1);
+    }
+
+    /** Returns why a snapshot failed recently, or the empty string. */
+    String getProblem() {
+        return getTimeMillis() < problemEndMillis ? problem : "";
     }
 
     /** Starts a download or a local snapshot if one is due. */
@@ -183,7 +193,11 @@ final class Snapshotter {
             throw new UncheckedIOException("Group " + context.groupName() + " is corrupt; a restart repairs it", e);
         } catch (IOException e) {
             LOG.warn("A snapshot of group {} failed and will be retried: {}", context.groupName(), e.toString());
-            return () -> captureTimeMillis = getTimeMillis() + RETRY_DELAY_MILLIS;
+            return () -> {
+ captureTimeMillis = getTimeMillis() + RETRY_DELAY_MILLIS;
+ problem = "a snapshot cannot be written or read: " + e;
+ problemEndMillis = getTimeMillis() + PROBLEM_DURATION_MILLIS;
+ };
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.koru.consensus;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.util.SplittableRandom;
+import dev.koru.testkit.SimulatedDisk;
 import static dev.koru.consensus.simulation.SimulatedNode.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -79,6 +82,60 @@ class GroupAdminTest {
         assertAllNodesConverge(2, expectedHash);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoreThatIsInterruptedAtAnyWriteLeavesTheOldOrTheNewState(boolean losesPower) throws IOException {
+        group.commitCommands(leader, 5);
+        long backupHash = leader.getStateMachine().getStateHash();
+        SnapshotWriter backup = leader.getStateMachine().captureSnapshot();
+        group.commitCommands(leader, 50);
+        long oldHash = group.awaitConvergence().getStateMachine().getStateHash();
+        survivor.getMachine().losePower();
+        SimulatedDisk.Image image = survivor.getDisk().captureImage();
+
+        Throwable failure;
+        int operationCount = 0;
+        do {
+            SimulatedDisk trial = new SimulatedDisk(new SplittableRandom(operationCount));
+            trial.restoreImage(image);
+            trial.losePowerAfter(operationCount++);
+            failure = catchThrowable(() -> restoreBackup(trial.getRoot(), 2, backup));
+            trial.losePowerAfter(Integer.MAX_VALUE);
+            if (losesPower) {
+                trial.losePower();
+            }
+
+            assertThat(replayHash(trial.getRoot())).as("after %d operations", operationCount).isIn(oldHash, backupHash);
+            restoreBackup(trial.getRoot(), 3, backup);
+            assertThat(replayHash(trial.getRoot())).isEqualTo(backupHash);
+            assertThat(replayHash(copyFirstDiscardedReplica(trial.getRoot()))).isEqualTo(oldHash);
+        } while (failure != null);
+        assertThat(operationCount).isGreaterThan(10);
+    }
+
+    @Test
+    void restoreReplacesUnreadableFiles() throws IOException {
+        group.commitCommands(leader, 5);
+        survivor.getMachine().kill();
+        survivor.getDisk().breakFiles(path -> path.endsWith("segment-0"));
+
+        restoreBackup(disk, 2, leader.getStateMachine().captureSnapshot());
+
+        assertThat(replayHash(disk)).isEqualTo(leader.getStateMachine().getStateHash());
+    }
+
+    @Test
+    void nodesNeverSelectTheSameGeneration() {
+        for (long minimum = 100; minimum < 110; minimum++) {
+            for (String name : nodeNames) {
+                long generation = GroupAdmin.selectGeneration(minimum, name, nodeNames);
+
+                assertThat(generation).isBetween(minimum, minimum + 2);
+                assertThat(generation % 3).isEqualTo(nodeNames.indexOf(name));
+            }
+        }
+    }
+
     @Test
     void replayRebuildsStateFromSnapshotAndEntries() throws IOException {
         group.commitCommands(leader, 50);
@@ -113,6 +170,27 @@ class GroupAdminTest {
         assertThat(disk.exists("other")).isFalse();
         survivor.start();
         assertAllNodesConverge(1, 0);
+    }
+
+    private void restoreBackup(Disk target, long generation, SnapshotWriter backup) throws IOException {
+        GroupAdmin.formatGroup(target, GROUP_NAME, survivor.getName(), nodeNames, generation, backup);
+    }
+
+    private long replayHash(Disk source) throws IOException {
+        HashStateMachine replayed = new HashStateMachine(group.getHistory(), "offline");
+        GroupAdmin.replayGroup(source, GROUP_NAME, replayed);
+        return replayed.getStateHash();
+    }
+
+    private static Disk copyFirstDiscardedReplica(Disk source) throws IOException {
+        Disk copy = new SimulatedDisk(new SplittableRandom(1)).getRoot();
+        Disk files = source.openDirectory(GROUP_NAME);
+        for (String name : files.listNames()) {
+            if (name.matches("discarded-\\D.*")) {
+                copy.openDirectory(GROUP_NAME).replaceFile(name.replace("discarded-", ""), files.readFile(name).orElseThrow());
+            }
+        }
+        return copy;
     }
 
     private void assertAllNodesConverge(long expectedGeneration, long expectedHash) {

@@ -55,6 +55,18 @@ class MembershipTest {
     }
 
     @Test
+    void replacedLeaderTransfersLeadershipBeforeItsReplacementRuns() {
+        group.addNode().getMachine().kill();
+
+        group.setDesiredNodes(group.listNodesExcept(leader));
+        group.runForSeconds(5);
+
+        SimulatedNode successor = group.findLeader(group.getNodes()).orElseThrow();
+        assertThat(successor).isNotSameAs(leader);
+        assertThat(successor.getStatus().getVoterNames()).contains(leader.getName());
+    }
+
+    @Test
     void doesNotShrinkToVotersWithoutHealthyMajority() {
         follower.getMachine().kill();
         group.runForSeconds(2);

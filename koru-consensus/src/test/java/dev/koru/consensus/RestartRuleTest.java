@@ -46,6 +46,19 @@ class RestartRuleTest {
     }
 
     @Test
+    void overrideElectsNoLeaderWithoutTheWitnessedEntry() {
+        long expectedHash = loseEntryOnRestartedNode(false);
+        group.runForSeconds(5);
+
+        restarted.getLog().overrideRestartRule(leader.getStateMachine().getPosition());
+        group.runForSeconds(10);
+        assertThat(group.findLeader(group.getNodes())).isEmpty();
+
+        leader.start();
+        assertThat(group.awaitConvergence().getStateMachine().getStateHash()).isEqualTo(expectedHash);
+    }
+
+    @Test
     void restartedNodeCountsTowardNeitherCommitNorConfirmation() {
         other.getMachine().kill();
         restarted.start();

@@ -76,6 +76,11 @@ public final class SimulatedDisk {
         }
     }
 
+    /** Makes every read and write of the existing files that match {@code pathFilter} fail, as on a bad sector. */
+    public void breakFiles(Predicate<String> pathFilter) {
+        root.forEachFile("", (path, file) -> file.setBroken(pathFilter.test(path)));
+    }
+
     /** Sets the capacity so that {@code freeBytes} remain. A write that grows a file beyond it fails. */
     public void setFreeBytes(long freeBytes) {
         capacityBytes = root.getUsedBytes() + freeBytes;

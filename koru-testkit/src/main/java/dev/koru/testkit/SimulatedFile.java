@@ -21,6 +21,7 @@ final class SimulatedFile implements DiskFile {
     private final Deque<Change> unsyncedChanges = new ArrayDeque<>();
     private byte[] content;
     private int size;
+ private boolean isBroken;
 
     SimulatedFile(SimulatedDisk disk, byte[] content) {
         this.disk = disk;
@@ -31,7 +32,8 @@ final class SimulatedFile implements DiskFile {
     @Override
     public void read(long position, ByteBuffer target) throws IOException {
         disk.injectError();
-        if (position + target.remaining() > size) {
+ checkSectors();
+ if (position + target.remaining() > size) {
             throw new EOFException("the file has " + size + " bytes");
         }
         target.put(content, (int) position, target.remaining());
@@ -39,7 +41,8 @@ final class SimulatedFile implements DiskFile {
 
     @Override
     public void write(long position, ByteBuffer source) throws IOException {
-        long growthBytes = position + source.remaining() - size;
+        checkSectors();
+ long growthBytes = position + source.remaining() - size;
         long excessBytes = growthBytes > 0 ? Math.max(0, growthBytes - disk.getFreeBytes()) : 0;
         if (source.remaining() > excessBytes) {
             applyChange(
@@ -76,6 +79,10 @@ final class SimulatedFile implements DiskFile {
     @Override
     public void close() {}
 
+    void setBroken(boolean broken) {
+        isBroken = broken;
+    }
+
     SimulatedFile copyTo(SimulatedDisk targetDisk) {
         return new SimulatedFile(targetDisk, Arrays.copyOf(content, size));
     }
@@ -102,6 +109,12 @@ final class SimulatedFile implements DiskFile {
             }
         }
         unsyncedChanges.clear();
+    }
+
+    private void checkSectors() throws IOException {
+        if (isBroken) {
+            throw new IOException("simulated bad sector");
+        }
     }
 
     private void applyChange(int position, ByteString data) throws IOException {

@@ -23,6 +23,7 @@ public final class Leader {
     private final UnaryOperator<Configuration> addressAttacher;
     private final Map<MemberId, Replicator> replicators = new LinkedHashMap<>();
     private final long firstIndex;
+ private final long startTick;
 
     private long round;
     private boolean isRoundRequested = true;
@@ -34,7 +35,8 @@ public final class Leader {
         this.state = state;
         this.log = state.log;
         this.addressAttacher = addressAttacher;
-        this.commitTick = state.tick;
+        this.startTick = state.tick;
+ this.commitTick = state.tick;
         this.firstIndex = log.appendEntry(Entry.newBuilder().setTerm(state.term).build());
         updateReplicators();
     }
@@ -106,7 +108,7 @@ public final class Leader {
                 .orElse(log.getLastIndex());
     }
 
-    void onTick(MembershipPlanner planner, boolean isWriteStalled) {
+    void onTick(MembershipPlanner planner, boolean isWriteStalled, boolean isCompactionStalled) {
         if (log.getCommitIndex() == log.getLastIndex()) {
             commitTick = state.tick;
         }
@@ -121,10 +123,14 @@ public final class Leader {
         }
         // A transfer blocks proposals, so a failed one is not repeated at once.
         if (state.tick > transferDeadlineTick + Ticks.PEER_RESPONSE) {
-            if (planner.shouldReplaceLeader()) {
-                startTransfer(planner::isDesired);
-            } else if (isWriteStalled) {
+            if (planner.shouldReplaceLeader() && startTransfer(planner::isDesired)) {
+                return;
+            }
+            if (isWriteStalled) {
                 startTransfer(voter -> getMatchIndex(voter) > log.getDurableIndex());
+            } else if (isCompactionStalled && state.tick - startTick > Ticks.COMMIT) {
+                // The delay limits the rate of transfers if no voter can write a snapshot.
+                startTransfer(voter -> getMatchIndex(voter) == log.getLastIndex());
             }
         }
     }

@@ -40,9 +40,12 @@ final class MembershipPlanner {
                 .toList();
     }
 
-    /** A leader never demotes itself. It transfers leadership, and its successor demotes it. */
+    /**
+     * A leader never demotes itself, so it transfers leadership. It does not wait for its replacement to vote, because the
+     * group's clients connect only to the desired nodes.
+     */
     boolean shouldReplaceLeader() {
-        return !Configurations.isVoter(log.getConfiguration(), self) || (!isDesired(self) && hasAllDesiredVoters());
+        return !Configurations.isVoter(log.getConfiguration(), self) || !isDesired(self);
     }
 
     Optional<Configuration> planChange(Map<MemberId, Replicator> replicators) {

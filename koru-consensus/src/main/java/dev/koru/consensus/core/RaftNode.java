@@ -40,6 +40,7 @@ public final class RaftNode {
     private @Nullable Follower follower;
     private @Nullable PendingWrite pendingWrite;
     private long leaderContactTick;
+ private boolean isSnapshotFailing;
 
     public RaftNode(
             StoredState stored,
@@ -100,8 +101,13 @@ public final class RaftNode {
         return restartRule.listAwaitedNodes();
     }
 
-    public void overrideRestartRule() {
-        restartRule.liftRestrictions();
+    /** Ends the wait for the peers. The replica still supports no candidate whose log ends before the given entry. */
+    public void overrideRestartRule(long minimumTerm, long minimumIndex) {
+        restartRule.overridePoll(new EntryId(minimumTerm, minimumIndex));
+    }
+
+    public void setSnapshotFailing(boolean failing) {
+        isSnapshotFailing = failing;
     }
 
     public void setDesiredNodes(List<String> nodeNames) {
@@ -131,7 +137,7 @@ public final class RaftNode {
             stepDown();
         } else {
             leaderContactTick = state.tick;
-            leader.onTick(planner, pendingWrite != null && state.tick - pendingWrite.startTick() > Ticks.LEADER_WRITE);
+            leader.onTick(planner, pendingWrite != null && state.tick - pendingWrite.startTick() > Ticks.LEADER_WRITE, isSnapshotFailing && compaction.isLogFull());
         }
     }
 

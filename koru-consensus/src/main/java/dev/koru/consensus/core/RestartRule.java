@@ -74,7 +74,13 @@ final class RestartRule {
         evaluatePoll();
     }
 
-    /** Ends all restrictions, because condition 1 holds or an operator has accepted the risk. */
+    /** Replaces the result of the poll, because an operator has accepted the risk. Only a new poll can change it. */
+    void overridePoll(EntryId witnessedId) {
+        round++;
+        finishRecovery(witnessedId);
+    }
+
+    /** Ends all restrictions, because condition 1 holds. */
     void liftRestrictions() {
         finishRecovery(EntryId.ZERO);
     }

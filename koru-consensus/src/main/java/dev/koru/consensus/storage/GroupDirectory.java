@@ -1,5 +1,7 @@
 package dev.koru.consensus.storage;
 
+import java.util.regex.Matcher;
+import java.util.List;
 import dev.koru.consensus.UnreadableDataException;
 import dev.koru.consensus.core.RaftLog;
 import dev.koru.consensus.core.StoredState;
@@ -21,7 +23,9 @@ public final class GroupDirectory {
     private static final int FORMAT_VERSION = 2;
 
     private static final String METADATA_NAME = "metadata";
+    private static final String STAGED_DIRECTORY_NAME = "staged";
     private static final String DISCARDED_PREFIX = "discarded-";
+    private static final Pattern DISCARDED_NAME = Pattern.compile(DISCARDED_PREFIX + "(?:(\\d{1,9})-)?.+");
     private static final Pattern GROUP_NAME = Pattern.compile("\\w[\\w.-]{0,99}");
 
     /** The opened files of a replica and their content. */
@@ -40,8 +44,9 @@ public final class GroupDirectory {
         return groupName;
     }
 
-    /** Returns the metadata, or empty if the directory is not formatted. */
+    /** Returns the metadata, or empty if the directory is not formatted. Finishes an interrupted {@link #replaceReplica}. */
     public Optional<GroupMetadata> readMetadata() throws IOException {
+        installStagedReplica();
         Optional<byte[]> content = directory.readFile(METADATA_NAME);
         if (content.isEmpty()) {
             return Optional.empty();
@@ -74,23 +79,82 @@ public final class GroupDirectory {
         return metadata;
     }
 
-    /** Renames all files to {@code discarded-*}, in place of earlier such files. A second call finishes after a crash. */
+/** Renames all files to {@code discarded-*}, and keeps earlier such files. A second call finishes after a crash. */
     public void discardFiles() throws IOException {
-        if (directory.exists(METADATA_NAME)) {
-            for (String name : directory.listNames()) {
-                if (name.startsWith(DISCARDED_PREFIX)) {
-                    directory.delete(name);
-                }
-            }
-            directory.rename(METADATA_NAME, DISCARDED_PREFIX + METADATA_NAME);
+        if (directory.exists(STAGED_DIRECTORY_NAME)) {
+            directory.delete(STAGED_DIRECTORY_NAME);
+        }
+        renameFiles();
+    }
+
+    private void renameFiles() throws IOException {
+        List<String> names = directory.listNames();
+        List<String> dataNames = names.stream()
+                .filter(name -> name.startsWith(SegmentStore.FILE_PREFIX) || name.startsWith(SnapshotStore.FILE_PREFIX))
+                .toList();
+        String prefix = selectDiscardPrefix(names, dataNames);
+        if (names.contains(METADATA_NAME)) {
+            directory.rename(METADATA_NAME, prefix + METADATA_NAME);
             directory.sync();
         }
-        for (String name : directory.listNames()) {
-            if (name.startsWith(SegmentStore.FILE_PREFIX) || name.startsWith(SnapshotStore.FILE_PREFIX)) {
-                directory.rename(name, DISCARDED_PREFIX + name);
-            }
+        for (String name : dataNames) {
+            directory.rename(name, prefix + name);
         }
         directory.sync();
+    }
+
+    /**
+     * Replaces the replica with one that starts from {@code snapshot}. The old files are discarded only after the new
+     * replica is durable in a subdirectory, from which the next {@link #readMetadata} finishes an interrupted call.
+     */
+    public void replaceReplica(GroupMetadata.Builder metadata, SnapshotMetadata snapshot, SnapshotStore.StateWriter state)
+            throws IOException {
+        directory.delete(STAGED_DIRECTORY_NAME);
+        GroupDirectory staged = new GroupDirectory(directory, STAGED_DIRECTORY_NAME);
+        staged.openSnapshots().saveSnapshot(snapshot, state);
+        staged.writeMetadata(metadata);
+        installStagedReplica();
+    }
+
+    private void installStagedReplica() throws IOException {
+        if (!directory.exists(STAGED_DIRECTORY_NAME)) {
+            return;
+        }
+        GroupDirectory staged = new GroupDirectory(directory, STAGED_DIRECTORY_NAME);
+        Optional<GroupMetadata> metadata = staged.readMetadata();
+        if (metadata.isPresent()) {
+ staged.directory.sync();
+ renameFiles();
+            SnapshotStore target = openSnapshots();
+            staged.openSnapshots().readSnapshot((snapshot, input) -> {
+                target.saveSnapshot(snapshot, input::transferTo);
+                return snapshot;
+            });
+            writeMetadata(metadata.get().toBuilder());
+            staged.directory.delete(METADATA_NAME);
+        }
+        // The deletion must be durable before the replica runs, or a later start would install the snapshot again.
+        staged.directory.sync();
+        directory.delete(STAGED_DIRECTORY_NAME);
+        directory.sync();
+    }
+
+    /** Returns the prefix of the last discarded set, unless that would overwrite one of its files or mix two replicas. */
+    private static String selectDiscardPrefix(List<String> names, List<String> dataNames) {
+        int lastNumber = names.stream()
+                .map(DISCARDED_NAME::matcher)
+                .filter(Matcher::matches)
+                .mapToInt(matcher -> matcher.group(1) == null ? 1 : Integer.parseInt(matcher.group(1)))
+                .max()
+                .orElse(0);
+        String lastPrefix = formatDiscardPrefix(lastNumber);
+        return names.contains(METADATA_NAME) || dataNames.stream().anyMatch(name -> names.contains(lastPrefix + name))
+                ? formatDiscardPrefix(lastNumber + 1)
+                : lastPrefix;
+    }
+
+    private static String formatDiscardPrefix(int number) {
+        return number <= 1 ? DISCARDED_PREFIX : DISCARDED_PREFIX + number + "-";
     }
 
     public SnapshotStore openSnapshots() throws IOException {
