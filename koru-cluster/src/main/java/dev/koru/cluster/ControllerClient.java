@@ -18,6 +18,7 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,7 +104,10 @@ public final class ControllerClient {
     }
 
     private void maintainConnections() {
-        List<String> names = context.directory().getNodeNames(Topology.Node::getController);
+        List<String> names = new ArrayList<>(context.directory().getNodeNames(Topology.Node::getController));
+        if (!isLeaderReachable()) {
+            context.directory().findAnnouncedLeaderName().ifPresent(names::add);
+        }
         replicas.forEach((name, replica) -> {
             if (eventLoop.getTimeMillis() - replica.lastMessageMillis > SILENCE_TIMEOUT_MILLIS) {
                 replica.connection.close();
@@ -135,6 +139,11 @@ public final class ControllerClient {
 
         void sendHeartbeat() {
             if (connection.isWritable()) {
+                NodeDirectory directory = context.directory();
+                directory
+                        .findNode(context.nodeName())
+                        .filter(node -> !directory.getTopology().getNodesList().contains(node))
+                        .ifPresentOrElse(heartbeat::setUnlistedNode, heartbeat::clearUnlistedNode);
                 connection.send(ControllerRequest.newBuilder()
                         .setHeartbeat(heartbeat
                                 .mergeFrom(listener.createHeartbeat())

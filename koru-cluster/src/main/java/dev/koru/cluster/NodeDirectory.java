@@ -1,6 +1,7 @@
 package dev.koru.cluster;
 
 import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.LeaderAnnouncement;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.AddressResolver;
@@ -15,11 +16,12 @@ import java.util.function.Predicate;
 
 /** The known nodes and partitions: first from the node's configuration, then from the committed topology. Thread-safe. */
 public final class NodeDirectory implements AddressResolver {
-    private final Map<String, NodeAddress> addresses = new ConcurrentHashMap<>();
+    private final Map<String, Topology.Node> nodes = new ConcurrentHashMap<>();
     private final Map<String, NodeAddress> overrides = new HashMap<>();
     private final Consumer<Topology> listener;
     private Stamp stamp = Stamp.getDefaultInstance();
     private volatile Topology topology;
+    private volatile Optional<String> announcedLeaderName = Optional.empty();
 
     public NodeDirectory(Topology initialTopology) {
         this(initialTopology, List.of(), changed -> {});
@@ -51,6 +53,29 @@ public final class NodeDirectory implements AddressResolver {
         }
     }
 
+    /** Like {@link #update}, and also records the leader. */
+    public synchronized void acceptAnnouncement(LeaderAnnouncement announcement) {
+        update(announcement.getStamp(), announcement.getTopology());
+        if (announcement.hasLeader() && announcement.getStamp().getGeneration() == stamp.getGeneration()) {
+            addNode(announcement.getLeader());
+            announcedLeaderName = Optional.of(announcement.getLeader().getName());
+        }
+    }
+
+    /** Makes {@code node} known, whether or not the topology lists it. */
+    public void addNode(Topology.Node node) {
+        nodes.putIfAbsent(node.getName(), node);
+    }
+
+    /** Also finds a node that the topology does not list. */
+    public Optional<Topology.Node> findNode(String nodeName) {
+        return Optional.ofNullable(nodes.get(nodeName));
+    }
+
+    public Optional<String> findAnnouncedLeaderName() {
+        return announcedLeaderName;
+    }
+
     public Topology getTopology() {
         return topology;
     }
@@ -63,7 +88,7 @@ public final class NodeDirectory implements AddressResolver {
     /** Also resolves a removed node, which stays a Raft member until its replicas have moved. */
     @Override
     public Optional<NodeAddress> findAdvertisedAddress(String nodeName) {
-        return Optional.ofNullable(addresses.get(nodeName));
+        return findNode(nodeName).map(node -> new NodeAddress(node.getName(), node.getHost(), node.getBasePort()));
     }
 
     public List<String> getNodeNames(Predicate<Topology.Node> filter) {
@@ -75,7 +100,7 @@ public final class NodeDirectory implements AddressResolver {
 
     private void addAddresses() {
         for (Topology.Node node : topology.getNodesList()) {
-            addresses.put(node.getName(), new NodeAddress(node.getName(), node.getHost(), node.getBasePort()));
+            nodes.put(node.getName(), node);
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.koru.consensus;
 
-import java.util.stream.Stream;
 import dev.koru.consensus.core.RaftLog;
 import dev.koru.consensus.storage.CorruptDataException;
 import dev.koru.consensus.storage.GroupDirectory;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Offline operations on the directory of a {@link RaftHost}. They block, and the group must not be open. */
 public final class GroupAdmin {
@@ -68,7 +68,10 @@ public final class GroupAdmin {
                 .build();
         GroupDirectory directory = new GroupDirectory(disk, groupName);
         // A restore may replace corrupt or unreadable files.
-        checkGeneration(generation == 1 ? readStoredGeneration(directory) : readGeneration(disk, groupName), groupName, generation);
+        checkGeneration(
+                generation == 1 ? readStoredGeneration(directory) : readGeneration(disk, groupName),
+                groupName,
+                generation);
         directory.replaceReplica(metadata.clearBootstrapConfiguration(), snapshot, initialState::writeTo);
     }
 
@@ -101,7 +104,7 @@ public final class GroupAdmin {
         }
     }
 
-/** Returns the generation of the stored replica, or 0 if there is none or its files are corrupt or unreadable. */
+    /** Returns the generation of the stored replica, or 0 if there is none or its files are corrupt or unreadable. */
     public static long readGeneration(Disk disk, String groupName) {
         try {
             return readStoredGeneration(new GroupDirectory(disk, groupName));
@@ -115,7 +118,10 @@ public final class GroupAdmin {
      * are recovered separately into one generation would take their different logs for the same one.
      */
     public static long selectGeneration(long minimum, String nodeName, List<String> nodeNames) {
-        List<String> sortedNames = Stream.concat(nodeNames.stream(), Stream.of(nodeName)).distinct().sorted().toList();
+        List<String> sortedNames = Stream.concat(nodeNames.stream(), Stream.of(nodeName))
+                .distinct()
+                .sorted()
+                .toList();
         return minimum + Math.floorMod(sortedNames.indexOf(nodeName) - minimum, sortedNames.size());
     }
 
@@ -151,9 +157,11 @@ public final class GroupAdmin {
                 .build();
     }
 
-private static long readStoredGeneration(GroupDirectory directory) throws IOException {
+    private static long readStoredGeneration(GroupDirectory directory) throws IOException {
         Optional<GroupMetadata> metadata = directory.readMetadata();
-        return metadata.isPresent() ? readContent(directory, metadata.get()).state().generation() : 0;
+        return metadata.isPresent()
+                ? readContent(directory, metadata.get()).state().generation()
+                : 0;
     }
 
     private static void checkGeneration(long storedGeneration, String groupName, long generation) {

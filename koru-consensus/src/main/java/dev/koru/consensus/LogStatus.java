@@ -26,8 +26,8 @@ public record LogStatus(
         List<String> awaitedNodes,
         List<Member> members,
         String haltReason,
- boolean isLoading,
- String storageProblem) {
+        boolean isLoading,
+        String storageProblem) {
 
     /** Whether a replica counts toward majorities. */
     public enum Participation {

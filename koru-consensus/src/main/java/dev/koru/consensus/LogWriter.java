@@ -23,7 +23,7 @@ final class LogWriter {
     private final SegmentStore store;
     private final RandomGenerator workerRandom;
     private final int segmentBytes;
- private String problem = "";
+    private String problem = "";
 
     LogWriter(ReplicaContext context, Executor replicaExecutor, RaftNode node, SegmentStore store) {
         this.context = context;
@@ -63,18 +63,21 @@ final class LogWriter {
             try {
                 store.appendBatch(batch, segmentBytes, workerRandom);
                 replicaExecutor.execute(() -> {
- problem = "";
- node.finishWrite();
- });
+                    problem = "";
+                    node.finishWrite();
+                });
             } catch (IOException e) {
                 if (!isRetry) {
                     LOG.error(
                             "Group {} cannot write its log and keeps retrying: {}", context.groupName(), e.toString());
                 }
-                context.eventLoop().schedule(RETRY_DELAY, () -> replicaExecutor.execute(() -> {
- problem = isRetry ? "the log cannot be written: " + e : "";
- submitBatch(batch, true);
- }));
+                context.eventLoop()
+                        .schedule(
+                                RETRY_DELAY,
+                                () -> replicaExecutor.execute(() -> {
+                                    problem = isRetry ? "the log cannot be written: " + e : "";
+                                    submitBatch(batch, true);
+                                }));
             }
         });
     }

@@ -23,7 +23,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(2);
     private static final long WAIT_WARNING_TICKS = Duration.ofSeconds(10).dividedBy(Ticks.PERIOD);
-/** After this many failed loads in a row, the files count as corrupt if a leader can supply their content. */
+    /** After this many failed loads in a row, the files count as corrupt if a leader can supply their content. */
     private static final int MAX_LOAD_FAILURES = 10;
 
     private static final LogStatus UNLOADED_STATUS = createUnloadedStatus("");
@@ -96,7 +96,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
 
     @Override
     public void overrideRestartRule(LogPosition witnessed) {
- overridePosition = witnessed;
+        overridePosition = witnessed;
         applySettings();
     }
 
@@ -196,7 +196,10 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
                 last.snapshotIndex(),
                 LogStatus.Participation.HALTED,
                 List.of(),
-                last.members(), reason, false, "");
+                last.members(),
+                reason,
+                false,
+                "");
         context.eventLoop().execute(stateMachine::onLeaderChanged);
     }
 
@@ -210,7 +213,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
         context.snapshotWorker().execute(() -> context.logWorker().execute(continuation));
     }
 
-private void loadFiles(boolean shouldDiscardFiles, boolean hasDiscardedState) {
+    private void loadFiles(boolean shouldDiscardFiles, boolean hasDiscardedState) {
         try {
             ReplicaLoader.Result result = loader.loadReplica(shouldDiscardFiles);
             context.eventLoop().execute(() -> startDriver(result, hasDiscardedState));
@@ -245,8 +248,21 @@ private void loadFiles(boolean shouldDiscardFiles, boolean hasDiscardedState) {
 
     private static LogStatus createUnloadedStatus(String storageProblem) {
         return new LogStatus(
-                false, Optional.empty(), 0, 0, 0, 0, 0, 0, 0, LogStatus.Participation.JOINING, List.of(), List.of(), "",
-                storageProblem.isEmpty(), storageProblem);
+                false,
+                Optional.empty(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                LogStatus.Participation.JOINING,
+                List.of(),
+                List.of(),
+                "",
+                storageProblem.isEmpty(),
+                storageProblem);
     }
 
     private void startDriver(ReplicaLoader.Result result, boolean hasDiscardedState) {
@@ -263,7 +279,7 @@ private void loadFiles(boolean shouldDiscardFiles, boolean hasDiscardedState) {
             return;
         }
         driver = startedDriver;
- loadFailureCount = 0;
+        loadFailureCount = 0;
         applySettings();
         result.snapshot().ifPresent(startedDriver::installSnapshot);
     }
@@ -272,8 +288,12 @@ private void loadFiles(boolean shouldDiscardFiles, boolean hasDiscardedState) {
         if (driver != null) {
             driver.getNode().setDesiredNodes(desiredNodes);
             if (overridePosition != null) {
-                boolean isComparable = overridePosition.generation() == driver.getNode().getGeneration();
-                driver.getNode().overrideRestartRule(isComparable ? overridePosition.term() : 0, isComparable ? overridePosition.index() : 0);
+                boolean isComparable =
+                        overridePosition.generation() == driver.getNode().getGeneration();
+                driver.getNode()
+                        .overrideRestartRule(
+                                isComparable ? overridePosition.term() : 0,
+                                isComparable ? overridePosition.index() : 0);
             }
         }
     }

@@ -147,7 +147,7 @@ final class ReplicaDriver<R> {
         transport.checkTimeouts();
         node.setReadyToVote(isLearnerReadyToVote());
         node.setSnapshotFailing(!snapshotter.getProblem().isEmpty());
- node.onTick();
+        node.onTick();
 
         scheduleFlush();
     }
@@ -245,7 +245,9 @@ final class ReplicaDriver<R> {
                 getParticipation(),
                 node.listAwaitedNodes(),
                 Collections.unmodifiableList(members),
- "", false, logWriter.getProblem().isEmpty() ? snapshotter.getProblem() : logWriter.getProblem()));
+                "",
+                false,
+                logWriter.getProblem().isEmpty() ? snapshotter.getProblem() : logWriter.getProblem()));
     }
 
     private LogStatus.Participation getParticipation() {

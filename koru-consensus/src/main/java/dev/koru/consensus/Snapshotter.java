@@ -51,8 +51,8 @@ final class Snapshotter {
     private final RandomGenerator random;
     private double intervalFraction;
     private boolean isWriting;
- private String problem = "";
- private long problemEndMillis = Long.MIN_VALUE;
+    private String problem = "";
+    private long problemEndMillis = Long.MIN_VALUE;
     private long captureTimeMillis = Long.MIN_VALUE;
     private long requestTimeMillis = Long.MIN_VALUE;
     private ChunkRequest nextRequest = ChunkRequest.getDefaultInstance();
@@ -194,10 +194,10 @@ final class Snapshotter {
         } catch (IOException e) {
             LOG.warn("A snapshot of group {} failed and will be retried: {}", context.groupName(), e.toString());
             return () -> {
- captureTimeMillis = getTimeMillis() + RETRY_DELAY_MILLIS;
- problem = "a snapshot cannot be written or read: " + e;
- problemEndMillis = getTimeMillis() + PROBLEM_DURATION_MILLIS;
- };
+                captureTimeMillis = getTimeMillis() + RETRY_DELAY_MILLIS;
+                problem = "a snapshot cannot be written or read: " + e;
+                problemEndMillis = getTimeMillis() + PROBLEM_DURATION_MILLIS;
+            };
         }
     }
 

@@ -1,18 +1,18 @@
 package dev.koru.consensus;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.SplittableRandom;
-import dev.koru.testkit.SimulatedDisk;
 import static dev.koru.consensus.simulation.SimulatedNode.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.koru.consensus.simulation.HashStateMachine;
 import dev.koru.consensus.simulation.SimulatedGroup;
 import dev.koru.consensus.simulation.SimulatedNode;
 import dev.koru.runtime.Disk;
+import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,7 +105,9 @@ class GroupAdminTest {
                 trial.losePower();
             }
 
-            assertThat(replayHash(trial.getRoot())).as("after %d operations", operationCount).isIn(oldHash, backupHash);
+            assertThat(replayHash(trial.getRoot()))
+                    .as("after %d operations", operationCount)
+                    .isIn(oldHash, backupHash);
             restoreBackup(trial.getRoot(), 3, backup);
             assertThat(replayHash(trial.getRoot())).isEqualTo(backupHash);
             assertThat(replayHash(copyFirstDiscardedReplica(trial.getRoot()))).isEqualTo(oldHash);
@@ -187,7 +189,10 @@ class GroupAdminTest {
         Disk files = source.openDirectory(GROUP_NAME);
         for (String name : files.listNames()) {
             if (name.matches("discarded-\\D.*")) {
-                copy.openDirectory(GROUP_NAME).replaceFile(name.replace("discarded-", ""), files.readFile(name).orElseThrow());
+                copy.openDirectory(GROUP_NAME)
+                        .replaceFile(
+                                name.replace("discarded-", ""),
+                                files.readFile(name).orElseThrow());
             }
         }
         return copy;

@@ -49,7 +49,8 @@ class StorageFailureTest {
 
         group.awaitConvergence();
 
-        assertThat(follower.getStateMachine().getStateHash()).isEqualTo(leader.getStateMachine().getStateHash());
+        assertThat(follower.getStateMachine().getStateHash())
+                .isEqualTo(leader.getStateMachine().getStateHash());
         assertThat(listFollowerFiles()).contains("discarded-segment-0");
     }
 
@@ -72,6 +73,9 @@ class StorageFailureTest {
     }
 
     private List<String> listFollowerFiles() throws IOException {
-        return follower.getDisk().getRoot().openDirectory(SimulatedNode.GROUP_NAME).listNames();
+        return follower.getDisk()
+                .getRoot()
+                .openDirectory(SimulatedNode.GROUP_NAME)
+                .listNames();
     }
 }

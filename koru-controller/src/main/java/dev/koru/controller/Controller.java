@@ -1,9 +1,11 @@
 package dev.koru.controller;
 
 import dev.koru.api.ControllerApi;
+import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.GroupAdmin;
+import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.RaftHost;
 import dev.koru.controller.api.AccessService;
 import dev.koru.controller.api.ApiServices;
@@ -24,6 +26,7 @@ import dev.koru.controller.gate.GateRunner;
 import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.gate.RolloutAdopter;
 import dev.koru.controller.model.ModelCopies;
+import dev.koru.controller.model.ModelFileMonitor;
 import dev.koru.controller.model.ModelReplicator;
 import dev.koru.controller.model.UploadArea;
 import dev.koru.controller.peer.NodeCaller;
@@ -34,10 +37,12 @@ import dev.koru.controller.replica.GrantBoundReducer;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.replica.TokenCache;
 import dev.koru.controller.service.FeatureLevelRaiser;
+import dev.koru.controller.service.LeaderAnnouncer;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.service.NodeService;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
+import dev.koru.controller.state.SurvivingState;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
@@ -45,24 +50,28 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.Port;
 import dev.koru.transfer.ModelStore;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The controller role of a node. The static methods block; all but {@link #start} need the node to be stopped. */
 public final class Controller {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final String MODEL_DIRECTORY_NAME = "registry";
     private static final String RECOVERY_BACKUP_NAME = "controller-before-recovery.backup";
     private static final int CONNECTION_LOOP_COUNT = 2;
 
     private final Replica replica;
+    private final ModelFileMonitor modelFiles;
     private final ControllerApi api;
 
-    private Controller(Replica replica, ControllerApi api) {
+    private Controller(Replica replica, ModelFileMonitor modelFiles, ControllerApi api) {
+        this.modelFiles = modelFiles;
         this.replica = replica;
         this.api = api;
     }
@@ -79,17 +88,20 @@ public final class Controller {
 
     /**
      * Makes this node the only voter of a new generation that continues from {@code backup}. Call it on one controller;
-     * the others halt until an operator lets them rejoin. See {@link Generations#createRecoveredState} for the effect on robots.
+     * the others halt until an operator lets them rejoin. See {@link Generations#createRecoveredState} for the effect on robots,
+     * and {@link SurvivingState} for what remains of the node's own log.
      *
-     * @throws IllegalArgumentException if the node is not a controller in the backup
+     * @throws IllegalArgumentException if the node is not a controller of the restored state
      */
     public static void restore(Disk nodeDisk, String nodeName, InputStream backup, Instant time) throws IOException {
-        ControllerState survivor = StateCodec.readState(backup);
-        if (!listControllers(survivor).contains(nodeName)) {
-            throw new IllegalArgumentException(
-                    "node " + nodeName + " is not one of the controllers " + listControllers(survivor));
+        ControllerState ownState;
+        try {
+            ownState = replayLog(nodeDisk);
+        } catch (IOException | IllegalStateException e) {
+            LOG.debug("The restore uses only the backup: {}", e.toString());
+            ownState = ControllerState.getDefaultInstance();
         }
-        formatGroup(nodeDisk, nodeName, List.of(nodeName), Generations.createRecoveredState(survivor, time));
+        startGeneration(nodeDisk, nodeName, StateCodec.readState(backup), new SurvivingState(ownState), time);
     }
 
     /** Creates a replica that starts from {@code state}. Call it with the same state on each of that state's controllers. */
@@ -103,11 +115,12 @@ public final class Controller {
 
     /** Like {@link #restore}, from this node's own log. That state is first written to a backup file in {@code nodeDisk}. */
     public static void recover(Disk nodeDisk, String nodeName, Instant time) throws IOException {
-        DecisionStateMachine stateMachine = new DecisionStateMachine(new DecisionStateMachine.Listener() {});
-        GroupAdmin.replayGroup(Replica.openLogDirectory(nodeDisk), Replica.GROUP_NAME, stateMachine);
-        byte[] backup = StateCodec.encodeState(stateMachine.getState());
-        nodeDisk.replaceFile(RECOVERY_BACKUP_NAME, backup);
-        restore(nodeDisk, nodeName, new ByteArrayInputStream(backup), time);
+        ControllerState state = replayLog(nodeDisk);
+        Validation.require(
+                state.hasTopology(),
+                "the decision log of node " + nodeName + " is empty; recover another node, or restore a backup");
+        nodeDisk.replaceFile(RECOVERY_BACKUP_NAME, StateCodec.encodeState(state));
+        startGeneration(nodeDisk, nodeName, state, new SurvivingState(state), time);
     }
 
     /** Starts the replica. On an unformatted disk it waits until the leader adds it. */
@@ -123,7 +136,9 @@ public final class Controller {
         GateRunner gateRunner = new GateRunner(context, replica, tracker);
         NodeCaller nodes = new NodeCaller(environment.getNetwork(), context.directory(), peerLoop);
         PartitionCaller partitions = new PartitionCaller(context, peerLoop, nodes);
-        NodeService service = new NodeService(context, replica, gateRunner, nodes, partitions);
+        ModelCopies modelCopies = new ModelCopies(nodes, replica);
+        ModelFileMonitor modelFiles = new ModelFileMonitor(context, replica, modelStore, modelCopies);
+        NodeService service = new NodeService(context, replica, gateRunner, nodes, partitions, modelFiles);
         replica.getReverter().setListener(service::sendOrder);
         // The view is published first, so that nothing else delays a committed rollback.
         replica.addListener(service::onState);
@@ -144,6 +159,8 @@ public final class Controller {
         gateRunner.start();
         new FreezeDriver(environment, replica).start();
         FeatureLevelRaiser.start(replica, service, nodes);
+        new LeaderAnnouncer(context, replica, service, nodes).start();
+        modelFiles.start(peerLoop);
         service.listen(
                 environment.getNetwork(),
                 IntStream.range(0, CONNECTION_LOOP_COUNT)
@@ -156,9 +173,9 @@ public final class Controller {
 
         new RolloutAdopter(replica, partitions, requests.getBulkWorker()).start();
         RankingRecorder.start(requests, partitions);
-        ModelCopies modelCopies = new ModelCopies(nodes, replica);
         return new Controller(
                 replica,
+                modelFiles,
                 new ApiServices(
                         new FleetService(requests, options.maxHeapBytes()),
                         new ModelService(
@@ -182,9 +199,11 @@ public final class Controller {
         return api;
     }
 
-    /** Returns whether the replica has caught up with a leader since it started. Thread-safe. */
+    /** Returns whether the replica has copied the log and the model files, votes, and can write. Thread-safe. */
     public boolean isReady() {
-        return replica.hasCaughtUp();
+        return modelFiles.hasCaughtUp()
+                && replica.getLogStatus().participation() == LogStatus.Participation.ACTIVE
+                && replica.getLogStatus().storageProblem().isEmpty();
     }
 
     /** Returns whether the replica has a state from which it can issue revert orders. Thread-safe. */
@@ -195,6 +214,33 @@ public final class Controller {
     /** Thread-safe. */
     public boolean hasLeader() {
         return replica.getLogStatus().leaderName().isPresent();
+    }
+
+    private static ControllerState replayLog(Disk nodeDisk) throws IOException {
+        DecisionStateMachine stateMachine = new DecisionStateMachine(new DecisionStateMachine.Listener() {});
+        GroupAdmin.replayGroup(Replica.openLogDirectory(nodeDisk), Replica.GROUP_NAME, stateMachine);
+        return stateMachine.getState();
+    }
+
+    private static void startGeneration(
+            Disk nodeDisk, String nodeName, ControllerState backup, SurvivingState survivor, Instant time)
+            throws IOException {
+        ControllerState state = survivor.updateNodes(backup);
+        List<String> controllerNames = listControllers(state);
+        if (!controllerNames.contains(nodeName)) {
+            throw new IllegalArgumentException(
+                    "node " + nodeName + " is not one of the controllers " + controllerNames);
+        }
+        long previousGeneration = Math.max(
+                state.getStamp().getGeneration(),
+                GroupAdmin.readGeneration(Replica.openLogDirectory(nodeDisk), Replica.GROUP_NAME));
+        long generation = GroupAdmin.selectGeneration(
+                Generations.getMinimumGeneration(previousGeneration, time), nodeName, controllerNames);
+        formatGroup(
+                nodeDisk,
+                nodeName,
+                List.of(nodeName),
+                survivor.recoverRevocations(Generations.createRecoveredState(state, time, generation), time));
     }
 
     private static void formatGroup(Disk nodeDisk, String nodeName, List<String> voterNames, ControllerState state)

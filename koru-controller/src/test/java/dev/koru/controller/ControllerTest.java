@@ -18,6 +18,7 @@ import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.controller.testing.Repairs;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -103,7 +104,7 @@ class ControllerTest {
         for (String name : ControllerCluster.listOthers("c1")) {
             assertThat(cluster.call(api -> api.cluster().getStatus()).warnings())
                     .anyMatch(warning -> warning.endsWith("koru node rejoin " + name + " --yes"));
-            cluster.mutate((api, context) -> api.cluster().rejoinNode(context, name));
+            cluster.mutate((api, context) -> api.cluster().rejoinNode(context, name, Repairs.signRejoin(name)));
         }
         cluster.runSeconds(30);
 

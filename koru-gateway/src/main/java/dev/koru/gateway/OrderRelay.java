@@ -43,8 +43,8 @@ final class OrderRelay {
     void start() {
         eventLoop.scheduleRepeating(RELAY_PERIOD, () -> {
             keeper.getView().getOrders().forEach(this::sendToControllers);
-            keeper.findSupersededView()
-                    .ifPresent(view -> controllers.accept(ControllerRequest.newBuilder()
+            keeper.listSupersededViews()
+                    .forEach(view -> controllers.accept(ControllerRequest.newBuilder()
                             .setSupersededView(view)
                             .build()));
             sendToGateways();

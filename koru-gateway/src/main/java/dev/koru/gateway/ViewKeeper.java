@@ -1,7 +1,7 @@
 package dev.koru.gateway;
 
 import dev.koru.cluster.ClusterView;
-import dev.koru.protocol.Stamps;
+import dev.koru.cluster.RecoveredRevocations;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.BlockingCall;
@@ -9,7 +9,8 @@ import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -31,7 +32,7 @@ final class ViewKeeper {
     private final Consumer<FleetView> listener;
     private final DeadlineTimer retryTimer;
     private FleetView view;
-    private ViewUpdate supersededView;
+    private List<ViewUpdate> supersededViews;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
     private boolean writeQueued;
     private boolean writeFailing;
@@ -45,31 +46,35 @@ final class ViewKeeper {
         store = new ViewStore(environment.getDisk());
         ViewStore.Content stored = store.readContent();
         view = FleetView.EMPTY.update(stored.view(), stored.orders());
-        supersededView = stored.supersededView();
+        supersededViews = stored.supersededViews().stream()
+                .filter(ViewKeeper::hasGeneration)
+                .toList();
     }
 
     FleetView getView() {
         return view;
     }
 
-    /** Returns the revocations that a restore may have lost. */
-    Optional<ViewUpdate> findSupersededView() {
-        return Optional.of(supersededView).filter(ViewUpdate::hasStamp);
+    /** Returns the revocations that a restore may have lost, oldest first. */
+    List<ViewUpdate> listSupersededViews() {
+        return supersededViews;
     }
 
     void applyView(ClusterView next) {
         ClusterView previous = view.getClusterView();
-        if (next.stamp().getGeneration() != previous.stamp().getGeneration() && !supersededView.hasStamp()) {
-            supersededView = ViewUpdate.newBuilder()
+        List<ViewUpdate> candidates = new ArrayList<>(supersededViews);
+        if (next.stamp().getGeneration() != previous.stamp().getGeneration()) {
+            candidates.add(ViewUpdate.newBuilder()
                     .setStamp(previous.stamp())
                     .setFleet(previous.fleet().toBuilder().clearRobotNames().clearRobotCohortIds())
                     .setAssignments(previous.assignments())
                     .setRevocations(previous.revocations())
-                    .build();
+                    .build());
         }
-        if (!Stamps.isOlder(next.revocations().getRecoveredStamp(), supersededView.getStamp())) {
-            supersededView = ViewUpdate.getDefaultInstance();
-        }
+        supersededViews = candidates.stream()
+                .filter(superseded -> !RecoveredRevocations.containsView(next.revocations(), superseded))
+                .filter(ViewKeeper::hasGeneration)
+                .toList();
         replaceView(view.update(next, view.getOrders()));
     }
 
@@ -89,6 +94,10 @@ final class ViewKeeper {
         return lastWrite;
     }
 
+    private static boolean hasGeneration(ViewUpdate superseded) {
+        return superseded.getStamp().getGeneration() > 0;
+    }
+
     private void replaceView(FleetView next) {
         view = next;
         listener.accept(next);
@@ -104,7 +113,7 @@ final class ViewKeeper {
 
     private CompletableFuture<Boolean> startWrite() {
         writeQueued = false;
-        ViewStore.Content content = new ViewStore.Content(view.getClusterView(), view.getOrders(), supersededView);
+        ViewStore.Content content = new ViewStore.Content(view.getClusterView(), view.getOrders(), supersededViews);
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         BlockingCall.submit(
                 diskWorker,

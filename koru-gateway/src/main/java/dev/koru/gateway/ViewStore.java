@@ -25,8 +25,8 @@ final class ViewStore {
     private static final String STATE_FILE_NAME = "state";
 
     /** What the gateway needs to serve robots alone. */
-    record Content(ClusterView view, List<RevertOrder> orders, ViewUpdate supersededView) {
-        static final Content EMPTY = new Content(ClusterView.EMPTY, List.of(), ViewUpdate.getDefaultInstance());
+    record Content(ClusterView view, List<RevertOrder> orders, List<ViewUpdate> supersededViews) {
+        static final Content EMPTY = new Content(ClusterView.EMPTY, List.of(), List.of());
     }
 
     private final Disk nodeDisk;
@@ -51,7 +51,7 @@ final class ViewStore {
             return new Content(
                     ClusterView.EMPTY.applyUpdate(fleet).applyUpdate(state.getView()),
                     state.getOrdersList(),
-                    state.getSupersededView());
+                    state.getSupersededViewsList());
         } catch (IOException e) {
             LOG.warn(
                     "Admitting no robot until a controller answers, because {} is unreadable: {}",
@@ -79,7 +79,7 @@ final class ViewStore {
                                 .clearFleet())
                         .setFleetFileName(fleetFileName)
                         .addAllOrders(content.orders())
-                        .setSupersededView(content.supersededView())
+                        .addAllSupersededViews(content.supersededViews())
                         .build()));
         for (String name : directory.listNames()) {
             if (!name.equals(STATE_FILE_NAME) && !name.equals(fleetFileName)) {

@@ -76,6 +76,11 @@ public final class IngestNode {
                 openLogDirectory(dataDisk), PartitionHost.toGroupName(partitionId), nodeName, generation);
     }
 
+    /** Returns the generation of the replica in {@code dataDisk}, or 0 if it is unreadable. The node must be stopped. */
+    public static long readGeneration(Disk dataDisk, int partitionId) throws IOException {
+        return GroupAdmin.readGeneration(openLogDirectory(dataDisk), PartitionHost.toGroupName(partitionId));
+    }
+
     /** Opens the replicas and listens. It blocks, so call it outside an event loop. */
     public static IngestNode start(NodeContext context, MeterRegistry registry, IngestOptions options)
             throws IOException {

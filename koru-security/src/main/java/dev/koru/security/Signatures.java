@@ -12,7 +12,7 @@ import java.security.Signature;
 import java.security.SignatureException;
 import java.util.Base64;
 
-/** The operator's signatures. Each signed text starts with its purpose, so a signature is valid for one purpose only. */
+/** The signatures of the operator and the node authority. Each signed text starts with its purpose, so a signature is valid for one purpose only. */
 public final class Signatures {
     static final String ALGORITHM = "SHA256withECDSA";
 
@@ -29,6 +29,24 @@ public final class Signatures {
     /** Returns the signature that lets {@code key} sign models. */
     public static ByteString endorseKey(String name, PublicKey key, Identity operator) {
         return signText(formatSigningKey(name, key.getEncoded()), operator.privateKey());
+    }
+
+    /** Returns the Base64 signature with which the node authority allows the API request at {@code path}. */
+    public static String signRepair(String path, Identity nodeAuthority) {
+        return Base64.getEncoder()
+                .encodeToString(
+                        signText(formatRepair(path), nodeAuthority.privateKey()).toByteArray());
+    }
+
+    public static boolean isAuthenticRepair(String path, String signature, TrustRoots trustRoots) {
+        try {
+            return verifyText(
+                    formatRepair(path),
+                    ByteString.copyFrom(Base64.getDecoder().decode(signature)),
+                    trustRoots.node().getPublicKey());
+        } catch (IllegalArgumentException malformed) {
+            return false;
+        }
     }
 
     public static boolean isAuthentic(ModelManifest model, TrustRoots trustRoots) {
@@ -52,6 +70,10 @@ public final class Signatures {
     private static String formatSigningKey(String name, byte[] publicKey) {
         return String.join(
                 "\n", "koru-signing-key-v1", name, Base64.getEncoder().encodeToString(publicKey));
+    }
+
+    private static String formatRepair(String path) {
+        return "koru-repair-v1\n" + path;
     }
 
     private static String formatModel(String digest) {

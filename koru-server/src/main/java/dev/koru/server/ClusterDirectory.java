@@ -102,11 +102,11 @@ public record ClusterDirectory(Path root) {
         return new NodeDirectoryLayout(getNodesDirectory().resolve(nodeName));
     }
 
-    /** Lists the node directories that are present, including those of removed nodes. */
+    /** Lists the node directories that are present, including those of removed nodes. Credentials alone are none. */
     public List<NodeDirectoryLayout> listNodeLayouts() throws IOException {
         try (Stream<Path> paths = Files.list(getNodesDirectory())) {
-            return paths.filter(Files::isDirectory)
-                    .map(NodeDirectoryLayout::new)
+            return paths.map(NodeDirectoryLayout::new)
+                    .filter(NodeDirectoryLayout::hasConfig)
                     .toList();
         }
     }
@@ -137,8 +137,10 @@ public record ClusterDirectory(Path root) {
                             !(other.name().equals(replacedName) && ClusterSpec.hasOverlappingPorts(other, node)));
             ClusterSpec extended =
                     spec.withNodes(Stream.concat(otherNodes, Stream.of(node)).toList());
+            // An interrupted call leaves a directory without data.
             Validation.require(
-                    !LocalDisk.pathExists(layout.root()), layout.root() + " already exists; use another node name");
+                    !layout.hasConfig() || !LocalDisk.pathExists(layout.getDataDirectory()),
+                    layout.root() + " already exists; use another node name");
             writeNode(description, node);
             writeDescription(description.withCluster(extended));
         }

@@ -5,6 +5,7 @@ import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.cluster.AnnouncementListener;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.ClusterBootstrap;
 import dev.koru.controller.Controller;
@@ -56,6 +57,9 @@ public final class Node {
                 diskProbe);
         this.registry = registry;
         config.checkAddress(context.directory().getTopology());
+        if (!config.node().roles().contains(NodeRole.CONTROLLER)) {
+            AnnouncementListener.listen(context);
+        }
     }
 
     /** Formats the disk of one of a cluster's initial nodes. {@code time} must be the same for all of them. */

@@ -2,9 +2,11 @@ package dev.koru.server;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.Controller;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
+import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.server.backup.ClusterBackup;
 import dev.koru.server.config.NodeConfig;
@@ -21,6 +23,8 @@ import java.util.List;
 public final class NodeRecovery implements Closeable {
     private final NodeConfig config;
     private final String nodeName;
+    private final Path dataDirectory;
+    private final FileOwner owner;
     private final LocalDisk disk;
     private final Closeable lock;
 
@@ -28,7 +32,9 @@ public final class NodeRecovery implements Closeable {
     public NodeRecovery(NodeDirectoryLayout layout) throws IOException {
         config = layout.readConfig();
         nodeName = config.node().name();
-        disk = LocalDisk.open(layout.getDataDirectory());
+        dataDirectory = layout.getDataDirectory();
+        owner = FileOwner.readOwner(dataDirectory);
+        disk = LocalDisk.open(dataDirectory);
         lock = disk.lock();
     }
 
@@ -62,13 +68,22 @@ public final class NodeRecovery implements Closeable {
         List<Integer> storedIds = IngestNode.listStoredPartitions(disk);
         Validation.require(
                 storedIds.containsAll(partitionIds), "node " + nodeName + " stores only the partitions " + storedIds);
+        Topology topology =
+                TopologyCache.readTopology(disk).orElse(config.knownCluster().toTopology());
         for (int partitionId : partitionIds) {
-            IngestNode.forceRecovery(disk, nodeName, partitionId, Instant.now().getEpochSecond());
+            long minimum = Math.max(Instant.now().getEpochSecond(), IngestNode.readGeneration(disk, partitionId) + 1);
+            List<String> replicaNames = partitionId < topology.getPartitionsCount()
+                    ? topology.getPartitions(partitionId).getNodeNamesList()
+                    : List.of();
+            IngestNode.forceRecovery(
+                    disk, nodeName, partitionId, GroupAdmin.selectGeneration(minimum, nodeName, replicaNames));
         }
     }
 
     @Override
     public void close() throws IOException {
-        lock.close();
+        try (lock) {
+            owner.adoptFilesOfRoot(dataDirectory);
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.koru.server;
 
 import com.google.protobuf.ByteString;
 import dev.koru.cluster.NodeDirectory;
+import dev.koru.controller.api.NodeSpecs;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
@@ -29,11 +30,12 @@ final class TopologyCache {
                 config.knownCluster().toTopology(),
                 config.addressOverrides(),
                 topology -> worker.execute(() -> writeTopology(disk, topology)));
+        directory.addNode(NodeSpecs.toTopologyNode(config.node()));
         readTopology(disk).ifPresent(cached -> directory.update(Stamp.getDefaultInstance(), cached));
         return directory;
     }
 
-    private static Optional<Topology> readTopology(Disk disk) throws IOException {
+    static Optional<Topology> readTopology(Disk disk) throws IOException {
         ByteString content = disk.readFile(FILE_NAME).map(ByteString::copyFrom).orElse(ByteString.EMPTY);
         ByteString body = content.substring(Math.min(DIGEST_BYTES, content.size()));
         return prependDigest(body).equals(content) ? Optional.of(Topology.parseFrom(body)) : Optional.empty();

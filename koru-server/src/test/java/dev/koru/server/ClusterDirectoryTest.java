@@ -8,19 +8,23 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.client.ClientProfile;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.ingest.IngestNode;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeConfig;
+import dev.koru.server.config.NodeDirectoryLayout;
 import dev.koru.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterDirectoryTest {
@@ -104,6 +108,67 @@ class ClusterDirectoryTest {
                     throw failure;
                 }))
                 .isSameAs(failure);
+    }
+
+    @Test
+    void credentialsOfAMovedNodeAreNoNodeDirectory() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(root, SPEC);
+        Files.move(root.resolve("nodes/edge"), root.resolve("moved"));
+
+        directory.reissueCertificates(List.of());
+
+        assertThat(directory.listNodeLayouts()).containsExactly(directory.getNodeLayout("first"));
+    }
+
+    @Test
+    void repeatsAnAdditionThatWasInterruptedBeforeItsListing() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(root, SPEC);
+        NodeSpec second = new NodeSpec("second", "127.0.0.1", 7020, ALL_ROLES);
+        directory.writeNode(directory.readDescription(), second);
+
+        directory.addNode(second);
+
+        assertThat(directory.readDescription().cluster().nodes()).contains(second);
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root")
+    void recoveryByRootLeavesEveryFileToTheOwnerOfTheNode() throws IOException {
+        int userId = 65534;
+        NodeDirectoryLayout layout = ClusterDirectory.create(root, SPEC).getNodeLayout("first");
+        for (Path file : listFiles(layout.root())) {
+            Files.setAttribute(file, "unix:uid", userId);
+        }
+
+        try (NodeRecovery recovery = new NodeRecovery(layout)) {
+            recovery.recoverController();
+        }
+
+        assertThat(listFiles(layout.root()))
+                .allSatisfy(file -> assertThat(Files.getAttribute(file, "unix:uid"))
+                        .as("%s", file)
+                        .isEqualTo(userId));
+    }
+
+    @Test
+    void partitionRecoveryCanBeRepeatedAtOnce() throws IOException {
+        NodeDirectoryLayout layout = ClusterDirectory.create(root, SPEC).getNodeLayout("first");
+        List<Long> generations = new ArrayList<>();
+
+        try (NodeRecovery recovery = new NodeRecovery(layout)) {
+            for (int attempt = 0; attempt < 5; attempt++) {
+                recovery.recoverPartitions(List.of(0));
+                generations.add(IngestNode.readGeneration(LocalDisk.open(layout.getDataDirectory()), 0));
+            }
+        }
+
+        assertThat(generations).isSorted().doesNotHaveDuplicates();
+    }
+
+    private static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.toList();
+        }
     }
 
     @Test

@@ -21,7 +21,7 @@ final class SimulatedFile implements DiskFile {
     private final Deque<Change> unsyncedChanges = new ArrayDeque<>();
     private byte[] content;
     private int size;
- private boolean isBroken;
+    private boolean isBroken;
 
     SimulatedFile(SimulatedDisk disk, byte[] content) {
         this.disk = disk;
@@ -32,8 +32,8 @@ final class SimulatedFile implements DiskFile {
     @Override
     public void read(long position, ByteBuffer target) throws IOException {
         disk.injectError();
- checkSectors();
- if (position + target.remaining() > size) {
+        checkSectors();
+        if (position + target.remaining() > size) {
             throw new EOFException("the file has " + size + " bytes");
         }
         target.put(content, (int) position, target.remaining());
@@ -42,7 +42,7 @@ final class SimulatedFile implements DiskFile {
     @Override
     public void write(long position, ByteBuffer source) throws IOException {
         checkSectors();
- long growthBytes = position + source.remaining() - size;
+        long growthBytes = position + source.remaining() - size;
         long excessBytes = growthBytes > 0 ? Math.max(0, growthBytes - disk.getFreeBytes()) : 0;
         if (source.remaining() > excessBytes) {
             applyChange(

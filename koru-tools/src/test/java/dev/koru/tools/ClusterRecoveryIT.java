@@ -15,7 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,8 @@ class ClusterRecoveryIT {
         runCommand("model", "recall", "v2");
         runCommand("token", "revoke", "former");
         nodes.get(0).kill();
+        // The restore would otherwise take the revocations from the node's own log.
+        LocalDisk.open(nodes.get(0).layout().getDataDirectory()).delete("controller");
 
         runOnFirstNode("cluster", "restore", backupFile);
         nodes.get(0).start();
@@ -100,6 +105,7 @@ class ClusterRecoveryIT {
         Files.delete(cluster.directory().root().resolve("admin.token"));
         String clusterOption = "--cluster-directory=" + cluster.directory().root();
 
+        CommandResult.run("cluster", "reissue-certificates", clusterOption).expectExitCode(0);
         CommandResult.run("cluster", "rebuild", backupFile, nodesFile.toString(), clusterOption)
                 .expectExitCode(0);
         for (LocalNode node : cluster.listNodes()) {
@@ -192,6 +198,73 @@ class ClusterRecoveryIT {
 
         assertThat(runCommand("rollout", "pause", "release").parseJson().findValuesAsText("state"))
                 .containsExactly("paused");
+    }
+
+    @Test
+    void overrideRestoresTheMajorityAfterARestartWhileANodeIsDown() throws Exception {
+        awaitHealthyCluster();
+        nodes.get(2).kill();
+        nodes.get(0).kill();
+        nodes.get(0).start();
+        awaitWarning("koru node override-restart-rule --yes");
+
+        runCommand("node", "override-restart-rule", "--yes");
+
+        assertThat(runCommand("rollout", "pause", "release").parseJson().findValuesAsText("state"))
+                .containsExactly("paused");
+    }
+
+    @Test
+    void replacingEveryDiskInTurnKeepsTheModelFiles() throws Exception {
+        for (LocalNode node : nodes) {
+            awaitHealthyCluster();
+            node.kill();
+            LocalDisk.open(node.layout().root()).delete("data");
+            node.start();
+        }
+        awaitHealthyCluster();
+
+        try (ZipFile backup = new ZipFile(createBackup())) {
+            assertThat(backup.stream().map(ZipEntry::getName))
+                    .filteredOn(name -> name.startsWith("models/"))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void commandsWorkWhileTheLeadersReplacementIsInstalled() throws Exception {
+        awaitHealthyCluster();
+        String leader =
+                runCommand("cluster", "status").parseJson().get("leader").asText();
+        int basePort = ClusterSpec.createLocal(1, 0).nodes().get(0).basePort();
+
+        runCommand("node", "replace", leader, "node-4", "--host=127.0.0.1", "--base-port=" + basePort);
+        assertThat(runCommand("rollout", "pause", "release").parseJson().findValuesAsText("state"))
+                .containsExactly("paused");
+
+        cluster.start();
+        awaitHealthyCluster();
+    }
+
+    @Test
+    void stopFindsTheNodesThroughASymbolicLink() throws IOException {
+        Path link = Files.createSymbolicLink(
+                directory.resolve("link"), cluster.directory().root());
+
+        CommandResult.run("cluster", "stop", "--cluster-directory=" + link).expectExitCode(0);
+
+        assertThat(nodes).allMatch(node -> node.findProcess().isEmpty());
+    }
+
+    private void awaitWarning(String expectedEnd) throws Exception {
+        KoruClient client = cluster.directory().connect();
+        Predicate<String> isExpected = warning -> warning.endsWith(expectedEnd);
+        assertThat(Polling.pollUntil(
+                        () -> client.cluster().getClusterStatus().warnings(),
+                        warnings -> warnings.stream().anyMatch(isExpected),
+                        Duration.ofMillis(250),
+                        CONVERGENCE_TIMEOUT))
+                .anyMatch(isExpected);
     }
 
     /** Checks that nothing is assigned, and that the other nodes rejoin well enough to continue without the first. */

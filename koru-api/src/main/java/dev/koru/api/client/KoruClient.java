@@ -2,6 +2,7 @@ package dev.koru.api.client;
 
 import dev.koru.api.Validation;
 import dev.koru.api.endpoint.AccessEndpoints;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.api.endpoint.NoParameters;
 import dev.koru.runtime.ProxySettings;
@@ -102,7 +103,10 @@ public final class KoruClient {
     private <Q, R> R send(Endpoint<Q, R> endpoint, Q parameters, @Nullable RequestBody content) {
         String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
         ApiRequest<R> request = ApiRequest.encode(endpoint, parameters, content, token, key);
-        if (endpoint.kind().isSlow()) {
+        if (endpoint.kind() == Endpoint.Kind.REPAIR) {
+            // There may be no leader, so any responsive controller will do.
+            call(ClusterEndpoints.GET_CLUSTER);
+        } else if (endpoint.kind().isSlow()) {
             // A slow request has a long timeout, and may have a large body: find a responsive leader first.
             call(AccessEndpoints.GET_IDENTITY);
         }

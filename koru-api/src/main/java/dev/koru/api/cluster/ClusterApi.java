@@ -23,10 +23,11 @@ public interface ClusterApi {
      *
      * @param nodeName null for every node
      */
-    CompletableFuture<ClusterStatus> overrideRestartRule(MutationContext context, @Nullable String nodeName);
+    CompletableFuture<ClusterStatus> overrideRestartRule(
+            MutationContext context, @Nullable String nodeName, RepairRequest request);
 
     /** Makes a node discard each log that a restore or a forced recovery has superseded. Every replica accepts the request. */
-    CompletableFuture<ClusterStatus> rejoinNode(MutationContext context, String nodeName);
+    CompletableFuture<ClusterStatus> rejoinNode(MutationContext context, String nodeName, RepairRequest request);
 
     CompletableFuture<Settings> getSettings();
 

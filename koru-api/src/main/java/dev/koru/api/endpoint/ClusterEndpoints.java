@@ -4,6 +4,7 @@ import static dev.koru.api.access.Role.ADMIN;
 import static dev.koru.api.access.Role.VIEWER;
 import static dev.koru.api.endpoint.Endpoint.Kind.ACTION;
 import static dev.koru.api.endpoint.Endpoint.Kind.READ;
+import static dev.koru.api.endpoint.Endpoint.Kind.REPAIR;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_ACTION;
 import static dev.koru.api.endpoint.Endpoint.Kind.SLOW_READ;
 
@@ -11,6 +12,7 @@ import dev.koru.api.access.Role;
 import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.cluster.Settings;
 
 /** The endpoints of nodes, settings and backups. */
@@ -28,25 +30,25 @@ public final class ClusterEndpoints {
             NodeSpec.class,
             ClusterStatus.class,
             "Replace a node with a new one");
-    public static final Endpoint<NoParameters, ClusterStatus> OVERRIDE_RESTART_RULE = Endpoint.of(
-            SLOW_ACTION,
+    public static final Endpoint<RepairRequest, ClusterStatus> OVERRIDE_RESTART_RULE = Endpoint.of(
+            REPAIR,
             "/nodes/{name}/override-restart-rule",
             ADMIN,
-            NoParameters.class,
+            RepairRequest.class,
             ClusterStatus.class,
             "Let a restarted node vote without hearing from its peers");
-    public static final Endpoint<NoParameters, ClusterStatus> OVERRIDE_ALL_RESTART_RULES = Endpoint.of(
-            SLOW_ACTION,
+    public static final Endpoint<RepairRequest, ClusterStatus> OVERRIDE_ALL_RESTART_RULES = Endpoint.of(
+            REPAIR,
             "/cluster/override-restart-rule",
             ADMIN,
-            NoParameters.class,
+            RepairRequest.class,
             ClusterStatus.class,
             "Let every restarted node vote without hearing from its peers");
-    public static final Endpoint<NoParameters, ClusterStatus> REJOIN_NODE = Endpoint.of(
-            SLOW_ACTION,
+    public static final Endpoint<RepairRequest, ClusterStatus> REJOIN_NODE = Endpoint.of(
+            REPAIR,
             "/nodes/{name}/rejoin",
             ADMIN,
-            NoParameters.class,
+            RepairRequest.class,
             ClusterStatus.class,
             "Let a node discard the logs that a restore or a forced recovery superseded");
     public static final Endpoint<NoParameters, Settings> GET_SETTINGS =

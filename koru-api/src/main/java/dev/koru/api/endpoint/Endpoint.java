@@ -40,6 +40,8 @@ public record Endpoint<Q, R>(
         /** An action that takes a model off robots. It has reserved server threads, and any controller serves it. */
         REVERT,
         SLOW_ACTION,
+        /** A slow action that any controller serves, also without a majority. */
+        REPAIR,
         /** POST with the request in the query string and a CSV file as the body. */
         CSV_UPLOAD,
         /** POST with the request in the query string and a model file as the body. */
@@ -50,7 +52,7 @@ public record Endpoint<Q, R>(
         }
 
         public boolean hasJsonBody() {
-            return this == ACTION || this == REVERT || this == SLOW_ACTION;
+            return this == ACTION || this == REVERT || this == SLOW_ACTION || this == REPAIR;
         }
 
         public boolean isUpload() {

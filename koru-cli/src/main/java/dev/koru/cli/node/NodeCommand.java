@@ -5,10 +5,17 @@ import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeRole;
+import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.endpoint.ClusterEndpoints;
+import dev.koru.api.endpoint.Endpoint;
 import dev.koru.cli.common.ApiCommand;
+import dev.koru.cli.common.ConnectionOptions;
+import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Identity;
+import dev.koru.security.Signatures;
 import dev.koru.server.ClusterDirectory;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -117,13 +124,13 @@ public final class NodeCommand {
         boolean confirmed;
 
         @Override
-        protected void execute(KoruClient client) {
+        protected void execute(KoruClient client) throws IOException {
             Validation.require(
                     confirmed,
                     "the decisions and reports that only " + name + " has would be lost; pass --yes to accept that");
             output.printResult(
-                    client.call(ClusterEndpoints.REJOIN_NODE.forName(name)),
-                    status -> "Node " + name + " is rejoining the cluster.");
+                    sendRepair(client, connection, ClusterEndpoints.REJOIN_NODE.forName(name)),
+                    status -> "Node " + name + " is rejoining the cluster, unless its logs were current.");
         }
     }
 
@@ -142,17 +149,34 @@ public final class NodeCommand {
         boolean confirmed;
 
         @Override
-        protected void execute(KoruClient client) {
+        protected void execute(KoruClient client) throws IOException {
             Validation.require(
                     confirmed,
                     "saved decisions can be lost if a disk is an old copy; pass --yes if the disks are current");
             output.printResult(
-                    client.call(
+                    sendRepair(
+                            client,
+                            connection,
                             name == null
                                     ? ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES
                                     : ClusterEndpoints.OVERRIDE_RESTART_RULE.forName(name)),
                     status -> (name == null ? "Every reachable node" : "Node " + name)
                             + " now counts toward majorities.");
         }
+    }
+
+    private static ClusterStatus sendRepair(
+            KoruClient client, ConnectionOptions connection, Endpoint<RepairRequest, ClusterStatus> endpoint)
+            throws IOException {
+        Identity authority;
+        try {
+            authority = ClusterAuthority.load(connection.getClusterDirectory())
+                    .nodes()
+                    .root();
+        } catch (NoSuchFileException e) {
+            throw ApiException.invalid("this command needs the keys of the cluster directory, but " + e.getFile()
+                    + " does not exist; pass --cluster-directory");
+        }
+        return client.call(endpoint, new RepairRequest(Signatures.signRepair(endpoint.path(), authority)));
     }
 }

@@ -23,7 +23,7 @@ public final class Leader {
     private final UnaryOperator<Configuration> addressAttacher;
     private final Map<MemberId, Replicator> replicators = new LinkedHashMap<>();
     private final long firstIndex;
- private final long startTick;
+    private final long startTick;
 
     private long round;
     private boolean isRoundRequested = true;
@@ -36,7 +36,7 @@ public final class Leader {
         this.log = state.log;
         this.addressAttacher = addressAttacher;
         this.startTick = state.tick;
- this.commitTick = state.tick;
+        this.commitTick = state.tick;
         this.firstIndex = log.appendEntry(Entry.newBuilder().setTerm(state.term).build());
         updateReplicators();
     }

@@ -40,7 +40,7 @@ public final class RaftNode {
     private @Nullable Follower follower;
     private @Nullable PendingWrite pendingWrite;
     private long leaderContactTick;
- private boolean isSnapshotFailing;
+    private boolean isSnapshotFailing;
 
     public RaftNode(
             StoredState stored,
@@ -137,7 +137,10 @@ public final class RaftNode {
             stepDown();
         } else {
             leaderContactTick = state.tick;
-            leader.onTick(planner, pendingWrite != null && state.tick - pendingWrite.startTick() > Ticks.LEADER_WRITE, isSnapshotFailing && compaction.isLogFull());
+            leader.onTick(
+                    planner,
+                    pendingWrite != null && state.tick - pendingWrite.startTick() > Ticks.LEADER_WRITE,
+                    isSnapshotFailing && compaction.isLogFull());
         }
     }
 

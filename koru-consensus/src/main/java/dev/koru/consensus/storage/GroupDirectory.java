@@ -1,7 +1,5 @@
 package dev.koru.consensus.storage;
 
-import java.util.regex.Matcher;
-import java.util.List;
 import dev.koru.consensus.UnreadableDataException;
 import dev.koru.consensus.core.RaftLog;
 import dev.koru.consensus.core.StoredState;
@@ -14,7 +12,9 @@ import dev.koru.runtime.Checksums;
 import dev.koru.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The directory of one replica. Its metadata file holds the member's identity and makes the other files valid. */
@@ -79,7 +79,7 @@ public final class GroupDirectory {
         return metadata;
     }
 
-/** Renames all files to {@code discarded-*}, and keeps earlier such files. A second call finishes after a crash. */
+    /** Renames all files to {@code discarded-*}, and keeps earlier such files. A second call finishes after a crash. */
     public void discardFiles() throws IOException {
         if (directory.exists(STAGED_DIRECTORY_NAME)) {
             directory.delete(STAGED_DIRECTORY_NAME);
@@ -107,7 +107,8 @@ public final class GroupDirectory {
      * Replaces the replica with one that starts from {@code snapshot}. The old files are discarded only after the new
      * replica is durable in a subdirectory, from which the next {@link #readMetadata} finishes an interrupted call.
      */
-    public void replaceReplica(GroupMetadata.Builder metadata, SnapshotMetadata snapshot, SnapshotStore.StateWriter state)
+    public void replaceReplica(
+            GroupMetadata.Builder metadata, SnapshotMetadata snapshot, SnapshotStore.StateWriter state)
             throws IOException {
         directory.delete(STAGED_DIRECTORY_NAME);
         GroupDirectory staged = new GroupDirectory(directory, STAGED_DIRECTORY_NAME);
@@ -123,8 +124,8 @@ public final class GroupDirectory {
         GroupDirectory staged = new GroupDirectory(directory, STAGED_DIRECTORY_NAME);
         Optional<GroupMetadata> metadata = staged.readMetadata();
         if (metadata.isPresent()) {
- staged.directory.sync();
- renameFiles();
+            staged.directory.sync();
+            renameFiles();
             SnapshotStore target = openSnapshots();
             staged.openSnapshots().readSnapshot((snapshot, input) -> {
                 target.saveSnapshot(snapshot, input::transferTo);

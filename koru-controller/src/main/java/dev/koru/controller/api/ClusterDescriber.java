@@ -2,6 +2,7 @@ package dev.koru.controller.api;
 
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.cluster.NodeContext;
+import dev.koru.controller.model.ModelCopies;
 import dev.koru.controller.peer.NodeReplicas;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.Inventory;
@@ -30,10 +31,14 @@ record ClusterDescriber(
         LocalObservation local,
         List<NodeReplicas> nodes,
         List<Optional<PartitionStatus>> leaderReports) {
-    ClusterStatus describeCluster(List<String> missingModelNames) {
+    ClusterStatus describeCluster(ModelCopies.MissingCopies missingCopies) {
         List<String> warnings = new ArrayList<>();
         addControllerWarnings(warnings);
-        nodes.forEach(node -> addNodeWarnings(node, warnings));
+        UnlistedNodes unlistedNodes = UnlistedNodes.findNodes(topology, local);
+        warnings.addAll(unlistedNodes.listWarnings());
+        nodes.stream()
+                .filter(node -> !unlistedNodes.isReplaced(node.node()))
+                .forEach(node -> addNodeWarnings(node, warnings));
         List<Integer> partitionIds = PartitionCaller.listPartitionIds(topology);
         partitionIds.forEach(partitionId -> addPartitionWarnings(partitionId, warnings));
         Topology knownTopology = local.state().getTopology();
@@ -42,8 +47,15 @@ record ClusterDescriber(
             warnings.add(StoredPartitions.describeDetached(knownTopology));
         }
         addBaselineWarning(warnings);
-        missingModelNames.forEach(name -> warnings.add("No reachable controller has the file of model " + name
-                + ". To supply it, run: koru model register FILE --name " + name));
+        missingCopies
+                .modelNamesByNode()
+                .forEach((nodeName, names) -> warnings.add(
+                        "Node %s is still copying the files of %d models, such as %s. Do not stop or discard another controller."
+                                .formatted(nodeName, names.size(), names.get(0))));
+        missingCopies
+                .lostModelNames()
+                .forEach(name -> warnings.add("No reachable controller has the file of model " + name
+                        + ". To supply it, run: koru model register FILE --name " + name));
         return new ClusterStatus(
                 context.clusterId(),
                 context.nodeName(),
@@ -198,6 +210,13 @@ record ClusterDescriber(
             warnings.add("The disk of node %s does not work: %s. Repair it, or restart the node with an empty one."
                     .formatted(name, diskProblem));
         }
+        replicas.streamReplicas()
+                .map(ReplicaStatus::getLogProblem)
+                .filter(problem -> !problem.isEmpty())
+                .findFirst()
+                .ifPresent(problem -> warnings.add(
+                        "On node %s, %s. Do not stop another node. Check the free space and the owner of its files, or restart it with an empty disk."
+                                .formatted(name, problem)));
         replicas.partitions().values().stream()
                 .map(ReplicaStatus::getStorageProblem)
                 .filter(problem -> !problem.isEmpty())

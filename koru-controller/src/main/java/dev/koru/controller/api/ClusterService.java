@@ -8,8 +8,11 @@ import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.cluster.Settings;
 import dev.koru.api.cluster.SiteCacheAddress;
+import dev.koru.api.endpoint.ClusterEndpoints;
+import dev.koru.api.endpoint.Endpoint;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.model.ModelCopies;
 import dev.koru.controller.peer.Futures;
@@ -28,13 +31,17 @@ import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.PartitionStatusQuery;
+import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.Topology;
+import dev.koru.security.Signatures;
 import dev.koru.transfer.ModelStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,12 +89,22 @@ public final class ClusterService implements ClusterApi {
         Topology topology = nodeContext.directory().getTopology();
         var replicas = NodeReplicas.queryNodes(nodes, topology);
         var leaders = Futures.collectResults(PartitionCaller.listPartitionIds(topology), this::queryPartitionLeader);
-        var missingModels = modelCopies.listMissingModels(
-                requests.getReplica().getState(), nodeContext.directory().getNodeNames(Topology.Node::getController));
-        return CompletableFuture.allOf(replicas, leaders, missingModels)
+        var missingCopies = replicas.thenCompose(cluster -> modelCopies.findMissingCopies(
+                requests.getReplica().getState(),
+                listNodeNames(cluster, replica -> true),
+                listNodeNames(cluster, replica -> !replica.getModelsVerified())));
+        return CompletableFuture.allOf(leaders, missingCopies)
                 .thenCompose(finished -> requests.callOnReplica(observer))
                 .thenApply(local -> new ClusterDescriber(nodeContext, topology, local, replicas.join(), leaders.join())
-                        .describeCluster(missingModels.join()));
+                        .describeCluster(missingCopies.join()));
+    }
+
+    /** Lists the nodes whose controller has answered with a status that matches {@code filter}. */
+    private static List<String> listNodeNames(List<NodeReplicas> cluster, Predicate<ReplicaStatus> filter) {
+        return cluster.stream()
+                .filter(node -> node.controller().filter(filter).isPresent())
+                .map(node -> node.node().getName())
+                .toList();
     }
 
     @Override
@@ -117,13 +134,23 @@ public final class ClusterService implements ClusterApi {
     }
 
     @Override
-    public CompletableFuture<ClusterStatus> overrideRestartRule(MutationContext context, @Nullable String nodeName) {
-        return repairReplicas(repairs -> repairs.overrideRestartRule(context.actor(), nodeName));
+    public CompletableFuture<ClusterStatus> overrideRestartRule(
+            MutationContext context, @Nullable String nodeName, RepairRequest request) {
+        return repairReplicas(
+                nodeName == null
+                        ? ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES
+                        : ClusterEndpoints.OVERRIDE_RESTART_RULE.forName(nodeName),
+                request,
+                repairs -> repairs.overrideRestartRule(context.actor(), nodeName));
     }
 
     @Override
-    public CompletableFuture<ClusterStatus> rejoinNode(MutationContext context, String nodeName) {
-        return repairReplicas(repairs -> repairs.rejoinNode(context.actor(), nodeName));
+    public CompletableFuture<ClusterStatus> rejoinNode(
+            MutationContext context, String nodeName, RepairRequest request) {
+        return repairReplicas(
+                ClusterEndpoints.REJOIN_NODE.forName(nodeName),
+                request,
+                repairs -> repairs.rejoinNode(context.actor(), nodeName));
     }
 
     @Override
@@ -155,29 +182,45 @@ public final class ClusterService implements ClusterApi {
         return requests.readState().thenApplyAsync(StateCodec::encodeState, requests.getBulkWorker());
     }
 
+    /** It needs a majority, because a controller without one may not know that the token was revoked. */
     @Override
     public CompletableFuture<byte[]> readBackupFile(BackupFileQuery query) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        ByteString page = ByteString.EMPTY;
-                        ByteString chunk;
-                        do {
-                            chunk = modelStore.readChunk(query.digest(), query.offset() + page.size());
-                            page = page.concat(chunk);
-                        } while (!chunk.isEmpty() && page.size() < FILE_PAGE_BYTES);
-                        return page.toByteArray();
-                    } catch (IOException e) {
-                        throw new ApiException(
-                                ErrorCode.UNAVAILABLE,
-                                "node " + nodeContext.nodeName() + " cannot read the file: " + e.getMessage());
-                    }
-                },
-                requests.getBulkWorker());
+        return requests.readState()
+                .thenComposeAsync(state -> readFilePage(query), requests.getBulkWorker())
+                .thenApply(ByteString::toByteArray);
+    }
+
+    private CompletableFuture<ByteString> readFilePage(BackupFileQuery query) {
+        try {
+            ByteString page = ByteString.EMPTY;
+            ByteString chunk;
+            do {
+                chunk = modelStore.readChunk(query.digest(), query.offset() + page.size());
+                page = page.concat(chunk);
+            } while (!chunk.isEmpty() && page.size() < FILE_PAGE_BYTES);
+            return CompletableFuture.completedFuture(page);
+        } catch (IOException e) {
+            return modelCopies
+                    .readChunk(
+                            nodeContext.directory().getNodeNames(Topology.Node::getController),
+                            query.digest(),
+                            query.offset())
+                    .thenApply(chunk -> chunk.orElseThrow(() -> new ApiException(
+                            ErrorCode.UNAVAILABLE,
+                            "node " + nodeContext.nodeName() + " cannot read the file, and no peer has it: "
+                                    + e.getMessage())));
+        }
     }
 
     /** The heartbeats are read before the logs, so a current log is never behind them. */
-    private CompletableFuture<ClusterStatus> repairReplicas(Function<ReplicaRepairs, CompletableFuture<?>> repair) {
+    private CompletableFuture<ClusterStatus> repairReplicas(
+            Endpoint<?, ?> endpoint, RepairRequest request, Function<ReplicaRepairs, CompletableFuture<?>> repair) {
+        String signature = request.authoritySignature();
+        if (signature == null || !Signatures.isAuthenticRepair(endpoint.path(), signature, nodeContext.trustRoots())) {
+            return CompletableFuture.failedFuture(
+                    ApiException.forbidden("authority_signature is not the node authority's signature of "
+                            + endpoint.path() + "; run 'koru node' with this cluster's directory"));
+        }
         Topology topology = nodeContext.directory().getTopology();
         return requests.callOnReplica(observer)
                 .thenCompose(local -> NodeReplicas.queryNodes(nodes, topology)

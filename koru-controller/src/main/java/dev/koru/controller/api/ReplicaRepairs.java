@@ -8,6 +8,7 @@ import dev.koru.controller.peer.NodeCaller;
 import dev.koru.controller.peer.NodeReplicas;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.NodeHeartbeat;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
@@ -33,26 +34,33 @@ record ReplicaRepairs(NodeCaller nodes, Topology topology, List<NodeReplicas> cl
                                 .anyMatch(replica -> replica.getState() == ReplicaStatus.State.STATE_RECOVERING))
                         .toList();
         local.heartbeats().forEach((witnessName, heartbeat) -> checkLogsContain(heartbeat.getViewStamp(), witnessName));
+        Stamp witnessed = local.heartbeats().values().stream()
+                .map(NodeHeartbeat::getViewStamp)
+                .reduce(local.state().getStamp(), (first, second) -> Stamps.isOlder(first, second) ? second : first);
         return Futures.collectResults(targets, target -> {
             LOG.warn(
                     "Token {} overrides the restart rule on node {}",
                     actor,
                     target.node().getName());
-            return target.overrideRestartRule(nodes, topology).thenApply(ReplicaRepairs::requireAnswer);
+            return target.overrideRestartRule(nodes, topology, witnessed).thenApply(ReplicaRepairs::requireAnswer);
         });
     }
 
     CompletableFuture<?> rejoinNode(String actor, String nodeName) {
         NodeReplicas target = getNode(nodeName);
+        checkGenerationsKnown(target);
         LOG.warn("Token {} orders node {} to discard its superseded logs", actor, nodeName);
         return target.rejoinGroups(nodes, topology, cluster).thenApply(ReplicaRepairs::requireAnswer);
     }
 
-    /** Refuses the override if it could let a majority elect a leader whose log ends before {@code seen}. */
+    /** Refuses the override unless a voter that answered has {@code seen}, and at most half of the voters lack it. */
     private void checkLogsContain(Stamp seen, String witnessName) {
-        List<String> outdatedNames = cluster.stream()
+        List<ReplicaStatus> voters = cluster.stream()
                 .flatMap(node -> node.controller().stream())
-                .filter(replica -> replica.getState() != ReplicaStatus.State.STATE_JOINING)
+                .filter(replica -> replica.getState() == ReplicaStatus.State.STATE_ACTIVE
+                        || replica.getState() == ReplicaStatus.State.STATE_RECOVERING)
+                .toList();
+        List<String> outdatedNames = voters.stream()
                 .filter(replica -> Stamps.isOlder(
                         Stamp.newBuilder()
                                 .setGeneration(replica.getGeneration())
@@ -62,15 +70,52 @@ record ReplicaRepairs(NodeCaller nodes, Topology topology, List<NodeReplicas> cl
                         seen))
                 .map(ReplicaStatus::getNodeName)
                 .toList();
-        if (2L * outdatedNames.size()
-                > topology.getNodesList().stream()
-                        .filter(Topology.Node::getController)
-                        .count()) {
+        if (voters.isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE, "no voting controller has answered; see 'koru cluster status'");
+        }
+        if (outdatedNames.size() == voters.size()
+                || 2 * outdatedNames.size()
+                        > Math.max(voters.size(), local.log().getVoterNames().size())) {
             throw ApiException.conflict(
                     ("node %s has seen the decision at index %d of epoch %d, which the disks of %s lack."
                                     + " Start a controller that has it, or give it up with: koru cluster recover --controller")
                             .formatted(witnessName, seen.getIndex(), seen.getEpoch(), outdatedNames));
         }
+    }
+
+    /**
+     * Refuses a rejoin that could miss the restored or recovered replica. A node that does not answer may be lost for good,
+     * so it counts only if the order would otherwise have no effect.
+     */
+    private void checkGenerationsKnown(NodeReplicas target) {
+        boolean isSuperseded = target.isSuperseded(cluster);
+        List<String> unknownNames = cluster.stream()
+                .filter(node -> sharesGroup(target.node(), node.node()))
+                .filter(node -> node.hasAnswered() ? isStarting(node) : !isSuperseded)
+                .map(node -> node.node().getName())
+                .toList();
+        if (!unknownNames.isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "nodes %s are starting or do not answer, so it is unknown which logs of node '%s' are superseded; start them and repeat the command"
+                            .formatted(unknownNames, target.node().getName()));
+        }
+    }
+
+    private boolean isStarting(NodeReplicas node) {
+        return node.streamReplicas().anyMatch(ReplicaStatus::getLoading)
+                || (node.partitions().isEmpty() && sharesPartition(node.node(), node.node()));
+    }
+
+    private boolean sharesGroup(Topology.Node first, Topology.Node second) {
+        return (first.getController() && second.getController()) || sharesPartition(first, second);
+    }
+
+    private boolean sharesPartition(Topology.Node first, Topology.Node second) {
+        return topology.getPartitionsList().stream()
+                .anyMatch(partition ->
+                        partition.getNodeNamesList().containsAll(List.of(first.getName(), second.getName())));
     }
 
     private NodeReplicas getNode(String nodeName) {

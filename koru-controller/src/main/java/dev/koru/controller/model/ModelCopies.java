@@ -1,5 +1,6 @@
 package dev.koru.controller.model;
 
+import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.controller.peer.Futures;
@@ -8,6 +9,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.Models;
 import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
@@ -16,9 +18,13 @@ import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.EventLoop;
 import dev.koru.transfer.ModelServices;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +35,14 @@ public final class ModelCopies {
     private static final long BASE_TIMEOUT_MILLIS = 30_000;
     /** The timeout allows for transfers as slow as this. */
     private static final long MIN_BYTES_PER_MILLISECOND = 5000;
+
+    /**
+     * The models that controllers lack.
+     *
+     * @param lostModelNames the known-good and candidate models that no reachable controller holds, as after a restore
+     * @param modelNamesByNode the models that a node lacks and another one holds
+     */
+    public record MissingCopies(List<String> lostModelNames, Map<String, List<String>> modelNamesByNode) {}
 
     private final NodeCaller nodes;
     private final Replica replica;
@@ -74,18 +88,52 @@ public final class ModelCopies {
                 });
     }
 
-    /** Lists the names of the known-good and candidate models that no reachable controller holds, as after a restore. */
-    public CompletableFuture<List<String>> listMissingModels(ControllerState state, List<String> controllerNames) {
-        List<ModelManifest> models = DesiredStates.buildAssignments(state).getStatesList().stream()
+    /** Finds the copies that the controllers lack. Only those among {@code incompleteNames} are expected to lack any. */
+    public CompletableFuture<MissingCopies> findMissingCopies(
+            ControllerState state, List<String> controllerNames, List<String> incompleteNames) {
+        List<ModelManifest> assignedModels = DesiredStates.buildAssignments(state).getStatesList().stream()
                 .flatMap(desired -> Stream.of(desired.getKnownGood(), desired.getCandidate()))
                 .filter(model -> !model.getDigest().isEmpty())
                 .distinct()
                 .toList();
-        return countCopies(controllerNames, models)
-                .thenApply(copies -> models.stream()
-                        .filter(model -> !copies.containsKey(model.getDigest()))
-                        .map(ModelManifest::getName)
-                        .toList());
+        List<ModelManifest> models = incompleteNames.isEmpty() ? assignedModels : Models.listStoredModels(state);
+        return Futures.collectResults(controllerNames, name -> listCopies(name, models))
+                .thenApply(copiesByNode -> {
+                    Set<String> availableNames = copiesByNode.stream()
+                            .flatMap(List::stream)
+                            .map(ModelManifest::getName)
+                            .collect(Collectors.toCollection(TreeSet::new));
+                    Map<String, List<String>> namesByNode = new TreeMap<>();
+                    for (String nodeName : incompleteNames) {
+                        List<String> names = new ArrayList<>(availableNames);
+                        copiesByNode
+                                .get(controllerNames.indexOf(nodeName))
+                                .forEach(model -> names.remove(model.getName()));
+                        if (!names.isEmpty()) {
+                            namesByNode.put(nodeName, names);
+                        }
+                    }
+                    return new MissingCopies(
+                            assignedModels.stream()
+                                    .map(ModelManifest::getName)
+                                    .filter(name -> !availableNames.contains(name))
+                                    .toList(),
+                            namesByNode);
+                });
+    }
+
+    /** Reads one chunk of a file from any of {@code nodeNames}. The result is empty if none of them has the file. */
+    public CompletableFuture<Optional<ByteString>> readChunk(List<String> nodeNames, String digest, long offset) {
+        List<ModelChunkRequest> request = List.of(ModelChunkRequest.newBuilder()
+                .setDigest(digest)
+                .setOffset(offset)
+                .build());
+        return Futures.collectResults(nodeNames, name -> nodes.sendRequests(name, ModelServices.NODE_MODELS, request))
+                .thenApply(responses -> responses.stream()
+                        .flatMap(List::stream)
+                        .filter(ModelChunk::hasSizeBytes)
+                        .map(ModelChunk::getData)
+                        .findFirst());
     }
 
     private void pollVoters(ModelManifest model, long deadlineMillis, CompletableFuture<Void> result) {
@@ -109,8 +157,17 @@ public final class ModelCopies {
                         eventLoop);
     }
 
-    /** Returns the number of copies by digest. A read past the end of a stored model returns its size and no data. */
-    private CompletableFuture<Map<String, Long>> countCopies(List<String> nodeNames, List<ModelManifest> models) {
+    /** Returns the number of copies by digest, for the models that have any. */
+    CompletableFuture<Map<String, Long>> countCopies(List<String> nodeNames, List<ModelManifest> models) {
+        return Futures.collectResults(nodeNames, name -> listCopies(name, models))
+                .thenApply(copiesByNode -> copiesByNode.stream()
+                        .flatMap(List::stream)
+                        .collect(Collectors.groupingBy(ModelManifest::getDigest, Collectors.counting())));
+    }
+
+    /** Lists those of {@code models} that a node holds. A read past the end of a stored file returns its size and no data. */
+    private CompletableFuture<List<ModelManifest>> listCopies(String nodeName, List<ModelManifest> models) {
+
         List<ModelChunkRequest> probes = models.stream()
                 .flatMap(model -> Releases.getFileSizes(model).keySet().stream())
                 .distinct()
@@ -119,10 +176,8 @@ public final class ModelCopies {
                         .setOffset(Long.MAX_VALUE)
                         .build())
                 .toList();
-        return Futures.collectResults(nodeNames, name -> nodes.sendRequests(name, ModelServices.NODE_MODELS, probes))
-                .thenApply(responses -> responses.stream()
-                        .flatMap(chunks -> selectCompleteModels(models, chunks))
-                        .collect(Collectors.groupingBy(ModelManifest::getDigest, Collectors.counting())));
+        return nodes.sendRequests(nodeName, ModelServices.NODE_MODELS, probes)
+                .thenApply(chunks -> selectCompleteModels(models, chunks).toList());
     }
 
     private static Stream<ModelManifest> selectCompleteModels(List<ModelManifest> models, List<ModelChunk> chunks) {

@@ -10,43 +10,54 @@ import dev.koru.transfer.ModelStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Temporary files that receive uploads before they are verified. Methods block; call them on one worker thread. */
 public final class UploadArea {
+    private static final Logger LOG = LoggerFactory.getLogger(UploadArea.class);
     private static final String DIRECTORY_NAME = "uploads";
     /** Disk space that an upload must leave for the decision log. */
     private static final long RESERVED_BYTES = 64L << 20;
 
-    private final Disk directory;
+    private final Disk nodeDisk;
     private final ModelStore store;
     private long uploadCount;
 
-    /** Deletes the uploads of earlier processes. */
-    public UploadArea(Disk nodeDisk, ModelStore store) throws IOException {
-        nodeDisk.delete(DIRECTORY_NAME);
-        directory = nodeDisk.openDirectory(DIRECTORY_NAME);
+    /** Deletes the uploads of earlier processes. It creates no file, and a failure affects only uploads. */
+    public UploadArea(Disk nodeDisk, ModelStore store) {
+        this.nodeDisk = nodeDisk;
         this.store = store;
+        try {
+            nodeDisk.delete(DIRECTORY_NAME);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete directory {}: {}", DIRECTORY_NAME, e.toString());
+        }
     }
 
     public Upload beginUpload(ModelManifest model) throws IOException {
         // The content exists twice while it is verified.
         long requiredBytes = 2 * model.getSizeBytes() + RESERVED_BYTES;
-        if (directory.getFreeBytes() < requiredBytes) {
+        if (nodeDisk.getFreeBytes() < requiredBytes) {
             throw new ApiException(
                     ErrorCode.TOO_LARGE,
                     "the upload needs %d free bytes on the leader's disk, which has %d"
-                            .formatted(requiredBytes, directory.getFreeBytes()));
+                            .formatted(requiredBytes, nodeDisk.getFreeBytes()));
         }
-        return new Upload(model, Long.toString(++uploadCount));
+        Upload upload = new Upload(model, nodeDisk.openDirectory(DIRECTORY_NAME), Long.toString(++uploadCount));
+        upload.deleteFile();
+        return upload;
     }
 
     /** One upload. Its methods throw {@link ApiException} if the content does not match the manifest. */
     public final class Upload {
         private final ModelManifest model;
+        private final Disk directory;
         private final String fileName;
         private long sizeBytes;
 
-        private Upload(ModelManifest model, String fileName) {
+        private Upload(ModelManifest model, Disk directory, String fileName) {
+            this.directory = directory;
             this.model = model;
             this.fileName = fileName;
         }

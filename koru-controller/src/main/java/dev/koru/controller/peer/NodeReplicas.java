@@ -9,6 +9,7 @@ import dev.koru.protocol.wire.RejoinOrder;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.ReplicaStatusQuery;
 import dev.koru.protocol.wire.RestartRuleOverride;
+import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +41,9 @@ public record NodeReplicas(
                         partitionId -> IngestRequest.newBuilder().setReplicaStatusQuery(query)));
     }
 
-    public CompletableFuture<NodeReplicas> overrideRestartRule(NodeCaller nodes, Topology topology) {
-        RestartRuleOverride order = RestartRuleOverride.getDefaultInstance();
+    public CompletableFuture<NodeReplicas> overrideRestartRule(NodeCaller nodes, Topology topology, Stamp witnessed) {
+        RestartRuleOverride order =
+                RestartRuleOverride.newBuilder().setWitnessedStamp(witnessed).build();
         return sendRequests(
                 nodes,
                 topology,

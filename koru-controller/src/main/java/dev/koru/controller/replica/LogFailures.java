@@ -6,10 +6,8 @@ import dev.koru.api.cluster.NodeSpec;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.RefusedException;
-import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Futures;
 import dev.koru.runtime.Port;
-import java.net.URI;
 
 /** Explains failures of the replicated log to operators. */
 final class LogFailures {
@@ -42,14 +40,9 @@ final class LogFailures {
                     "the controller cannot reach a majority; see 'koru cluster status'."
                             + " 'koru rollout suspend' stops a rollout without a majority");
         }
-        return ApiException.notLeader(context.directory().getTopology().getNodesList().stream()
-                .filter(node -> node.getName().equals(leaderName))
-                .findFirst()
-                .map(LogFailures::createApiUrl)
+        return ApiException.notLeader(context.directory()
+                .findAdvertisedAddress(leaderName)
+                .map(address -> NodeSpec.createApiUrl(address.host(), address.basePort() + Port.API.getOffset()))
                 .orElse(null));
-    }
-
-    private static URI createApiUrl(Topology.Node node) {
-        return NodeSpec.createApiUrl(node.getHost(), node.getBasePort() + Port.API.getOffset());
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogOptions;
+import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.LogStatus;
 import dev.koru.consensus.RaftHost;
 import dev.koru.consensus.ReplicatedLog;
@@ -152,8 +153,9 @@ public final class Replica {
         return getLog().getLeaderSilence();
     }
 
-    public void overrideRestartRule() {
-        getLog().overrideRestartRule();
+    public void overrideRestartRule(Stamp witnessed) {
+        getLog().overrideRestartRule(
+                        new LogPosition(witnessed.getGeneration(), witnessed.getEpoch(), witnessed.getIndex()));
     }
 
     public void rejoinGroup(long generation) {

@@ -1,8 +1,10 @@
 package dev.koru.controller.service;
 
 import dev.koru.cluster.NodeContext;
+import dev.koru.cluster.NodeDirectory;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.gate.GateRunner;
+import dev.koru.controller.model.ModelFileMonitor;
 import dev.koru.controller.peer.NodeCaller;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
@@ -49,11 +51,20 @@ public final class NodeService {
     private final Map<NodeSession, Contact> subscribers = new LinkedHashMap<>();
     private final String nodeName;
     private final Supplier<String> diskProblem;
+    private final NodeDirectory directory;
+    private final ModelFileMonitor modelFiles;
     private PublishedView view = PublishedView.EMPTY;
     private CompletableFuture<?> forwarding = CompletableFuture.allOf();
 
     public NodeService(
-            NodeContext context, Replica replica, GateRunner gateRunner, NodeCaller nodes, PartitionCaller partitions) {
+            NodeContext context,
+            Replica replica,
+            GateRunner gateRunner,
+            NodeCaller nodes,
+            PartitionCaller partitions,
+            ModelFileMonitor modelFiles) {
+        this.modelFiles = modelFiles;
+        directory = context.directory();
         this.partitions = partitions;
         this.replica = replica;
         this.gateRunner = gateRunner;
@@ -102,7 +113,13 @@ public final class NodeService {
                 heartbeats.merge(
                         session.getPeerName(),
                         contact.heartbeat,
-                        (first, second) -> first.toBuilder().mergeFrom(second).build());
+                        (first, second) -> first.toBuilder()
+                                .mergeFrom(second)
+                                .setViewStamp(
+                                        Stamps.isOlder(first.getViewStamp(), second.getViewStamp())
+                                                ? second.getViewStamp()
+                                                : first.getViewStamp())
+                                .build());
             }
         });
         return heartbeats;
@@ -121,7 +138,7 @@ public final class NodeService {
             case STORED_ORDER_ID -> recordStoredOrder(session, request.getStoredOrderId());
             case REPLICA_STATUS_QUERY -> sendReplicaStatus(session);
             case RESTART_RULE_OVERRIDE -> {
-                replica.overrideRestartRule();
+                replica.overrideRestartRule(request.getRestartRuleOverride().getWitnessedStamp());
                 sendReplicaStatus(session);
             }
             case REJOIN_ORDER -> {
@@ -136,7 +153,11 @@ public final class NodeService {
                         .thenAccept(response -> session.sendResponse(ControllerResponse.newBuilder()
                                 .setPartitionResponse(response)
                                 .build()));
-            case LEADER_ANNOUNCEMENT, BODY_NOT_SET -> {}
+            case LEADER_ANNOUNCEMENT -> {
+                directory.acceptAnnouncement(request.getLeaderAnnouncement());
+                session.sendResponse(ControllerResponse.getDefaultInstance());
+            }
+            case BODY_NOT_SET -> {}
         }
     }
 
@@ -233,6 +254,9 @@ public final class NodeService {
                 .setHaltReason(log.haltReason())
                 .setLeaderName(log.leaderName().orElse(""))
                 .setStorageProblem(diskProblem.get())
+                .setLogProblem(log.storageProblem())
+                .setLoading(log.isLoading())
+                .setModelsVerified(modelFiles.hasAllFiles())
                 .setMinFeatureLevel(FeatureLevels.MIN_WRITTEN)
                 .setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
         session.sendResponse(

@@ -48,12 +48,11 @@ public final class Generations {
      * are rolled back and known-good models are cleared. Any may also have been a promotion, so the result revokes no
      * further model. Each robot keeps the known-good model that it has.
      *
-     * <p>The generation is the time in seconds, so that two restores of one backup get different generations.
      */
-    public static ControllerState createRecoveredState(ControllerState survivor, Instant time) {
+    public static ControllerState createRecoveredState(ControllerState survivor, Instant time, long generation) {
         ControllerState lastKnownState = Upgrades.raiseLevel(survivor, FeatureLevels.MIN_WRITTEN);
         Stamp last = lastKnownState.getStamp();
-        long generation = Math.max(last.getGeneration() + 1, time.getEpochSecond());
+
         String reason = "the controllers were recovered from index %d of generation %d, and later decisions are lost"
                 .formatted(last.getIndex(), last.getGeneration());
         String detail = reason + "; the known-good models at that index were " + listKnownGoodNames(lastKnownState);
@@ -65,10 +64,10 @@ public final class Generations {
         Transaction transaction = new Transaction(lastKnownState, command);
         ControllerState.Builder state = transaction.getState();
         state.setStamp(createFirstStamp(generation))
-                .setRevocations(state.getRevocations().toBuilder().setRecoveredStamp(last))
                 .clearDefaultModelDigest()
                 .clearStagedFragments()
                 .clearAnnouncedModels();
+        RecoveryControl.recordRecoveredStamp(state, last);
         RollbackControl.rollBackMatches(transaction, Rollouts::isActive, DecisionRecord.Kind.ROLLBACK);
         lastKnownState.getRolloutsList().stream()
                 .filter(rollout -> Rollouts.isActive(rollout) || rollout.getState() == RolloutRecord.State.PROMOTED)
@@ -87,6 +86,17 @@ public final class Generations {
         RolloutReconciler.reconcileRollouts(transaction);
         AuditLog.appendRecord(state, command);
         return state.build();
+    }
+
+    /** Like the other overload, in the lowest possible generation. */
+    public static ControllerState createRecoveredState(ControllerState survivor, Instant time) {
+        return createRecoveredState(
+                survivor, time, getMinimumGeneration(survivor.getStamp().getGeneration(), time));
+    }
+
+    /** The generation follows the time in seconds, so that two restores of one backup get different generations. */
+    public static long getMinimumGeneration(long previousGeneration, Instant time) {
+        return Math.max(previousGeneration + 1, time.getEpochSecond());
     }
 
     /** Returns a copy of {@code state} for a separate cluster, which calls none of the original's webhooks. */

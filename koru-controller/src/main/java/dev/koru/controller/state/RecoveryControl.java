@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import dev.koru.cluster.RecoveredRevocations;
 import dev.koru.controller.proto.AccessState;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
@@ -7,6 +8,7 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import dev.koru.controller.proto.SigningKeyRecord;
 import dev.koru.controller.proto.TokenRecord;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.FleetTable;
@@ -17,6 +19,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Recovers the revocations that a restore lost and a gateway still has. It never assigns a model. */
@@ -38,13 +42,13 @@ public final class RecoveryControl {
                 .build();
     }
 
-    /** Returns the command that recovers {@code superseded}, unless {@code state} has its revocations or later ones. */
-    public static Optional<Command> createCommand(ControllerStateOrBuilder state, ViewUpdate superseded) {
+    /** Returns the command that recovers {@code superseded}, unless {@code state} has its revocations. */
+    public static Optional<Command> createCommand(ControllerState state, ViewUpdate superseded) {
         Stamp stamp = superseded.getStamp();
-        String reason = "a gateway had the revocations at index %d of generation %d"
+        String reason = "a node had the revocations at index %d of generation %d"
                 .formatted(stamp.getIndex(), stamp.getGeneration());
         return Optional.of(superseded)
-                .filter(view -> isRecoverable(state, stamp))
+                .filter(view -> isRecoverable(state, view))
                 .map(view -> Commands.createCommand(Commands.SYSTEM_ACTOR)
                         .setOperation(Commands.createOperation(
                                 "cluster.recover_revocations",
@@ -56,25 +60,29 @@ public final class RecoveryControl {
                         .build());
     }
 
+    /** Records that {@code state} has the revocations of an earlier generation through {@code stamp}. */
+    static void recordRecoveredStamp(ControllerState.Builder state, Stamp stamp) {
+        state.setRevocations(
+                FeatureLevels.hasThirdLevel(state.getSettings())
+                        ? RecoveredRevocations.addStamp(state.getRevocations(), stamp)
+                        : state.getRevocations().toBuilder()
+                                .setRecoveredStamp(stamp)
+                                .build());
+    }
+
     static void recoverRevocations(Transaction transaction, ViewUpdate superseded) {
         ControllerState.Builder state = transaction.getState();
-        if (!isRecoverable(state, superseded.getStamp())) {
+        if (!isRecoverable(state.build(), superseded)) {
             return;
         }
         Revocations lost = superseded.getRevocations();
-        state.setRevocations(state.getRevocations().toBuilder().setRecoveredStamp(superseded.getStamp()));
-        lost.getRobotNamesList().forEach(name -> AccessControl.revokeRobot(transaction, name));
-        for (int index = 0; index < state.getTokensCount(); index++) {
-            if (lost.getTokenNamesList().contains(state.getTokens(index).getName())) {
-                state.setTokens(index, state.getTokens(index).toBuilder().setRevoked(true));
-            }
+        recoverCredentials(transaction, lost);
+        if (RecoveredRevocations.containsStamp(state.getRevocations(), superseded.getStamp())) {
+            // Level 2 has recovered the view, except the names that its state lacked.
+            return;
         }
-        AccessState.Builder access = state.getAccess().toBuilder();
-        access.getSigningKeysBuilderList().stream()
-                .filter(key ->
-                        lost.getSigningKeyNamesList().contains(key.getKey().getName()))
-                .forEach(key -> key.setRevoked(true));
-        state.setAccess(access);
+        recordRecoveredStamp(state, superseded.getStamp());
+
         LostCohorts.addMissingCohorts(state, superseded.getFleet());
         for (String digest : lost.getRecalledDigestsList()) {
             if (Models.findIndex(state, digest).isEmpty()) {
@@ -84,6 +92,32 @@ public final class RecoveryControl {
             }
         }
         recoverRollbacks(state, superseded);
+    }
+
+    /** From level 3, the name of a token or key that the state lacks is kept, because a later restore can bring it back. */
+    private static void recoverCredentials(Transaction transaction, Revocations lost) {
+        ControllerState.Builder state = transaction.getState();
+        lost.getRobotNamesList().forEach(name -> AccessControl.revokeRobot(transaction, name));
+        Set<String> tokenNames = new TreeSet<>(lost.getTokenNamesList());
+        for (int index = 0; index < state.getTokensCount(); index++) {
+            if (tokenNames.remove(state.getTokens(index).getName())) {
+                state.setTokens(index, state.getTokens(index).toBuilder().setRevoked(true));
+            }
+        }
+        Set<String> keyNames = new TreeSet<>(lost.getSigningKeyNamesList());
+        AccessState.Builder access = state.getAccess().toBuilder();
+        for (SigningKeyRecord.Builder key : access.getSigningKeysBuilderList()) {
+            if (keyNames.remove(key.getKey().getName())) {
+                key.setRevoked(true);
+            }
+        }
+        state.setAccess(access);
+        if (transaction.hasThirdLevel()) {
+            Revocations kept = state.getRevocations();
+            kept.getTokenNamesList().forEach(tokenNames::remove);
+            kept.getSigningKeyNamesList().forEach(keyNames::remove);
+            state.setRevocations(kept.toBuilder().addAllTokenNames(tokenNames).addAllSigningKeyNames(keyNames));
+        }
     }
 
     private static void recoverRollbacks(ControllerState.Builder state, ViewUpdate superseded) {
@@ -128,8 +162,11 @@ public final class RecoveryControl {
         return Cohorts.intersect(unassigned, Cohorts.unite(Rollouts.getTargetCohorts(rollout), copies));
     }
 
-    private static boolean isRecoverable(ControllerStateOrBuilder state, Stamp stamp) {
+    private static boolean isRecoverable(ControllerState state, ViewUpdate superseded) {
+        Stamp stamp = superseded.getStamp();
         return stamp.getGeneration() < state.getStamp().getGeneration()
-                && Stamps.isOlder(state.getRevocations().getRecoveredStamp(), stamp);
+                && (FeatureLevels.hasThirdLevel(state.getSettings())
+                        ? !RecoveredRevocations.containsView(describeRevocations(state), superseded)
+                        : Stamps.isOlder(state.getRevocations().getRecoveredStamp(), stamp));
     }
 }

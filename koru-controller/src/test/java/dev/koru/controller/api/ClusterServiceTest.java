@@ -4,13 +4,19 @@ import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
+import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.rollout.RolloutState;
+import dev.koru.controller.Controller;
 import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.controller.testing.Repairs;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +63,74 @@ class ClusterServiceTest {
     }
 
     @Test
+    void replacedLeaderHandsOverBeforeItsReplacementRuns() {
+        String replaced = cluster.awaitLeader();
+        cluster.runSeconds(5);
+
+        cluster.mutate(
+                (api, context) -> api.cluster().replaceNode(context, replaced, ControllerCluster.createNodeSpec("c4")));
+        cluster.runSeconds(5);
+
+        assertThat(cluster.awaitLeader()).isNotEqualTo(replaced);
+    }
+
+    @Test
+    void emptyDiskIsUnhealthyUntilItHasEveryModelFile() {
+        String leader = cluster.awaitLeader();
+        String follower = ControllerCluster.listOthers(leader).get(0);
+        cluster.getMachine(follower).kill();
+        cluster.getMachine(follower).getDisk().wipe();
+        // The log fits, but downloads leave a larger reserve.
+        cluster.getMachine(follower).getDisk().setFreeBytes(20 << 20);
+
+        Controller controller = cluster.startController(follower);
+        cluster.runSeconds(20);
+
+        assertThat(controller.isReady()).isFalse();
+        assertThat(listWarnings())
+                .singleElement()
+                .asString()
+                .contains(follower + " is still copying the files of 2 models");
+        cluster.getMachine(follower).getDisk().setFreeBytes(1 << 30);
+        cluster.runUntil(controller::isReady);
+        assertThat(listWarnings()).isEmpty();
+    }
+
+    @Test
+    void controllerThatCannotWriteItsLogIsUnhealthy() {
+        String follower = ControllerCluster.listOthers(cluster.awaitLeader()).get(0);
+        Controller controller = cluster.startController(follower);
+        cluster.runUntil(controller::isReady);
+
+        cluster.getMachine(follower).getDisk().breakFiles(path -> path.contains("segment-"));
+        cluster.startRelease();
+        cluster.runSeconds(2);
+
+        assertThat(controller.isReady()).isFalse();
+        assertThat(listWarnings()).singleElement().asString().contains(follower + ", the log cannot be written");
+    }
+
+    @Test
+    void backupFileNeedsAMajorityButNoCopyOnTheLeader() throws IOException {
+        String leader = cluster.awaitLeader();
+        BackupFileQuery query = new BackupFileQuery(ControllerCluster.getDigest("v1"), 0);
+        cluster.runSeconds(5);
+        Controller.openModelStore(cluster.getMachine(leader).getDisk().getRoot())
+                .deleteModel(query.digest());
+
+        byte[] page = cluster.call(api -> api.cluster().readBackupFile(query));
+        assertThat(page).isNotEmpty().isEqualTo(Arrays.copyOf(ControllerCluster.createContent("v1"), page.length));
+
+        String follower = ControllerCluster.listOthers(leader).get(0);
+        cluster.isolateController(follower);
+        cluster.runSeconds(5);
+        assertFails(
+                ErrorCode.NO_MAJORITY,
+                "majority",
+                () -> cluster.await(cluster.getApi(follower).cluster().readBackupFile(query)));
+    }
+
+    @Test
     void refusesChangesThatEndangerTheCluster() {
         NodeSpec samePorts = new NodeSpec("c4", "c1", 7005, List.of(NodeRole.GATEWAY));
         assertFails(
@@ -99,7 +173,10 @@ class ClusterServiceTest {
                 .anyMatch(warning ->
                         warning.contains("[c1]") && warning.endsWith("koru node override-restart-rule --yes"));
 
-        cluster.await(api.overrideRestartRule(cluster.createContext(), "c2"));
+        cluster.await(api.overrideRestartRule(
+                cluster.createContext(),
+                "c2",
+                Repairs.signRequest(ClusterEndpoints.OVERRIDE_RESTART_RULE.forName("c2"))));
         assertThat(cluster.startRelease().state()).isEqualTo(RolloutState.RUNNING);
     }
 
@@ -113,6 +190,10 @@ class ClusterServiceTest {
 
         assertThat(cluster.await(cluster.getApi(leader).cluster().getStatus()).warnings())
                 .anyMatch(warning -> warning.contains(follower) && warning.contains("counts toward no majority"));
+    }
+
+    private List<String> listWarnings() {
+        return cluster.call(api -> api.cluster().getStatus()).warnings();
     }
 
     private void removeNode(String name) {

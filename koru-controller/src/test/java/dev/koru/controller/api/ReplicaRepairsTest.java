@@ -4,9 +4,20 @@ import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
+import dev.koru.api.cluster.ClusterApi;
+import dev.koru.api.cluster.ClusterStatus;
+import dev.koru.api.cluster.RepairRequest;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.rollout.RolloutState;
+import dev.koru.controller.Controller;
 import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.controller.testing.Repairs;
+import dev.koru.security.Signatures;
 import dev.koru.testkit.SimulatedDisk;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +49,68 @@ class ReplicaRepairsTest {
         assertFails(ErrorCode.CONFLICT, "node edge has seen the decision", this::overrideAllNodes);
     }
 
+    @Test
+    void overrideIsRefusedIfTheOnlyDiskThatAnswersLacksAWitnessedDecision() {
+        SimulatedDisk disk = cluster.getMachine("c1").getDisk();
+        SimulatedDisk.Image oldCopy = disk.captureImage();
+        cluster.startRelease();
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+        disk.restoreImage(oldCopy);
+        cluster.startController("c1");
+        cluster.runSeconds(5);
+
+        assertFails(ErrorCode.CONFLICT, "which the disks of [c1] lack", this::overrideAllNodes);
+    }
+
+    @Test
+    void repairsNeedTheAuthoritysSignatureOfTheSameRequest() {
+        restartWithoutThirdNode();
+        ClusterApi api = cluster.getApi("c1").cluster();
+        RepairRequest operatorRequest = new RepairRequest(Signatures.signRepair(
+                ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES.path(), ControllerCluster.AUTHORITY.operator()));
+
+        for (RepairRequest request :
+                List.of(new RepairRequest(null), new RepairRequest("?"), operatorRequest, Repairs.signRejoin("c1"))) {
+            assertFails(
+                    ErrorCode.FORBIDDEN,
+                    "authority_signature",
+                    () -> cluster.await(api.overrideRestartRule(cluster.createContext(), null, request)));
+            assertFails(
+                    ErrorCode.FORBIDDEN,
+                    "authority_signature",
+                    () -> cluster.await(api.rejoinNode(cluster.createContext(), "c2", request)));
+        }
+
+        cluster.runSeconds(5);
+        assertThat(cluster.await(api.getStatus()).majorityAvailable()).isFalse();
+    }
+
+    @Test
+    void rejoinIsRefusedUntilTheRestoredNodeHasLoadedItsLog() throws IOException {
+        byte[] backup = cluster.call(api -> api.cluster().createBackup());
+        cluster.getMachine("c1").kill();
+        Controller.restore(
+                cluster.getMachine("c1").getDisk().getRoot(), "c1", new ByteArrayInputStream(backup), Instant.EPOCH);
+        assertFails(ErrorCode.UNAVAILABLE, "nodes [c1] are starting", this::rejoinSecondNode);
+
+        cluster.getMachine("c1").setWorkerDelay(Duration.ofSeconds(5));
+        cluster.startController("c1");
+        assertFails(ErrorCode.UNAVAILABLE, "nodes [c1] are starting", this::rejoinSecondNode);
+
+        cluster.getMachine("c1").setWorkerDelay(Duration.ZERO);
+        cluster.getMachine("c3").kill();
+        cluster.runSeconds(20);
+        rejoinSecondNode();
+        cluster.runSeconds(20);
+        assertThat(cluster.call(api -> api.cluster().getStatus()).nodes().get(1).controllerState())
+                .isEqualTo(ClusterStatus.ReplicaState.FOLLOWER);
+    }
+
+    private void rejoinSecondNode() {
+        cluster.await(
+                cluster.getApi("c2").cluster().rejoinNode(cluster.createContext(), "c2", Repairs.signRejoin("c2")));
+    }
+
     private void restartWithoutThirdNode() {
         cluster.getMachine("c3").kill();
         ControllerCluster.listOthers("c3").forEach(cluster::startController);
@@ -47,6 +120,11 @@ class ReplicaRepairsTest {
     }
 
     private void overrideAllNodes() {
-        cluster.await(cluster.getApi("c1").cluster().overrideRestartRule(cluster.createContext(), null));
+        cluster.await(cluster.getApi("c1")
+                .cluster()
+                .overrideRestartRule(
+                        cluster.createContext(),
+                        null,
+                        Repairs.signRequest(ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES)));
     }
 }

@@ -6,12 +6,15 @@ import com.google.protobuf.ByteString;
 import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.TokenRecord;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.SigningKey;
 import dev.koru.protocol.wire.ViewUpdate;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryControlTest {
     private final StateFixture fixture = new StateFixture();
@@ -49,6 +52,48 @@ class RecoveryControlTest {
                         .build());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void revokedNamesThatTheBackupLacksSurviveASecondRestore(int backupLevel) {
+        StateFixture cluster = new StateFixture(backupLevel);
+        ControllerState oldBackup = cluster.getState();
+        createCredentials(cluster, "former");
+        ControllerState newBackup = cluster.getState();
+        cluster.applyCommand(command -> command.setRevokeToken("former"));
+        cluster.applyCommand(
+                command -> command.setChangeAccess(ChangeAccess.newBuilder().setRevokeSigningKey("former")));
+        ViewUpdate firstView = captureView(cluster.getState());
+
+        cluster.setState(recoverView(Generations.createRecoveredState(oldBackup, Instant.EPOCH), firstView));
+        cluster.setState(recoverView(Upgrades.raiseLevel(cluster.getState(), FeatureLevels.THIRD), firstView));
+
+        assertThat(RecoveryControl.createCommand(cluster.getState(), firstView)).isEmpty();
+
+        ControllerState restored = recoverView(
+                Generations.createRecoveredState(newBackup, Instant.ofEpochSecond(100)),
+                captureView(cluster.getState()));
+        assertThat(AccessControl.findToken(restored, "former").orElseThrow().getRevoked())
+                .isTrue();
+        assertThat(SigningKeys.getKey(restored.getAccess(), "former").getRevoked())
+                .isTrue();
+    }
+
+    @Test
+    void viewOfALaterGenerationDoesNotHideAnEarlierOne() {
+        ControllerState backup = fixture.getState();
+        fixture.recallModel("v3");
+        ViewUpdate lateView = captureView(fixture.getState());
+        ViewUpdate intermediateView = captureView(Generations.createRecoveredState(backup, Instant.EPOCH));
+        ControllerState restored =
+                recoverView(Generations.createRecoveredState(backup, Instant.ofEpochSecond(100)), intermediateView);
+
+        restored = recoverView(restored, lateView);
+
+        assertThat(Models.getModel(restored, "v3").getRecalled()).isTrue();
+        assertThat(RecoveryControl.createCommand(restored, lateView)).isEmpty();
+        assertThat(RecoveryControl.createCommand(restored, intermediateView)).isEmpty();
+    }
+
     @Test
     void recoversACohortsRollbackByItsNames() {
         fixture.promoteModel("release", "v2");
@@ -69,5 +114,26 @@ class RecoveryControlTest {
         assertThat(Cohorts.formatName(fixture.getState().getInventory().getTable(), 9))
                 .isEqualTo("c/r1/pick");
         assertThat(fixture.getDesiredState(9).getRevokedDigestsList()).containsExactly("v2");
+    }
+
+    private static void createCredentials(StateFixture cluster, String name) {
+        cluster.applyCommand(command ->
+                command.setCreateToken(TokenRecord.newBuilder().setName(name).setSecretSha256(name)));
+        cluster.applyCommand(command -> command.setChangeAccess(ChangeAccess.newBuilder()
+                .setCreateSigningKey(
+                        SigningKey.newBuilder().setName(name).setPublicKey(ByteString.copyFromUtf8(name)))));
+    }
+
+    private static ViewUpdate captureView(ControllerState state) {
+        return ViewUpdate.newBuilder()
+                .setStamp(state.getStamp().toBuilder().setIndex(2))
+                .setRevocations(RecoveryControl.describeRevocations(state))
+                .build();
+    }
+
+    private static ControllerState recoverView(ControllerState state, ViewUpdate view) {
+        return RecoveryControl.createCommand(state, view)
+                .map(command -> Commands.applyCommand(state, command))
+                .orElse(state);
     }
 }

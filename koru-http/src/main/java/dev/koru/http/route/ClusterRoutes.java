@@ -16,10 +16,12 @@ final class ClusterRoutes {
                 call -> cluster.replaceNode(call.context(), call.name(), call.request()));
         router.bind(
                 ClusterEndpoints.OVERRIDE_RESTART_RULE,
-                call -> cluster.overrideRestartRule(call.context(), call.name()));
+                call -> cluster.overrideRestartRule(call.context(), call.name(), call.request()));
         router.bind(
-                ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES, call -> cluster.overrideRestartRule(call.context(), null));
-        router.bind(ClusterEndpoints.REJOIN_NODE, call -> cluster.rejoinNode(call.context(), call.name()));
+                ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES,
+                call -> cluster.overrideRestartRule(call.context(), null, call.request()));
+        router.bind(
+                ClusterEndpoints.REJOIN_NODE, call -> cluster.rejoinNode(call.context(), call.name(), call.request()));
         router.bind(ClusterEndpoints.GET_SETTINGS, call -> cluster.getSettings());
         router.bind(ClusterEndpoints.CHANGE_SETTINGS, call -> cluster.changeSettings(call.context(), call.request()));
         router.bind(ClusterEndpoints.CREATE_BACKUP, call -> cluster.createBackup());

@@ -98,6 +98,8 @@ final class ReplicaStatuses {
                 .setNodeName(context.getNodeName())
                 .setState(state)
                 .setHaltReason(status.haltReason())
+                .setLogProblem(status.storageProblem())
+                .setLoading(status.isLoading())
                 .addAllAwaitedNodeNames(status.awaitedNodes())
                 .setGeneration(status.generation())
                 .addAllMemberNames(status.members().stream()

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.koru.api.json.Yaml;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
@@ -32,6 +33,10 @@ public record NodeDirectoryLayout(Path root, Map<String, String> environment) {
             }
         }
         return Yaml.MAPPER.treeToValue(settings, NodeConfig.class);
+    }
+
+    public boolean hasConfig() {
+        return Files.exists(getConfigFile());
     }
 
     public void writeConfig(NodeConfig config) throws IOException {

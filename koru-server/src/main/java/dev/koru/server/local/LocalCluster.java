@@ -8,7 +8,6 @@ import dev.koru.server.ClusterDirectory;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeDirectoryLayout;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,9 +32,9 @@ public record LocalCluster(ClusterDirectory directory) {
         List<LocalNode> nodes = listNodes();
         for (LocalNode node : nodes) {
             Validation.require(
-                    Files.isDirectory(node.layout().root()),
+                    node.layout().hasConfig(),
                     node.layout().root()
-                            + " does not exist; start a node whose directory was moved with 'koru server --node-directory'");
+                            + " does not exist or has no node.yaml; start a node whose directory was moved with 'koru server --node-directory'");
         }
         for (LocalNode node : nodes) {
             node.start();

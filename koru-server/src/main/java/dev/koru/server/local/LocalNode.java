@@ -1,6 +1,7 @@
 package dev.koru.server.local;
 
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeDirectoryLayout;
@@ -18,11 +19,16 @@ import java.util.function.BooleanSupplier;
 
 /** The process of one local node. It outlives its parent, and is found again through its pid file. */
 public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
-    /** Starts the process unless it is running. */
+    private static final String DIRECTORY_OPTION = "--node-directory";
+
+    /** Starts the process unless it is running. Fails if a process that was started otherwise uses the data directory. */
     public void start() throws IOException {
         if (findProcess().isEmpty()) {
-            Process process = KoruLauncher.createProcess(
-                            List.of("server", "--node-directory", layout.root().toString()))
+            LocalDisk.open(layout.getDataDirectory()).lock().close();
+            Process process = KoruLauncher.createProcess(List.of(
+                            "server",
+                            DIRECTORY_OPTION,
+                            layout.root().toRealPath().toString()))
                     .redirectErrorStream(true)
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
@@ -36,8 +42,7 @@ public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
     public Optional<ProcessHandle> findProcess() {
         try {
             return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile())))
-                    .filter(process ->
-                            readArguments(process).contains(layout.root().toString()));
+                    .filter(this::usesNodeDirectory);
         } catch (IOException | NumberFormatException noPidFile) {
             return Optional.empty();
         }
@@ -77,6 +82,19 @@ public record LocalNode(NodeSpec spec, NodeDirectoryLayout layout) {
 
     public Path getLogFile() {
         return layout.root().resolve("server.log");
+    }
+
+    /** Compares files instead of text, because symbolic links give a directory several paths. */
+    private boolean usesNodeDirectory(ProcessHandle process) {
+        List<String> arguments = readArguments(process);
+        int valueIndex = arguments.indexOf(DIRECTORY_OPTION) + 1;
+        try {
+            return valueIndex > 0
+                    && valueIndex < arguments.size()
+                    && Files.isSameFile(Path.of(arguments.get(valueIndex)), layout.root());
+        } catch (IOException otherDirectory) {
+            return false;
+        }
     }
 
     /** A process has an executable but no arguments while it is in {@code exec}, as the launcher script is twice. */

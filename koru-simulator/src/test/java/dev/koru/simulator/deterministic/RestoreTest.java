@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.cluster.RepairRequest;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.fleet.Selector;
@@ -29,6 +31,7 @@ import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
+import dev.koru.security.Signatures;
 import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -210,7 +213,15 @@ class RestoreTest {
                 Simulation.START_TIME.getEpochSecond() + 3600);
         runSeconds(10);
         for (VirtualNode node : fleet.cluster().listControllers()) {
-            client.mutate((api, context) -> api.cluster().rejoinNode(context, node.getName()));
+            client.mutate((api, context) -> api.cluster()
+                    .rejoinNode(
+                            context,
+                            node.getName(),
+                            new RepairRequest(Signatures.signRepair(
+                                    ClusterEndpoints.REJOIN_NODE
+                                            .forName(node.getName())
+                                            .path(),
+                                    SharedCredentials.AUTHORITY.nodes().root()))));
         }
         runSeconds(20);
 

@@ -1,0 +1,57 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.Topology;
+import dev.koru.protocol.wire.ViewUpdate;
+import java.time.Instant;
+
+/**
+ * What a restore keeps from the log that it replaces.
+ *
+ * @param state the result of that log, or the default instance if the node has none
+ */
+public record SurvivingState(ControllerState state) {
+    /** Returns {@code backup} with the nodes that run now, unless the log is older than the backup. */
+    public ControllerState updateNodes(ControllerState backup) {
+        if (!Stamps.isOlder(backup.getStamp(), state.getStamp())) {
+            return backup;
+        }
+        Topology current = state.getTopology();
+        Topology.Builder topology =
+                backup.getTopology().toBuilder().clearNodes().addAllNodes(current.getNodesList());
+        for (int id = 0; id < Math.min(topology.getPartitionsCount(), current.getPartitionsCount()); id++) {
+            topology.getPartitionsBuilder(id)
+                    .clearNodeNames()
+                    .addAllNodeNames(current.getPartitions(id).getNodeNamesList());
+        }
+        boolean hasPlacement = topology.getPartitionsCount() <= current.getPartitionsCount();
+        // Those nodes support the level that they have committed.
+        return Upgrades.raiseLevel(backup, FeatureLevels.getCommittedLevel(state.getSettings())).toBuilder()
+                .setTopology(hasPlacement ? topology.build() : PartitionPlacement.rebalancePartitions(topology.build()))
+                .build();
+    }
+
+    /** Returns the first state of a generation with the log's revocations, as if a gateway had returned them. */
+    public ControllerState recoverRevocations(ControllerState restored, Instant time) {
+        if (!state.hasStamp()) {
+            return restored;
+        }
+        ViewUpdate view = ViewUpdate.newBuilder()
+                .setStamp(state.getStamp())
+                .setFleet(state.getInventory().getTable().toBuilder()
+                        .clearRobotNames()
+                        .clearRobotCohortIds())
+                .setAssignments(DesiredStates.buildAssignments(state))
+                .setRevocations(RecoveryControl.describeRevocations(state))
+                .build();
+        return RecoveryControl.createCommand(restored, view)
+                .map(Command::toBuilder)
+                .map(command ->
+                        command.setOrigin(command.getOrigin().toBuilder().setEpochMillis(time.toEpochMilli())))
+                .map(command -> Commands.applyCommand(restored, command.build()))
+                .orElse(restored);
+    }
+}

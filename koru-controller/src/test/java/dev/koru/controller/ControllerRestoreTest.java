@@ -1,0 +1,115 @@
+package dev.koru.controller;
+
+import static dev.koru.controller.testing.ApiAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.koru.api.ErrorCode;
+import dev.koru.api.fleet.Selector;
+import dev.koru.api.model.BaselineRequest;
+import dev.koru.api.model.RecallRequest;
+import dev.koru.api.rollout.RolloutState;
+import dev.koru.consensus.GroupAdmin;
+import dev.koru.controller.replica.Replica;
+import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.runtime.Disk;
+import dev.koru.testkit.SimulatedDisk;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ControllerRestoreTest {
+    private static final Instant TIME = Instant.parse("2030-01-01T00:00:00Z");
+
+    private final ControllerCluster cluster = ControllerCluster.createWithFleet();
+
+    @Test
+    void recoveryCanBeRepeatedAfterAPowerLossAtAnyWrite() throws IOException {
+        cluster.startRelease();
+        cluster.runSeconds(1);
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).losePower());
+        SimulatedDisk disk = cluster.getMachine("c1").getDisk();
+        SimulatedDisk.Image image = disk.captureImage();
+
+        Throwable failure;
+        int operationCount = 0;
+        do {
+            cluster.getMachine("c1").kill();
+            disk.restoreImage(image);
+            disk.losePowerAfter(operationCount++);
+            failure = catchThrowable(() -> Controller.recover(disk.getRoot(), "c1", TIME));
+            disk.losePower();
+
+            Controller.recover(disk.getRoot(), "c1", TIME);
+        } while (failure != null);
+
+        cluster.startController("c1");
+        assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.ROLLED_BACK);
+    }
+
+    @Test
+    void recoveryOfAnEmptyLogIsRefusedAndWritesNoBackup() throws IOException {
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+        cluster.getMachine("c1").getDisk().wipe();
+        cluster.startController("c1");
+        cluster.runSeconds(1);
+        cluster.getMachine("c1").kill();
+
+        assertFails(ErrorCode.INVALID, "is empty", () -> Controller.recover(getDisk("c1"), "c1", TIME));
+
+        assertThat(getDisk("c1").exists("controller-before-recovery.backup")).isFalse();
+    }
+
+    @Test
+    void restoresInOneSecondGetDifferentGenerations() throws IOException {
+        byte[] backup = createBackup();
+        List<Long> generations = new ArrayList<>();
+
+        for (String name : List.of("c1", "c2", "c3", "c1")) {
+            restoreBackup(name, backup);
+            generations.add(GroupAdmin.readGeneration(Replica.openLogDirectory(getDisk(name)), Replica.GROUP_NAME));
+        }
+
+        assertThat(generations).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void restoreKeepsTheNodesAndRevocationsOfTheNodesOwnLog() throws IOException {
+        cluster.runSeconds(5);
+        byte[] backup = createBackup();
+        cluster.mutate(
+                (api, context) -> api.cluster().replaceNode(context, "c3", ControllerCluster.createNodeSpec("c4")));
+        cluster.mutate((api, context) -> api.models().recallModel(context, "v2", new RecallRequest(null, true)));
+        cluster.runSeconds(5);
+        cluster.getMachine(ControllerCluster.EDGE_NAME).kill();
+
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+
+        assertThat(cluster.call(api -> api.cluster().getStatus()).nodes())
+                .extracting(node -> node.node().name())
+                .containsExactlyInAnyOrder("c1", "c2", "c4", ControllerCluster.EDGE_NAME);
+        assertFails(ErrorCode.CONFLICT, "was recalled", () -> setBaseline("v2"));
+    }
+
+    private void setBaseline(String model) {
+        cluster.mutate(
+                (api, context) -> api.models().setBaseline(context, model, BaselineRequest.of(Selector.ALL, false)));
+    }
+
+    private byte[] createBackup() {
+        return cluster.call(api -> api.cluster().createBackup());
+    }
+
+    private void restoreBackup(String nodeName, byte[] backup) throws IOException {
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+        Controller.restore(getDisk(nodeName), nodeName, new ByteArrayInputStream(backup), TIME);
+    }
+
+    private Disk getDisk(String nodeName) {
+        return cluster.getMachine(nodeName).getDisk().getRoot();
+    }
+}

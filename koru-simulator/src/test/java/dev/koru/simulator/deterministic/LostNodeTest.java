@@ -1,0 +1,147 @@
+package dev.koru.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.api.access.Role;
+import dev.koru.api.access.TokenInfo;
+import dev.koru.api.access.TokenRequest;
+import dev.koru.api.access.TokenSecrets;
+import dev.koru.api.cluster.ClusterStatus;
+import dev.koru.api.cluster.NodeSpec;
+import dev.koru.controller.Controller;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Generations;
+import dev.koru.controller.state.StateCodec;
+import dev.koru.testkit.Simulation;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that miss a change of the controllers, or that a restored state lacks. */
+class LostNodeTest {
+    private final Simulation simulation = new Simulation(1);
+    private VirtualCluster cluster;
+    private VirtualClient client;
+    private List<VirtualNode> controllers;
+    private VirtualNode gateway;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new VirtualCluster(simulation);
+        client = new VirtualClient(simulation, cluster);
+        controllers = cluster.listControllers();
+        gateway = cluster.listNodes().get(controllers.size());
+        runSeconds(10);
+    }
+
+    @Test
+    void gatewayWithAnEmptyDiskFindsTheReplacementsOfAllItsControllers() {
+        for (VirtualNode controller : controllers) {
+            NodeSpec spare = cluster.startSpareNode();
+            client.mutate((api, context) -> api.cluster().replaceNode(context, controller.getName(), spare));
+            runSeconds(20);
+            stopNode(controller);
+        }
+
+        gateway.getMachine().losePower();
+        gateway.getMachine().getDisk().wipe();
+        runSeconds(20);
+
+        assertThat(gateway.isReady()).isTrue();
+        assertThat(readStatus().nodes()).allMatch(ClusterStatus.NodeStatus::reachable);
+    }
+
+    @Test
+    void restartedNodesFindALeaderThatOnlyAbsentNodesReplace() {
+        for (VirtualNode controller : controllers) {
+            NodeSpec spare = cluster.startSpareNode();
+            stopNode(cluster.listNodes().get(cluster.listNodes().size() - 1));
+            client.mutate((api, context) -> api.cluster().replaceNode(context, controller.getName(), spare));
+            runSeconds(5);
+        }
+
+        gateway.getMachine().losePower();
+        runSeconds(20);
+
+        assertThat(gateway.isReady()).isTrue();
+    }
+
+    @Test
+    void gatewayThatMissesTwoRestoresReturnsItsRevocations() throws IOException {
+        client.mutate((api, context) -> api.access()
+                .createToken(
+                        context,
+                        new TokenRequest("former", Role.ADMIN, TokenSecrets.computeDigest("former"), null, null)));
+        byte[] backup = client.call(api -> api.cluster().createBackup());
+        client.mutate((api, context) -> api.access().revokeToken(context, "former"));
+        runSeconds(2);
+        Runnable release = stopNode(gateway);
+
+        restoreBackup(backup, 0, true);
+        restoreBackup(backup, 100, false);
+        assertThat(listRevokedTokens()).isEmpty();
+        release.run();
+        runSeconds(10);
+
+        assertThat(listRevokedTokens()).containsExactly("former");
+    }
+
+    @Test
+    void statusPrintsTheCommandThatAddsANodeWhichTheBackupLacks() throws IOException {
+        byte[] backup = client.call(api -> api.cluster().createBackup());
+        NodeSpec spare = cluster.startSpareNode();
+        client.mutate((api, context) -> api.cluster().addNode(context, spare));
+        runSeconds(20);
+
+        restoreBackup(backup, 0, false);
+        assertThat(readStatus().warnings())
+                .anyMatch(warning -> warning.endsWith(
+                        "koru node add %1$s --host %1$s --base-port 7000 --roles controller,ingest,gateway"
+                                .formatted(spare.name())));
+
+        client.mutate((api, context) -> api.cluster().addNode(context, spare));
+        client.mutate((api, context) -> api.cluster().removeNode(context, gateway.getName()));
+        runSeconds(5);
+        assertThat(readStatus().warnings()).noneMatch(warning -> warning.contains("does not list it"));
+    }
+
+    private void restoreBackup(byte[] backup, int offsetSeconds, boolean disksLost) throws IOException {
+        ControllerState state = Generations.createRecoveredState(
+                StateCodec.readState(new ByteArrayInputStream(backup)),
+                Simulation.START_TIME.plusSeconds(offsetSeconds));
+        for (VirtualNode node : controllers) {
+            node.getMachine().losePower();
+            if (disksLost) {
+                node.getMachine().getDisk().wipe();
+            }
+            Controller.format(node.getMachine().getDisk().getRoot(), node.getName(), state);
+        }
+        runSeconds(20);
+    }
+
+    private List<String> listRevokedTokens() {
+        return client.call(api -> api.access().listTokens()).stream()
+                .filter(TokenInfo::revoked)
+                .map(TokenInfo::name)
+                .toList();
+    }
+
+    private ClusterStatus readStatus() {
+        return client.call(api -> api.cluster()
+                .getSettings()
+                .thenCompose(onLeader -> api.cluster().getStatus()));
+    }
+
+    /** The node restarts after the result has run. */
+    private static Runnable stopNode(VirtualNode node) {
+        node.getMachine().kill();
+        return node.hold();
+    }
+
+    private void runSeconds(int seconds) {
+        simulation.runFor(Duration.ofSeconds(seconds));
+    }
+}
