@@ -14,3 +14,9 @@ every command as a log entry (560 KB), and one with its snapshot intervals lower
 Credentials and old agents need real processes. `tools/promise_check/upgrade.py` builds the release from the history and upgrades
 it under load. It uses the Python recorder, not the simulator's history checker: the simulator's coordinator joins a cluster as a
 node, which servers of another feature level refuse, and its robots contain the current agent.
+
+## The second release
+
+7ed38c35 has the same two recordings. They cover few log rules, and level 3 changed many of those. So that release also applied 60 random
+operator histories, with half of the reverts as orders and with freezes, and wrote the commands and the resulting states.
+`UpgradesTest` replays them, which fails if a new rule is not limited to level 3.

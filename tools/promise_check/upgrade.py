@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Checks the promises across two upgrades, while robots report and an operator writes.
+"""Checks the promises across upgrades, while robots report and an operator writes.
 
-The first stops all servers of an earlier release during a rollout. The second goes node by node to a feature level that
-only tests enable. Half of the agents stay on the earlier release. Another cluster then gets the first upgrade node by
-node, against the instructions.
+One cluster of the first release stops all servers during a rollout, to upgrade to the second. It then upgrades node by
+node to this tree, with agents of all three. Two more clusters go from the first release directly to this tree: one as
+documented, and one node by node, against the instructions.
 
-Usage: upgrade.py LAUNCHER_OF_THE_EARLIER_RELEASE
+Usage: upgrade.py LAUNCHER_OF_THE_FIRST_RELEASE LAUNCHER_OF_THE_SECOND_RELEASE
 """
 
 import signal
@@ -15,6 +15,7 @@ from pathlib import Path
 
 from cluster import LAUNCHER, NODE_NAMES, reserve_port_blocks
 from harness import PromiseCheck, run_check
+from robot import Robot
 from timing import get_time, require_condition
 
 MIXED_RELEASE_SECONDS = 10
@@ -37,16 +38,20 @@ def require_model(check: PromiseCheck, digest: str) -> None:
     require_condition(f"fleet on {digest}", lambda: check.count_robots(digest) == len(check.robots))
 
 
-def upgrade_with_full_stop(check: PromiseCheck) -> None:
+def upgrade_agents(robots: list[Robot], launcher: Path) -> None:
+    for robot in robots:
+        robot.launcher = launcher
+        robot.restart_agent()
+
+
+def upgrade_with_full_stop(check: PromiseCheck, launcher: Path) -> None:
     promoted_digest = promote_model(check, "promoted-before")
     active_digest = check.start_rollout("active", len(check.robots))
     expected_decisions = list_decisions(check)
 
     check.run_koru("cluster stop")
-    check.launcher = LAUNCHER
-    for robot in check.robots[::2]:
-        robot.launcher = LAUNCHER
-        robot.restart_agent()
+    check.launcher = launcher
+    upgrade_agents(check.robots[2:], launcher)
     check.recover_cluster()
 
     if list_decisions(check)[: len(expected_decisions)] != expected_decisions:
@@ -65,22 +70,31 @@ def upgrade_node_by_node(check: PromiseCheck) -> None:
     check.run_koru(f"node add gateway --roles gateway --host 127.0.0.1 --base-port {next(reserve_port_blocks())}")
     check.recover_cluster()
     level = check.read_resource("/cluster")["feature_level"]
-    digest = check.start_rollout("rolling", len(check.robots))
-    start_time = get_time()
-    check.java_options += f" -Dkoru.test.maxFeatureLevel={level + 1}"
+    upgrade_agents(check.robots[4:], LAUNCHER)
+    check.launcher = LAUNCHER
     for name in [*NODE_NAMES, "gateway"]:
+        digest = check.start_rollout(f"during-{name}", len(check.robots))
+        start_time = get_time()
         time.sleep(LEVEL_CHECK_SECONDS)
         if check.read_resource("/cluster")["feature_level"] != level:
             check.violations.append(f"the feature level rose before {name} was upgraded")
         check.signal_nodes([name], signal.SIGKILL)
         check.recover_cluster()
+        check.violations += [
+            f"{robot.name} left the candidate during the upgrade of {name}"
+            for robot in check.robots
+            if robot.switches[-1][0] > start_time
+        ]
+        roll_back_in_two_steps(check, f"during-{name}", digest)
     require_condition("next feature level", lambda: check.read_resource("/cluster")["feature_level"] == level + 1)
-    check.violations += [
-        f"{robot.name} left the candidate during the rolling upgrade"
-        for robot in check.robots
-        if robot.switches[-1][0] > start_time
-    ]
-    check.roll_back("rolling", digest)
+    roll_back_in_two_steps(check, "upgraded", promote_model(check, "upgraded"))
+
+
+def roll_back_in_two_steps(check: PromiseCheck, name: str, digest: str) -> None:
+    """The first order has a selector, and must be obeyed by an agent of the first release."""
+    check.run_koru(f"rollout rollback {name} --site site-{check.robots[0].name} --wait")
+    require_condition("rollback of one site", lambda: check.count_robots(digest) == len(check.robots) - 1)
+    check.roll_back(name, digest)
 
 
 def upgrade_without_full_stop(check: PromiseCheck) -> None:
@@ -107,12 +121,17 @@ def upgrade_without_full_stop(check: PromiseCheck) -> None:
     check.check_robots([])
 
 
-def upgrade_cluster(check: PromiseCheck) -> None:
-    upgrade_with_full_stop(check)
+def upgrade_twice(check: PromiseCheck) -> None:
+    upgrade_with_full_stop(check, Path(sys.argv[2]).resolve())
     upgrade_node_by_node(check)
     check.check_robots([])
 
 
+def upgrade_directly(check: PromiseCheck) -> None:
+    upgrade_with_full_stop(check, LAUNCHER)
+    check.check_robots([])
+
+
 if __name__ == "__main__":
-    earlier_launcher = Path(sys.argv[1]).resolve()
-    sys.exit(max(run_check(earlier_launcher, script) for script in (upgrade_cluster, upgrade_without_full_stop)))
+    scripts = (upgrade_twice, upgrade_directly, upgrade_without_full_stop)
+    sys.exit(max(run_check(Path(sys.argv[1]).resolve(), script) for script in scripts))

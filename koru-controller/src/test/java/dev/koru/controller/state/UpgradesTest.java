@@ -12,6 +12,8 @@ import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.replica.DecisionStateMachine;
 import dev.koru.protocol.FeatureLevels;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -19,7 +21,7 @@ import java.util.function.UnaryOperator;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
-/** The first release wrote both resources: a snapshot followed by about 500 commands, and the snapshot after them. */
+/** The first release wrote both resources of level 1: a snapshot followed by about 500 commands, and the snapshot after them. */
 class UpgradesTest {
     private final StateFixture fixture = new StateFixture();
 
@@ -38,6 +40,29 @@ class UpgradesTest {
         ControllerState.Builder replayed = stateMachine.getState().toBuilder();
         replayed.getRolloutsBuilderList().forEach(RolloutRecord.Builder::clearCanaryRobotCount);
         assertThat(replayed.build()).isEqualTo(readSnapshot());
+    }
+
+    /** 7ed38c35 wrote the resource from random histories: each time a snapshot, counted commands and the resulting state. */
+    @Test
+    void secondLevelEntriesReplayToTheStatesThatTheSecondReleaseReached() throws IOException {
+        int historyCount = 0;
+        try (InputStream resource = openResource("level-2-logs.gz")) {
+            DataInputStream log = new DataInputStream(new ByteArrayInputStream(resource.readAllBytes()));
+            for (; log.available() > 0; historyCount++) {
+                DecisionStateMachine stateMachine = new DecisionStateMachine(new DecisionStateMachine.Listener() {});
+                stateMachine.readSnapshot(new LogPosition(1, 1, 1), log).run();
+                int commandCount = log.readInt();
+                for (int index = 0; index < commandCount; index++) {
+                    stateMachine.apply(
+                            new LogPosition(1, 1, index + 2),
+                            Command.parseDelimitedFrom(log).toByteString());
+                }
+                assertThat(stateMachine.getState())
+                        .as("history %d", historyCount)
+                        .isEqualTo(StateCodec.readState(log));
+            }
+        }
+        assertThat(historyCount).isGreaterThanOrEqualTo(60);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.koru.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.koru.api.json.Json;
 import dev.koru.runtime.Disk;
 import java.io.Closeable;
@@ -38,8 +39,11 @@ final class RecordedRelease implements Closeable {
     }
 
     /** Requires every value of a recorded response in {@code actual}, which may have more fields and list items. */
-    void checkResponse(String name, Object actual) throws IOException {
+    void checkResponse(String name, Object actual, String... ignoredFields) throws IOException {
         JsonNode expected = readResponse(name);
+        for (String field : ignoredFields) {
+            expected.findParents(field).forEach(parent -> ((ObjectNode) parent).remove(field));
+        }
         List<String> differences = new ArrayList<>();
         collectDifferences(
                 name,

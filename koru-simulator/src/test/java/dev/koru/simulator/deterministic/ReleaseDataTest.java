@@ -18,15 +18,18 @@ import dev.koru.api.rollout.DecisionQuery;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.webhook.WebhookInfo;
 import dev.koru.controller.Controller;
+import dev.koru.controller.state.StateCodec;
 import dev.koru.runtime.Disk;
 import dev.koru.security.TrustRoots;
 import dev.koru.server.ClusterDirectory;
+import dev.koru.server.backup.ClusterBackup;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeDirectoryLayout;
 import dev.koru.testkit.Simulation;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * archive has every command as a log entry, and the other has the resulting state in snapshots.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1197fe1-logs", "1197fe1-snapshots"})
+@ValueSource(strings = {"1197fe1-logs", "1197fe1-snapshots", "7ed38c35-logs", "7ed38c35-snapshots"})
 class ReleaseDataTest {
     private static final String SERVER = "127.0.0.2";
     private static final String GATEWAY = "127.0.0.3";
@@ -120,12 +124,15 @@ class ReleaseDataTest {
     }
 
     @Test
-    void restoresTheBackup() throws IOException {
+    void restoresTheBackup(@TempDir Path directory) throws IOException {
         Disk disk = server.getMachine().getDisk().getRoot();
         disk.delete("controller");
-        try (InputStream backup = Files.newInputStream(release.getPath("backup.bin"))) {
-            Controller.restore(disk, SERVER, backup, Simulation.START_TIME);
-        }
+        Path file = Files.copy(release.getPath("backup.bin"), directory.resolve("backup"));
+        ClusterBackup backup =
+                ClusterBackup.open(file, getNodeLayout(SERVER).readConfig().clusterId());
+        backup.copyModels(disk);
+        Controller.restore(
+                disk, SERVER, new ByteArrayInputStream(StateCodec.encodeState(backup.state())), Simulation.START_TIME);
 
         release.checkResponse("decisions", listDecisions());
         release.checkResponse("models", callApi(api -> api.models().listModels()));
@@ -153,8 +160,11 @@ class ReleaseDataTest {
         simulation.runFor(TIMEOUT);
 
         assertThat(release.readResponse("totals-with-spool")).isNotEqualTo(release.readResponse("totals"));
+        // The spool arrives at the time of this test.
         release.checkResponse(
-                "totals-with-spool", callApi(api -> api.reports().getTotals(new TotalsQuery(null, true))));
+                "totals-with-spool",
+                callApi(api -> api.reports().getTotals(new TotalsQuery(null, true))),
+                "last_received_at");
     }
 
     @Test
@@ -174,7 +184,7 @@ class ReleaseDataTest {
 
     /** The node starts once the simulation runs. */
     private VirtualNode createNode(String name) throws IOException {
-        NodeDirectoryLayout layout = new ClusterDirectory(release.getPath("cluster")).getNodeLayout(name);
+        NodeDirectoryLayout layout = getNodeLayout(name);
         TrustRoots simulated = SharedCredentials.AUTHORITY.getTrustRoots();
         TrustRoots recorded = TrustRoots.load(layout.getCredentialsDirectory());
         VirtualNode node = new VirtualNode(
@@ -184,6 +194,10 @@ class ReleaseDataTest {
         RecordedRelease.copyTree(
                 layout.getDataDirectory(), node.getMachine().getDisk().getRoot());
         return node;
+    }
+
+    private NodeDirectoryLayout getNodeLayout(String name) {
+        return new ClusterDirectory(release.getPath("cluster")).getNodeLayout(name);
     }
 
     private List<Decision> listDecisions() {
