@@ -1,8 +1,10 @@
 package dev.koru.api.csv;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.Labels;
 import dev.koru.api.fleet.InventoryRow;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +19,9 @@ final class LabelColumns {
     private final List<String> extraColumns;
     private final List<String> keys;
     private final Map<String, Map<List<String>, Set<String>>> labelsByKeyAndCohort = new TreeMap<>();
+    private final Map<String, LabelPool> poolsByKey = new HashMap<>();
+    /** The first error of each column. It counts only if the column is not dropped. */
+    private final Map<String, ApiException> errorsByKey = new LinkedHashMap<>();
 
     LabelColumns(List<String> extraColumns) {
         this.extraColumns = extraColumns;
@@ -34,15 +39,27 @@ final class LabelColumns {
             if (labelsByCohort != null && !row.getText(key).isEmpty()) {
                 String label = key + "=" + row.getText(key);
                 Set<String> labels = labelsByCohort.computeIfAbsent(cohortKey, absent -> new TreeSet<>());
-                if (labels.add(label) && (labels.size() > Labels.MAX_VALUES_PER_COHORT || !Labels.isValid(label))) {
+                if (!labels.add(label)) {
+                    continue;
+                }
+                if (labels.size() > Labels.MAX_VALUES_PER_COHORT || !Labels.isValid(label)) {
                     labelsByKeyAndCohort.remove(key);
+                    errorsByKey.remove(key);
+                } else if (!errorsByKey.containsKey(key)) {
+                    poolsByKey
+                            .computeIfAbsent(key, LabelPool::new)
+                            .findSpellingError(row, row.getText(key))
+                            .ifPresent(error -> errorsByKey.put(key, error));
                 }
             }
         }
     }
 
-    /** Gives each row the labels of its whole cohort, as one shared list. */
+    /** Gives each row the labels of its whole cohort, as one shared list. Throws {@link ApiException} for two spellings of a value. */
     List<InventoryRow> labelRows(List<InventoryRow> rows) {
+        if (!errorsByKey.isEmpty()) {
+            throw errorsByKey.values().iterator().next();
+        }
         if (labelsByKeyAndCohort.isEmpty()) {
             return rows;
         }

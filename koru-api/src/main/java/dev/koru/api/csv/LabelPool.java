@@ -1,9 +1,11 @@
 package dev.koru.api.csv;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.fleet.Spellings;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -34,14 +36,20 @@ final class LabelPool {
         if (CsvHeader.normalizeName(label).equals(column)) {
             throw row.createError(column, label, "repeats the header");
         }
-        if (SPREADSHEET_ERROR.matcher(label).matches()) {
-            throw row.createError(column, label, "is a spreadsheet error value");
-        }
-        String similar = labelsByFoldedForm.putIfAbsent(Spellings.foldName(label), label);
-        if (similar != null) {
-            throw row.createError(
-                    column, label, "differs from the earlier " + Validation.quote(similar) + Spellings.DIFFERENCE);
-        }
+        findSpellingError(row, label).ifPresent(error -> {
+            throw error;
+        });
         return label;
+    }
+
+    /** Compares {@code label}, the value of the column in {@code row}, with those of earlier calls. */
+    Optional<ApiException> findSpellingError(CsvRow row, String label) {
+        if (SPREADSHEET_ERROR.matcher(label).matches()) {
+            return Optional.of(row.createError(column, label, "is a spreadsheet error value"));
+        }
+        return Optional.ofNullable(labelsByFoldedForm.putIfAbsent(Spellings.foldName(label), label))
+                .filter(similar -> !similar.equals(label))
+                .map(similar -> row.createError(
+                        column, label, "differs from the earlier " + Validation.quote(similar) + Spellings.DIFFERENCE));
     }
 }

@@ -3,7 +3,7 @@ package dev.koru.api.fleet;
 import java.text.Normalizer;
 import java.util.Locale;
 
-/** Recognizes two spellings of one site, hardware revision or task, which would split a cohort silently. */
+/** Recognizes two spellings of one site, hardware revision, task or label, which would split a cohort or a selection silently. */
 public final class Spellings {
     /** Completes an error message that names both spellings. */
     public static final String DIFFERENCE =

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param kind what was decided
  * @param actor a token name, or {@link #GATE_ACTOR}
  * @param idempotencyKey that of the request, if it had one
- * @param rolloutId the rollout's id, as 16 hex digits
+ * @param rolloutId the rollout's id, as 16 hex digits. For a recall that ends no rollout, this and {@code rollout} are empty, and {@code revision} and {@code stage} are 0
  * @param revision the rollout's revision after the decision
  * @param stage the rollout's stage after the decision, counted from 1
- * @param modelDigest the rollout's candidate
+ * @param modelDigest the rollout's candidate, or the recalled model
  * @param cohortIds cohorts whose desired or known-good model the decision changed
  * @param evidence the tests behind a decision of the gate
  * @param cohorts names of the first {@link #MAX_NAMED_COHORT_COUNT} of {@code cohortIds}

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param observedCandidateCount robots that last reported the candidate
  * @param unreachableCount robots that are not connected
  * @param unrevertedCount robots of rolled-back cohorts that have not confirmed the rollback
- * @param expiredLeaseCount the unreverted robots that hold no lease: they have never connected, or the model was never promoted and they have been silent for longer than a lease
+ * @param expiredLeaseCount the unreverted robots that hold no lease: they have never connected, or the model is neither promoted by this rollout nor their known-good one, and they have been silent for longer than a lease
  * @param divergentRobots at most {@link #MAX_LISTED_ROBOTS} robots: the unreverted ones first, and those that lack the candidate last
  * @param missingCandidateCount robots that should run the candidate and have not reported it
  * @param remainingCount robots within the reach of a rollback that keep the model however long one waits: another decision assigns it, or they were retired while they ran it without a lease

@@ -86,6 +86,12 @@ class InventoryCsvTest {
                 Arguments.of(("Title\n" + CLEAN + "r3,Bonn,rev-a\n").replace("\n", "\r\n"), "line 5: task is empty"),
                 Arguments.of((CLEAN + "r3,,rev-a,pick\n").replace(',', '\t'), "line 4: site is empty"),
                 Arguments.of(CLEAN + "r3,Bonn, West,rev-a,pick\n", "line 4: the row has 5 values"),
+                Arguments.of(
+                        "robot_id,site,hardware_revision,task,cold\nr1,a,b,c,yes\nr2,d,b,c,Yes\n",
+                        "line 3: cold 'Yes' differs from the earlier 'yes'"),
+                Arguments.of(
+                        "robot_id,site,hardware_revision,task,cold\nr1,a,b,c,#N/A\n",
+                        "line 2: cold '#N/A' is a spreadsheet error"),
                 Arguments.of(CLEAN + "r3,köln,rev-a,pick\n", "differs from the earlier 'Köln'"),
                 Arguments.of(CLEAN + "r3,Köln,rev-a,ｐｉｃｋ.\n", "differs from the earlier 'pick'"),
                 Arguments.of(CLEAN + "1.23E+11,Bonn,rev-a,pick\n", "spreadsheet rounded"),

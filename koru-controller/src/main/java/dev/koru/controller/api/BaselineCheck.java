@@ -1,6 +1,7 @@
 package dev.koru.controller.api;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
@@ -11,15 +12,22 @@ import dev.koru.controller.state.Lineages;
 import dev.koru.controller.state.ModelChanges;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.ObservedModels;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Compares a baseline with the models that robots report. A baseline is not gated, so a switch needs a confirmation. */
 final class BaselineCheck {
+    private static final Duration POLL_PERIOD = Duration.ofMillis(100);
+    /** A controller that has just started has the observed models of a running partition within this many periods. */
+    private static final int MAX_POLL_COUNT = 20;
+
     private final RequestExecutor requests;
     private final PartitionTracker tracker;
 
@@ -32,8 +40,11 @@ final class BaselineCheck {
     CompletableFuture<ControllerState> checkAndSave(Command.Builder command, Consumer<ControllerState> preparation) {
         return requests.prepareAndSave(command, state -> {
             preparation.accept(state);
+            if (command.getConfirmed()) {
+                return CompletableFuture.completedFuture(command);
+            }
             return findChanges(state, command).thenApply(changes -> {
-                if (!command.getConfirmed() && !changes.listChanges().isEmpty()) {
+                if (!changes.listChanges().isEmpty()) {
                     throw ApiException.unconfirmed("the baseline", changes.describeChanges());
                 }
                 return command;
@@ -41,6 +52,7 @@ final class BaselineCheck {
         });
     }
 
+    /** Fails with {@link ErrorCode#UNAVAILABLE} if robots get a model, and a partition has not told which they run. */
     CompletableFuture<ModelChanges> findChanges(ControllerState before, Command.Builder command) {
         ControllerState after = Commands.applyCommand(before, command.build());
         Assignments assignments = DesiredStates.buildAssignments(after);
@@ -50,21 +62,40 @@ final class BaselineCheck {
                 .forEach(model -> namesByModelId.put(
                         ModelDigests.toModelId(model.getManifest().getDigest()),
                         model.getManifest().getName()));
-        return requests.callOnReplica(tracker::listObservedModels).thenApply(partitions -> {
-            ModelChanges changes = new ModelChanges(after.getInventory().getTable());
-            partitions.stream()
-                    .flatMap(observed -> observed.getCountsList().stream())
-                    .filter(count -> count.getModelId() != 0 && assigned.get(count.getCohortId()))
-                    .forEach(count -> changes.addRobots(
-                            namesByModelId.getOrDefault(
-                                    count.getModelId(), HexFormat.of().toHexDigits(count.getModelId())),
-                            DesiredStates.getState(assignments, count.getCohortId())
-                                    .getKnownGood()
-                                    .getName(),
-                            count.getCohortId(),
-                            count.getConnectedRobotCount() + count.getOfflineRobotCount()));
-            return changes;
-        });
+        int partitionCount = assigned.intersects(Cohorts.findOccupied(after.getInventory()))
+                ? after.getTopology().getPartitionsCount()
+                : 0;
+        return requests.startOnReplica(() -> awaitObservedModels(partitionCount, MAX_POLL_COUNT))
+                .thenApply(partitions -> {
+                    ModelChanges changes = new ModelChanges(after.getInventory().getTable());
+                    partitions.stream()
+                            .flatMap(observed -> observed.getCountsList().stream())
+                            .filter(count -> count.getModelId() != 0 && assigned.get(count.getCohortId()))
+                            .forEach(count -> changes.addRobots(
+                                    namesByModelId.getOrDefault(
+                                            count.getModelId(), HexFormat.of().toHexDigits(count.getModelId())),
+                                    DesiredStates.getState(assignments, count.getCohortId())
+                                            .getKnownGood()
+                                            .getName(),
+                                    count.getCohortId(),
+                                    count.getConnectedRobotCount() + count.getOfflineRobotCount()));
+                    return changes;
+                });
+    }
+
+    private CompletableFuture<List<ObservedModels>> awaitObservedModels(int partitionCount, int remainingPollCount) {
+        if (tracker.hasCurrentObservations(partitionCount)) {
+            return CompletableFuture.completedFuture(tracker.listObservedModels());
+        }
+        if (remainingPollCount == 0) {
+            return CompletableFuture.failedFuture(
+                    new ApiException(
+                            ErrorCode.UNAVAILABLE,
+                            "an ingest partition has not reported its robots, so it is unknown whether the baseline would switch them; see 'koru cluster status', or add --confirm"));
+        }
+        CompletableFuture<Void> delay = new CompletableFuture<>();
+        requests.getReplica().getEventLoop().schedule(POLL_PERIOD, () -> delay.complete(null));
+        return delay.thenCompose(elapsed -> awaitObservedModels(partitionCount, remainingPollCount - 1));
     }
 
     private static BitSet findCohortsWithoutModel(ControllerState state) {

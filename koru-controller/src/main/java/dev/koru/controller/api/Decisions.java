@@ -9,6 +9,7 @@ import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.Stamp;
 import java.time.Instant;
@@ -41,7 +42,13 @@ final class Decisions {
 
     private static Decision describeDecision(ControllerState state, int index) {
         DecisionRecord decision = state.getDecisions(index);
-        RolloutRecord rollout = state.getRollouts(decision.getRolloutIndex());
+        boolean hasRollout = Rollouts.hasRollout(decision);
+        RolloutRecord rollout = hasRollout
+                ? state.getRollouts(decision.getRolloutIndex())
+                : RolloutRecord.newBuilder()
+                        .setModel(Models.getModel(state, decision.getModelDigest())
+                                .getManifest())
+                        .build();
         Origin origin = decision.getOrigin();
         return new Decision(
                 index + 1L,
@@ -50,10 +57,10 @@ final class Decisions {
                 DecisionKind.valueOf(decision.getKind().name()),
                 origin.getActor(),
                 origin.getIdempotencyKey().isEmpty() ? null : origin.getIdempotencyKey(),
-                Rollouts.formatId(rollout),
+                hasRollout ? Rollouts.formatId(rollout) : "",
                 rollout.getName(),
                 decision.getRevision(),
-                decision.getStageIndex() + 1,
+                hasRollout ? decision.getStageIndex() + 1 : 0,
                 rollout.getModel().getDigest(),
                 decision.getCohortIdsList(),
                 decision.getReason(),

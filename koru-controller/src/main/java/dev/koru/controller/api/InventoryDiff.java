@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -247,6 +248,28 @@ final class InventoryDiff {
             }
         }
         fragments.add(labelFragment.build());
+        checkLabelSpellings(inventory, labelsByCohort);
+    }
+
+    /** A new label must differ from every label that remains, so one import can still respell a label in all cohorts. */
+    private static void checkLabelSpellings(Inventory inventory, Map<Integer, Set<String>> labelsByCohort) {
+        Set<String> savedLabels = new HashSet<>();
+        Set<String> labels = new TreeSet<>();
+        labelsByCohort.values().forEach(labels::addAll);
+        inventory.getCohortLabelsMap().forEach((cohortId, cohortLabels) -> {
+            savedLabels.addAll(cohortLabels.getLabelsList());
+            if (!labelsByCohort.containsKey(cohortId) && inventory.getCohortRobotCounts(cohortId) > 0) {
+                labels.addAll(cohortLabels.getLabelsList());
+            }
+        });
+        Map<String, String> spellings = new HashMap<>();
+        for (String label : labels) {
+            String similar = spellings.putIfAbsent(Spellings.foldName(label), label);
+            if (similar != null && !(savedLabels.contains(label) && savedLabels.contains(similar))) {
+                throw ApiException.invalid("label " + Validation.quote(label) + " differs from "
+                        + Validation.quote(similar) + Spellings.DIFFERENCE);
+            }
+        }
     }
 
     private InventoryFragment.Builder createFragment() {

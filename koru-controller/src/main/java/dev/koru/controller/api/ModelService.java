@@ -59,6 +59,7 @@ public final class ModelService implements ModelApi {
     private final Executor uploadWorker;
     private final Supplier<String> diskProblem;
     private final BaselineCheck baselines;
+    private final RecallCheck recalls;
 
     public ModelService(
             NodeContext context,
@@ -67,6 +68,7 @@ public final class ModelService implements ModelApi {
             ModelCopies copies,
             PartitionTracker tracker) {
         baselines = new BaselineCheck(requests, tracker);
+        recalls = new RecallCheck(tracker);
         this.requests = requests;
         this.uploads = uploads;
         this.copies = copies;
@@ -142,11 +144,14 @@ public final class ModelService implements ModelApi {
 
     @Override
     public CompletableFuture<ModelInfo> recallModel(MutationContext context, String model, RecallRequest request) {
-        return describeResult(
-                model,
-                requests.revertAndSave(requests.createDecision(context, "model.recall", model, request.reason())
-                        .setConfirmed(request.confirm())
-                        .setRecallModel(model)));
+        Command command = requests.createDecision(context, "model.recall", model, request.reason())
+                .setConfirmed(request.confirm())
+                .setRecallModel(model)
+                .build();
+        return describeResult(model, requests.startOnReplica(() -> {
+            recalls.checkCommand(requests.getReplica().getState(), command);
+            return new RevertRequest(requests.getReplica(), command).execute();
+        }));
     }
 
     private static void checkSignatureReplacement(ControllerState state, ModelManifest manifest) {

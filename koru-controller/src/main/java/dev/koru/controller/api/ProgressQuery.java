@@ -31,12 +31,12 @@ final class ProgressQuery {
     private final long candidateModelId;
     private final BitSet reachedCohorts;
     private final BitSet candidateCohorts;
-    private final RevertCheck revertCheck;
+    private final RolloutRecord rollout;
 
     ProgressQuery(PartitionCaller partitions, ControllerState state, RolloutRecord rollout) {
         this.state = state;
         reader = new RobotStatusReader(partitions, state, DesiredStates.buildAssignments(state));
-        revertCheck = new RevertCheck(reader, rollout);
+        this.rollout = rollout;
         candidateModelId = ModelDigests.toModelId(rollout.getModel().getDigest());
         reachedCohorts = Cohorts.unite(
                 Rollouts.getExposedCohorts(rollout),
@@ -48,21 +48,32 @@ final class ProgressQuery {
 
     /** The counts are exact. {@code observed} can be a second old, and only selects the cohorts to inspect. */
     CompletableFuture<RolloutProgress> fetchProgress(List<ObservedModels> observed) {
+        return StatuslessRobots.fetchRobots(reader, reachedCohorts)
+                .thenCompose(statusless -> fetchProgress(observed, statusless));
+    }
+
+    private CompletableFuture<RolloutProgress> fetchProgress(
+            List<ObservedModels> observed, StatuslessRobots statusless) {
+        RevertCheck revertCheck = new RevertCheck(reader, rollout, statusless);
         var desired = reader.queryCohorts(
                 candidateCohorts, RobotStatusQuery.newBuilder().setRunningModelId(candidateModelId));
         var undesired = reader.queryCohorts(
                 Cohorts.subtract(reachedCohorts, candidateCohorts),
                 RobotStatusQuery.newBuilder().setRunningModelId(candidateModelId));
         var unreachable = reader.queryCohorts(
-                reachedCohorts, RobotStatusQuery.newBuilder().setConnected(false));
+                reachedCohorts,
+                RobotStatusQuery.newBuilder().setConnected(false).addAllExcludedRobotIds(statusless.siteCacheIds()));
         var inspected = reader.queryCohorts(
-                selectIncompleteCohorts(observed), RobotStatusQuery.newBuilder().setLimit(MAX_INSPECTED_ROBOTS));
-        int desiredCount = Cohorts.countRobots(state.getInventory(), candidateCohorts);
+                selectIncompleteCohorts(observed),
+                RobotStatusQuery.newBuilder()
+                        .setLimit(MAX_INSPECTED_ROBOTS)
+                        .addAllExcludedRobotIds(statusless.siteCacheIds()));
+        int desiredCount = countRobots(candidateCohorts, statusless);
         return CompletableFuture.allOf(desired, undesired, unreachable, inspected)
                 .thenCombine(
                         revertCheck.fetchResult(),
                         (finished, reverts) -> new RolloutProgress(
-                                Cohorts.countRobots(state.getInventory(), reachedCohorts),
+                                countRobots(reachedCohorts, statusless),
                                 desiredCount,
                                 desired.join().getMatchCount()
                                         + undesired.join().getMatchCount(),
@@ -76,6 +87,11 @@ final class ProgressQuery {
                                 reverts.remaining().count(),
                                 reverts.outOfService().count(),
                                 reverts.revoked().count()));
+    }
+
+    private int countRobots(BitSet cohortIds, StatuslessRobots statusless) {
+        return Cohorts.countRobots(state.getInventory(), cohortIds)
+                - statusless.countSiteCaches(state.getInventory().getTable(), cohortIds);
     }
 
     private List<RolloutProgress.DivergentRobot> listDivergentRobots(

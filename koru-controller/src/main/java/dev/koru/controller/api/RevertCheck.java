@@ -6,6 +6,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.DepartedRobot;
 import dev.koru.controller.state.DesiredStates;
+import dev.koru.controller.state.Models;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.controller.state.Withdrawal;
 import dev.koru.protocol.ModelDigests;
@@ -55,14 +56,19 @@ final class RevertCheck {
     /** A rebuild or a recovery may have erased the statuses, so a robot without one may run the promoted model. */
     private final boolean statusesMayBeLost;
 
+    /** Another rollout or a baseline may have made the model a robot's known-good one, which needs no lease. */
+    private final boolean hasOtherDecision;
+
+    private final Set<Integer> siteCacheIds;
     private final BitSet withdrawnCohorts = new BitSet();
     private final BitSet reassignedCohorts;
     private final BitSet unmanagedCohorts;
     private final List<Integer> revokedRobotIds;
     private final Map<Integer, DepartedRobot> departedRobots;
 
-    RevertCheck(RobotStatusReader reader, RolloutRecord rollout) {
+    RevertCheck(RobotStatusReader reader, RolloutRecord rollout, StatuslessRobots statusless) {
         this.reader = reader;
+        siteCacheIds = statusless.siteCacheIds();
         ControllerState state = reader.state();
         String digest = rollout.getModel().getDigest();
         table = state.getInventory().getTable();
@@ -71,7 +77,15 @@ final class RevertCheck {
         leaseExpiryMillis = withdrawals.stream().allMatch(Withdrawal::leased)
                 ? state.getSettings().getLeaseMillis() + LEASE_MARGIN_MILLIS
                 : Long.MAX_VALUE;
-        statusesMayBeLost = leaseExpiryMillis == Long.MAX_VALUE && Withdrawal.predatesRecovery(state, rollout);
+        List<RolloutRecord> others = state.getRolloutsList().stream()
+                .filter(other -> other.getId() != rollout.getId()
+                        && other.getModel().getDigest().equals(digest))
+                .toList();
+        hasOtherDecision = !others.isEmpty() || Models.getModel(state, digest).getBaseline();
+        statusesMayBeLost = (leaseExpiryMillis == Long.MAX_VALUE && Withdrawal.predatesRecovery(state, rollout))
+                || others.stream()
+                        .anyMatch(other ->
+                                Withdrawal.mayHavePromoted(state, other) && Withdrawal.predatesRecovery(state, other));
         withdrawals.forEach(withdrawal -> withdrawnCohorts.or(withdrawal.cohortIds()));
 
         // The selector also covers cohorts that were no targets because they had the model already.
@@ -88,7 +102,8 @@ final class RevertCheck {
         withdrawnCohorts.andNot(assignedCohorts);
 
         revokedRobotIds = withdrawals.isEmpty() ? List.of() : findRevokedRobots(state);
-        departedRobots = DepartedRobot.findRobots(state, rollout, withdrawals);
+        departedRobots = DepartedRobot.findRobots(state, rollout, withdrawals, statusless.movedRobotIds());
+        siteCacheIds.forEach(departedRobots::remove);
         revokedRobotIds.forEach(departedRobots::remove);
         departedRobots
                 .keySet()
@@ -100,13 +115,7 @@ final class RevertCheck {
                 withdrawnCohorts, selectUnconfirmed(createQuery()).addAllExcludedRobotIds(departedRobots.keySet()));
         // This count is subtracted, so it is read second: a robot that confirms between the reads must not hide
         // another.
-        var expired = unreverted.thenCompose(page -> reader.queryCohorts(
-                statusesMayBeLost ? new BitSet() : withdrawnCohorts,
-                selectUnconfirmed(createQuery())
-                        .addAllExcludedRobotIds(departedRobots.keySet())
-                        .clearLimit()
-                        .setConnected(false)
-                        .setMinLastSeenAgeMillis(leaseExpiryMillis)));
+        var expired = unreverted.thenCompose(page -> countExpiredLeases());
         var reassigned = reader.queryCohorts(reassignedCohorts, createQuery());
         var unmanaged = reader.queryCohorts(unmanagedCohorts, createQuery().setRunningModelId(modelId));
         var outOfService = reader.queryCohorts(
@@ -120,17 +129,15 @@ final class RevertCheck {
                 .thenApply(finished -> {
                     Map<Boolean, List<RobotStatusPage.Robot>> byPermanence = selectUnconfirmedDepartures(
                                     departed.join())
-                            .collect(Collectors.partitioningBy(
-                                    robot -> isRetired(robot.getRobotId()) && leaseExpiryMillis == Long.MAX_VALUE));
+                            .collect(Collectors.partitioningBy(robot -> isRetired(robot.getRobotId())
+                                    && (leaseExpiryMillis == Long.MAX_VALUE || mayKeepModel(robot))));
                     List<RobotStatusPage.Robot> pending = byPermanence.getOrDefault(false, List.of());
                     return new Result(
                             describePage(unreverted.join(), reader::describeRobot)
                                     .add(describeDepartures(pending)),
-                            expired.join().getMatchCount()
+                            expired.join()
                                     + (int) pending.stream()
-                                            .filter(robot -> !statusesMayBeLost
-                                                    && !robot.getConnected()
-                                                    && getSilenceMillis(robot) >= leaseExpiryMillis)
+                                            .filter(this::holdsNoLease)
                                             .count(),
                             describeDepartures(byPermanence.getOrDefault(true, List.of()))
                                     .add(describePage(unmanaged.join(), reader::describeRobot))
@@ -143,10 +150,44 @@ final class RevertCheck {
                 });
     }
 
+    /** Counts the unconfirmed robots that cannot be running the model, other than the departed ones. */
+    private CompletableFuture<Integer> countExpiredLeases() {
+        RobotStatusQuery.Builder silent = selectUnconfirmed(createQuery())
+                .addAllExcludedRobotIds(departedRobots.keySet())
+                .clearLimit()
+                .setConnected(false)
+                .setMinLastSeenAgeMillis(leaseExpiryMillis);
+        if (!hasOtherDecision) {
+            return reader.queryCohorts(statusesMayBeLost ? new BitSet() : withdrawnCohorts, silent)
+                    .thenApply(RobotStatusPage::getMatchCount);
+        }
+        return reader.queryCohorts(
+                        statusesMayBeLost ? new BitSet() : withdrawnCohorts,
+                        silent.clone().setEverConnected(false))
+                .thenCombine(
+                        reader.queryCohorts(
+                                withdrawnCohorts,
+                                silent.clone().setEverConnected(true).setLimit(RobotStatusReader.MAX_PAGE_SIZE)),
+                        (neverConnected, page) -> neverConnected.getMatchCount()
+                                + (int) page.getRobotsList().stream()
+                                        .filter(this::holdsNoLease)
+                                        .count());
+    }
+
+    private boolean holdsNoLease(RobotStatusPage.Robot robot) {
+        return !robot.getConnected() && getSilenceMillis(robot) >= leaseExpiryMillis && !mayKeepModel(robot);
+    }
+
+    /** Returns whether the end of a lease may leave the robot on the model. */
+    private boolean mayKeepModel(RobotStatusPage.Robot robot) {
+        return robot.hasStatus() ? robot.getStatus().getKnownGoodModelId() == modelId : statusesMayBeLost;
+    }
+
     private RobotStatusQuery.Builder createQuery() {
         return RobotStatusQuery.newBuilder()
                 .setLimit(RolloutProgress.MAX_LISTED_ROBOTS)
-                .addAllExcludedRobotIds(revokedRobotIds);
+                .addAllExcludedRobotIds(revokedRobotIds)
+                .addAllExcludedRobotIds(siteCacheIds);
     }
 
     private RobotStatusQuery.Builder selectUnconfirmed(RobotStatusQuery.Builder query) {

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads robot statuses from all partitions, each of which answers once it has applied {@code state}. */
 record RobotStatusReader(PartitionCaller partitions, ControllerState state, Assignments assignments) {
-    private static final int MAX_PAGE_SIZE = 100_000;
+    static final int MAX_PAGE_SIZE = 100_000;
 
     CompletableFuture<RobotStatusPage> queryCohorts(BitSet cohortIds, RobotStatusQuery.Builder query) {
         // An empty filter would select every cohort.

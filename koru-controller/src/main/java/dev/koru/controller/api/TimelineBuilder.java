@@ -109,6 +109,7 @@ final class TimelineBuilder {
 
     private List<DecisionRecord> listDecisions(int pastCohortId) {
         return state.getDecisionsList().stream()
+                .filter(Rollouts::hasRollout)
                 .filter(decision -> decision.getCohortIdsCount() == 0
                         ? pastCohortId >= 0
                                 && Rollouts.getTargetCohorts(getRollout(decision))

@@ -53,11 +53,14 @@ final class WebhookQueues {
 
     private static List<String> listEvents(ControllerState state, DecisionRecord decision) {
         DecisionRecord.Kind kind = decision.getKind();
-        RolloutRecord rollout = state.getRollouts(decision.getRolloutIndex());
         List<String> events = new ArrayList<>(List.of(Json.formatEnum(kind)));
         if (URGENT_KINDS.contains(kind)) {
             events.add(WebhookSpec.URGENT_EVENT);
         }
+        if (!Rollouts.hasRollout(decision)) {
+            return events;
+        }
+        RolloutRecord rollout = state.getRollouts(decision.getRolloutIndex());
         if ((kind == DecisionRecord.Kind.START || kind == DecisionRecord.Kind.ADVANCE)
                 && rollout.getStages(decision.getStageIndex()).getRequiresApproval()) {
             events.add(WebhookSpec.AWAITING_APPROVAL_EVENT);

@@ -5,6 +5,8 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
+import dev.koru.controller.state.Models;
+import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.EnumSet;
 import java.util.List;
@@ -23,17 +25,26 @@ public final class DecisionSummaries {
 
     /** Returns one line. */
     public static String summarizeDecision(ControllerState state, DecisionRecord decision) {
-        RolloutRecord rollout = state.getRollouts(decision.getRolloutIndex());
-        String summary = "Rollout %s (model %s), stage %d: %s by %s%s. %s"
+        String summary = "%s: %s by %s%s. %s"
                 .formatted(
-                        rollout.getName(),
-                        rollout.getModel().getName(),
-                        decision.getStageIndex() + 1,
+                        describeSubject(state, decision),
                         Json.formatEnum(decision.getKind()).replace('_', ' '),
                         decision.getOrigin().getActor(),
                         describeCohorts(state.getInventory().getTable(), decision.getCohortIdsList()),
                         decision.getReason() + describeSuspicion(state, decision));
         return CONTROL_CHARACTERS.matcher(summary).replaceAll(" ").strip();
+    }
+
+    private static String describeSubject(ControllerState state, DecisionRecord decision) {
+        if (!Rollouts.hasRollout(decision)) {
+            return "Model "
+                    + Models.getModel(state, decision.getModelDigest())
+                            .getManifest()
+                            .getName();
+        }
+        RolloutRecord rollout = state.getRollouts(decision.getRolloutIndex());
+        return "Rollout %s (model %s), stage %d"
+                .formatted(rollout.getName(), rollout.getModel().getName(), decision.getStageIndex() + 1);
     }
 
     /** The saved reason of a rollback has its evidence in words, but that of a probe or page does not. */

@@ -11,9 +11,13 @@ import java.util.TreeMap;
 
 /** What each partition last published. Call it on the replica's event loop. */
 public final class PartitionTracker {
+    /** Partitions publish their observed models every second. */
+    private static final long MAX_OBSERVATION_AGE_MILLIS = 5000;
+
     private final EventLoop eventLoop;
     private final Map<Integer, Long> dataTimesMillis = new TreeMap<>();
     private final Map<Integer, ObservedModels> observedModels = new TreeMap<>();
+    private final Map<Integer, Long> observationTimesMillis = new TreeMap<>();
 
     public PartitionTracker(EventLoop eventLoop) {
         this.eventLoop = eventLoop;
@@ -36,10 +40,19 @@ public final class PartitionTracker {
         return List.copyOf(observedModels.values());
     }
 
+    /** Returns whether {@link #listObservedModels} has recent data of every partition. */
+    public boolean hasCurrentObservations(int partitionCount) {
+        return observationTimesMillis.values().stream()
+                        .filter(timeMillis -> eventLoop.getTimeMillis() - timeMillis <= MAX_OBSERVATION_AGE_MILLIS)
+                        .count()
+                >= partitionCount;
+    }
+
     void recordUpdate(PartitionUpdate update, long dataTimeMillis) {
         dataTimesMillis.merge(update.getPartitionId(), dataTimeMillis, Math::max);
         if (update.hasObservedModels()) {
             observedModels.put(update.getPartitionId(), update.getObservedModels());
+            observationTimesMillis.put(update.getPartitionId(), eventLoop.getTimeMillis());
         }
     }
 }

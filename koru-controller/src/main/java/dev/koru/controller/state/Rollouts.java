@@ -3,6 +3,7 @@ package dev.koru.controller.state;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
@@ -51,6 +52,11 @@ public final class Rollouts {
 
     public static String formatId(RolloutRecordOrBuilder rollout) {
         return HexFormat.of().toHexDigits(rollout.getId());
+    }
+
+    /** Returns false for a recall that ends no rollout. Its rollout index is invalid. */
+    public static boolean hasRollout(DecisionRecord decision) {
+        return decision.getModelDigest().isEmpty();
     }
 
     public static boolean isActive(RolloutRecordOrBuilder rollout) {

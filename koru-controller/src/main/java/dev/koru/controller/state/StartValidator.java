@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import dev.koru.api.ApiException;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ModelManifest;
@@ -76,7 +77,38 @@ public final class StartValidator {
                 .or(() -> state.getRolloutsList().stream()
                         .filter(rollout ->
                                 Rollouts.hasModel(rollout, digest) && mayHaveRevoked(state, rollout, revokedTargets))
-                        .reduce((earlier, later) -> later));
+                        .reduce((earlier, later) -> later))
+                .or(() -> FeatureLevels.hasThirdLevel(state.getSettings())
+                        ? findWithdrawingRollout(state, digest, targets)
+                        : Optional.empty());
+    }
+
+    /** A rollback does not revoke a model that remains as a fallback, so only the decisions record it. */
+    private static Optional<RolloutRecord> findWithdrawingRollout(
+            ControllerStateOrBuilder state, String digest, BitSet targets) {
+        BitSet remaining = (BitSet) targets.clone();
+        for (int index = state.getRolloutsCount() - 1; index >= 0; index--) {
+            RolloutRecord rollout = state.getRollouts(index);
+            if (!Rollouts.hasModel(rollout, digest)) {
+                continue;
+            }
+            // A cohort that an import has created since is in no decision, but has copied a lineage.
+            BitSet withdrawn = Lineages.findCohorts(
+                    state.getLineages(), lineage -> lineage.getWithdrawnRolloutId() == rollout.getId());
+            BitSet promoted = Lineages.findPromotedCohorts(state.getLineages(), rollout.getId());
+            for (DecisionRecord decision : Withdrawal.listDecisions(state, rollout)) {
+                if (Withdrawal.KINDS.contains(decision.getKind())) {
+                    decision.getCohortIdsList().forEach(withdrawn::set);
+                } else if (decision.getKind() == DecisionRecord.Kind.PROMOTE) {
+                    decision.getCohortIdsList().forEach(promoted::set);
+                }
+            }
+            if (withdrawn.intersects(remaining)) {
+                return Optional.of(rollout);
+            }
+            remaining.andNot(promoted);
+        }
+        return Optional.empty();
     }
 
     /** Level 1 overlooked the cohorts that had inherited a promotion or a revocation. */

@@ -102,4 +102,16 @@ final class Transaction {
                         .addAllGateEvidence(evidence)
                         .addAllEvidence(command.getEvidenceList()));
     }
+
+    /** Records the recall of a model that ends no rollout. */
+    void saveRecall(String digest, BitSet cohortIds) {
+        state.addDecisions(DecisionRecord.newBuilder()
+                .setStamp(state.getStamp())
+                .setOrigin(command.getOrigin())
+                .setKind(DecisionRecord.Kind.RECALL)
+                .setRolloutIndex(-1)
+                .setModelDigest(digest)
+                .addAllCohortIds(Cohorts.toList(cohortIds))
+                .setReason(reason));
+    }
 }

@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.protocol.Stamps;
@@ -44,6 +45,13 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
         return withdrawals;
     }
 
+    /** Returns whether a decision promoted {@code rollout}, or a restore may have lost such a decision. */
+    public static boolean mayHavePromoted(ControllerState state, RolloutRecord rollout) {
+        return state.getInterruptedRolloutIdsList().contains(rollout.getId())
+                || listDecisions(state, rollout).stream()
+                        .anyMatch(decision -> decision.getKind() == DecisionRecord.Kind.PROMOTE);
+    }
+
     /** Returns whether {@code rollout} started before a restore, a rebuild, or a forced recovery of any group. */
     public static boolean predatesRecovery(ControllerState state, RolloutRecord rollout) {
         Stamp start = listDecisions(state, rollout).get(0).getStamp();
@@ -51,10 +59,10 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
                 || Stamps.isOlder(start, state.getPartitionRecoveryStamp());
     }
 
-    static List<DecisionRecord> listDecisions(ControllerState state, RolloutRecord rollout) {
+    static List<DecisionRecord> listDecisions(ControllerStateOrBuilder state, RolloutRecord rollout) {
         return state.getDecisionsList().stream()
-                .filter(decision ->
-                        state.getRollouts(decision.getRolloutIndex()).getId() == rollout.getId())
+                .filter(decision -> Rollouts.hasRollout(decision)
+                        && state.getRollouts(decision.getRolloutIndex()).getId() == rollout.getId())
                 .toList();
     }
 

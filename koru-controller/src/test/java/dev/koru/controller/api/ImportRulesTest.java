@@ -39,6 +39,17 @@ class ImportRulesTest {
     }
 
     @Test
+    void refusesAnotherSpellingOfASavedLabelUnlessItReplacesIt() {
+        importRows(false, true, new InventoryRow("a", "leeds", "rev-0", "pick", List.of("cold=yes")));
+
+        assertFails(
+                ErrorCode.INVALID,
+                "label 'cold=yes' differs from 'cold=Yes'",
+                () -> importRows(false, true, new InventoryRow("b", "york", "rev-0", "pick", List.of("cold=Yes"))));
+        importRows(false, true, new InventoryRow("a", "leeds", "rev-0", "pick", List.of("cold=Yes")));
+    }
+
+    @Test
     void newHardwareRevisionKeepsItsInstalledModel() {
         assertThat(previewRow("new", "site-0", "rev-9").newCohorts())
                 .containsExactly(new ImportPreview.NewCohorts(null, 1, 1, "site-0/rev-9/pick"));

@@ -47,6 +47,9 @@ final class ReferenceFleet {
 
         Set<String> revoked = new HashSet<>();
 
+        @Nullable
+        Release lastWithdrawn;
+
         Group(int site, int task) {
             this.site = site;
             this.task = task;
@@ -114,8 +117,10 @@ final class ReferenceFleet {
         final Set<Integer> reached = new HashSet<>();
         final Set<Integer> exposed = new HashSet<>();
         final Set<Integer> rolledBack = new HashSet<>();
-        /** The cohorts that had the promotion when the release ended. A rollback can still name them. */
-        final Set<Integer> formerHolders = new HashSet<>();
+        /** A rollback can still name these, and only a retry gives them the model again. */
+        final Set<Integer> withdrawn = new HashSet<>();
+
+        final Set<Integer> promoted = new HashSet<>();
 
         /** True for the candidate arm. */
         final Map<Integer, Boolean> arms = new HashMap<>();
@@ -200,7 +205,8 @@ final class ReferenceFleet {
                         .filter(latest -> latest.state == RolloutState.ROLLED_BACK)
                         .isPresent()
                 || targets.stream()
-                        .anyMatch(cohortId -> cohorts.get(cohortId).revoked.contains(model));
+                        .anyMatch(cohortId ->
+                                cohorts.get(cohortId).revoked.contains(model) || wasWithdrawn(cohortId, model));
         boolean overlaps = listActive().stream().anyMatch(active -> !Collections.disjoint(active.members, targets));
         if (!isUsable(model)
                 || (wasRolledBack && !retry)
@@ -225,6 +231,7 @@ final class ReferenceFleet {
         }
         release.state = RolloutState.PROMOTED;
         release.watched = true;
+        release.promoted.addAll(release.members);
         return changeCohorts(release.members, cohort -> cohort.pushEntry(new Entry(release.model, release)));
     }
 
@@ -251,12 +258,11 @@ final class ReferenceFleet {
         Set<Integer> promoted = selectCohorts(
                 cohortId -> cohorts.get(cohortId).history.stream().anyMatch(entry -> entry.release == release));
         Set<Integer> unleased = findUnleasedCohorts(release);
-        Set<Integer> received = selectCohorts(cohortId -> unleased.contains(cohortId)
-                || (release.exposed.contains(cohortId) && !release.rolledBack.contains(cohortId)));
+        Set<Integer> received = findReceivingCohorts(release);
         if (!cohortIds.stream()
                 .allMatch(cohortId -> release.targets.contains(cohortId)
                         || received.contains(cohortId)
-                        || release.formerHolders.contains(cohortId)
+                        || release.withdrawn.contains(cohortId)
                         || release.rolledBack.contains(cohortId))) {
             return false;
         }
@@ -283,12 +289,13 @@ final class ReferenceFleet {
                 && reverted.equals(requested)
                 && (cohortIds.isEmpty() || reverted.containsAll(holders.isEmpty() ? release.members : holders));
         if (ends) {
-            release.formerHolders.addAll(unleased);
+
             release.endWith(RolloutState.ROLLED_BACK);
         } else {
             release.rolledBack.addAll(reverted);
             release.removeCohorts(reverted);
         }
+        recordWithdrawal(release, ends ? received : reverted);
         return changeCohorts(ends ? received : reverted, cohort -> {
             if (cohort.history.isEmpty()
                     && (cohort.hasModelFromOtherDecision(release)
@@ -313,6 +320,31 @@ final class ReferenceFleet {
                 cohort.revoked.add(release.model);
             }
         });
+    }
+
+    private void recordWithdrawal(Release release, Set<Integer> cohortIds) {
+        release.withdrawn.addAll(cohortIds);
+        cohortIds.forEach(cohortId -> cohorts.get(cohortId).lastWithdrawn = release);
+    }
+
+    /** Returns whether a rollback took {@code model} from the cohort, and no later release has promoted it there. */
+    private boolean wasWithdrawn(int cohortId, String model) {
+        Group cohort = cohorts.get(cohortId);
+        boolean withdrawn = false;
+        for (Release release : releases) {
+            if (release.model.equals(model)) {
+                withdrawn &=
+                        !release.promoted.contains(cohortId) && !cohort.history.contains(new Entry(model, release));
+                withdrawn |= release.withdrawn.contains(cohortId) || cohort.lastWithdrawn == release;
+            }
+        }
+        return withdrawn;
+    }
+
+    private Set<Integer> findReceivingCohorts(Release release) {
+        Set<Integer> unleased = findUnleasedCohorts(release);
+        return selectCohorts(cohortId -> unleased.contains(cohortId)
+                || (release.exposed.contains(cohortId) && !release.rolledBack.contains(cohortId)));
     }
 
     private Set<Integer> findUnleasedCohorts(Release release) {
@@ -346,7 +378,7 @@ final class ReferenceFleet {
         releases.stream()
                 .filter(release -> release.model.equals(model) && release.state != RolloutState.ROLLED_BACK)
                 .forEach(release -> {
-                    release.formerHolders.addAll(findUnleasedCohorts(release));
+                    recordWithdrawal(release, findReceivingCohorts(release));
                     release.endWith(RolloutState.ROLLED_BACK);
                 });
         cohorts.forEach(cohort -> cohort.revoked.add(model));
@@ -356,6 +388,10 @@ final class ReferenceFleet {
     void restoreBackup() {
         for (Release release : releases) {
             release.interrupted |= release.state.isActive() || release.state == RolloutState.PROMOTED;
+            if (release.state.isActive()) {
+                release.exposed.forEach(cohortId -> cohorts.get(cohortId).lastWithdrawn = null);
+                release.withdrawn.addAll(release.exposed);
+            }
             release.endWith(release.state.isActive() ? RolloutState.ROLLED_BACK : release.state);
         }
         for (Group cohort : cohorts) {
@@ -454,6 +490,7 @@ final class ReferenceFleet {
                         || empty.listModels().contains(entry.model))
                 .forEach(filled.history::add);
         filled.cleared.addAll(template.cleared);
+        filled.lastWithdrawn = template.lastWithdrawn;
         Stream.of(template.revoked, empty.revoked, recalled).forEach(filled.revoked::addAll);
         return filled;
     }

@@ -88,6 +88,19 @@ class RollbackControlTest {
         assertThat(formatWithdrawals()).containsExactly("{0} leased=true", "{1, 2} leased=true");
     }
 
+    @Test
+    void rolledBackDowngradeNeedsARetryAlthoughItRemainsAFallback() {
+        fixture.promoteModel("release", "v2");
+        fixture.startRollout("downgrade", "v1", false);
+        fixture.rollBack("downgrade", 0);
+        IntStream.range(0, 3).forEach(stage -> fixture.advanceRollout("downgrade"));
+
+        assertFails(
+                ErrorCode.CONFLICT,
+                "koru rollout retry downgrade",
+                () -> fixture.startRollout("again", "v1", false, List.of(List.of(0))));
+    }
+
     private List<String> formatWithdrawals() {
         return Withdrawal.listWithdrawals(fixture.getState(), Rollouts.getRollout(fixture.getState(), "release"))
                 .stream()

@@ -16,6 +16,7 @@ import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.NodeHeartbeat;
+import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.protocol.wire.RevertOrder;
@@ -51,6 +52,7 @@ public final class EdgeNode implements ControllerClient.Listener {
     private List<CountedCohort> cohorts = List.of();
     private IntToDoubleFunction takeoverFactors = cohortId -> 1;
     private Function<IngestRequest, IngestResponse.Builder> queryHandler = request -> IngestResponse.newBuilder();
+    private ObservedModels observedModels = ObservedModels.getDefaultInstance();
     private boolean publishing = true;
     private int nextSummaryFlags;
     private long secondCount;
@@ -112,6 +114,10 @@ public final class EdgeNode implements ControllerClient.Listener {
     /** Reports one crash in the next summary. */
     public void crashRobot() {
         nextSummaryFlags = PartitionCounter.CRASHED;
+    }
+
+    public void setObservedModels(ObservedModels models) {
+        observedModels = models;
     }
 
     public void setPublishing(boolean enabled) {
@@ -219,8 +225,9 @@ public final class EdgeNode implements ControllerClient.Listener {
             }
         }
         counter.advanceWatermark(nowMillis);
-        PartitionUpdate.Builder update =
-                PartitionUpdate.newBuilder().setCounts(counter.createUpdate(0).toByteString());
+        PartitionUpdate.Builder update = PartitionUpdate.newBuilder()
+                .setCounts(counter.createUpdate(0).toByteString())
+                .setObservedModels(observedModels);
         if (publishing) {
             broadcast(ControllerRequest.newBuilder().setPartitionUpdate(update));
         }

@@ -3,6 +3,8 @@ package dev.koru.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.koru.api.cluster.Settings;
+import dev.koru.api.cluster.SiteCacheAddress;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.fleet.RobotRetirement;
@@ -10,6 +12,7 @@ import dev.koru.api.fleet.Selector;
 import dev.koru.api.json.Json;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.RecallRequest;
+import dev.koru.api.report.SplitRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.FreezeWindow;
 import dev.koru.api.rollout.RetryRequest;
@@ -35,6 +38,7 @@ class RevertConfirmationTest {
     private final Simulation simulation = new Simulation(1);
     private VirtualClient client;
     private VirtualOperator operator;
+    private List<VirtualRobot> robots;
     private VirtualRobot robot;
 
     @BeforeEach
@@ -42,7 +46,8 @@ class RevertConfirmationTest {
         RunningFleet fleet = RunningFleet.start(simulation);
         client = fleet.client();
         operator = fleet.operator();
-        robot = fleet.robots().get(0);
+        robots = fleet.robots();
+        robot = robots.get(0);
         client.mutate((api, context) -> api.models()
                 .openUpload(MODEL.createRegistration())
                 .thenCompose(
@@ -156,6 +161,63 @@ class RevertConfirmationTest {
         assertThat(client.mutate((api, context) -> api.models().setBaseline(context, "model-1", request))
                         .baseline())
                 .isTrue();
+    }
+
+    @Test
+    void silentRobotWithAnEarlierPromotionIsAwaitedInTheRollbackOfARetry() {
+        promoteModel("first", Selector.ALL, List.of());
+        robot.crash(false);
+        client.mutate(
+                (api, context) -> api.rollouts().rollBack(context, "first", new RollbackRequest(List.of(), null)));
+        RolloutSpec spec = RolloutSpec.of(
+                "release", MODEL.getName(), List.of(new StageSpec(100, false, 600L, null, true, null, null)), 1L);
+        client.mutate((api, context) ->
+                api.rollouts().retryRollout(context, "first", new RetryRequest("release", null, spec)));
+        runSeconds(15);
+        robots.get(1).crash(false);
+        runSeconds(160);
+
+        RolloutProgress progress = rollBackRelease();
+
+        assertThat(progress.unrevertedCount()).isEqualTo(2);
+        assertThat(progress.countPendingReverts()).isOne();
+    }
+
+    @Test
+    void offlineRobotThatBroughtTheModelFromAnotherPartitionIsAwaited() {
+        int partitionCount =
+                client.call(api -> api.cluster().getStatus()).partitions().size();
+        client.mutate((api, context) -> api.reports().splitPartitions(context, new SplitRequest(2 * partitionCount)));
+        promoteModel("pilot", selectFirstSite(), List.of());
+        promoteModel("release", new Selector(List.of("site-1"), List.of(), List.of()), List.of());
+        robot.crash(false);
+        importRow(new InventoryRow("robot-0", "site-1", "r1", "pick"));
+
+        assertThat(rollBackRelease().countPendingReverts()).isOne();
+
+        robot.start();
+        runSeconds(20);
+        assertThat(readProgress().unrevertedCount()).isZero();
+    }
+
+    @Test
+    void siteCacheIsNotCountedAsARobot() {
+        importRow(new InventoryRow("cache", "site-0", "r1", "pick"));
+        Settings settings =
+                new Settings(null, null, null, null, List.of(new SiteCacheAddress("cache", "cache:7400")), null);
+        client.mutate((api, context) -> api.cluster().changeSettings(context, settings));
+        promoteModel("release", Selector.ALL, List.of());
+        assertThat(readProgress().missingCandidateCount()).isZero();
+
+        RolloutProgress progress = rollBackRelease();
+
+        assertThat(progress.unrevertedCount()).isZero();
+        assertThat(progress.robotCount()).isEqualTo(robots.size());
+    }
+
+    private void importRow(InventoryRow row) {
+        client.mutate(
+                (api, context) -> api.fleet().importInventory(context, new InventoryImport(List.of(row), false, true)));
     }
 
     private void promoteModel(String name, Selector selector, List<FreezeWindow> freezeWindows) {

@@ -1,0 +1,60 @@
+package dev.koru.controller.api;
+
+import static dev.koru.controller.testing.ApiAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.api.ErrorCode;
+import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.model.ModelInfo;
+import dev.koru.api.model.RecallRequest;
+import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.controller.testing.Inventories;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.ObservedModels;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The cohorts have no known-good model, and the robots of the first one report "installed". */
+class ConfirmationTest {
+    private final ControllerCluster cluster = new ControllerCluster();
+
+    @BeforeEach
+    void importFleet() {
+        cluster.mutate((api, context) ->
+                api.fleet().importInventory(context, new InventoryImport(Inventories.createRows(1, 1), false)));
+        cluster.registerModel("installed", false);
+        cluster.registerModel("other", false);
+        cluster.getEdge()
+                .setObservedModels(ObservedModels.newBuilder()
+                        .addCounts(ObservedModels.Count.newBuilder()
+                                .setModelId(ModelDigests.toModelId(ControllerCluster.getDigest("installed")))
+                                .setConnectedRobotCount(1))
+                        .build());
+        cluster.runSeconds(3);
+    }
+
+    @Test
+    void recallOfAnInstalledModelNeedsAConfirmation() {
+        assertFails(ErrorCode.CONFLICT, "stop up to 1 robots in 1 cohorts", () -> recallModel("installed", false));
+
+        assertThat(recallModel("other", false).recalled()).isTrue();
+        assertThat(recallModel("installed", true).recalled()).isTrue();
+        assertThat(recallModel("installed", false).recalled()).isTrue();
+    }
+
+    @Test
+    void withoutRobotStatusesOnlyConfirmedCommandsAreSaved() {
+        cluster.getEdge().setPublishing(false);
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+        ControllerCluster.NAMES.forEach(cluster::startController);
+
+        assertFails(ErrorCode.UNAVAILABLE, "has not reported", () -> cluster.registerModel("other", true));
+        assertFails(ErrorCode.CONFLICT, "has not reported", () -> recallModel("installed", false));
+        assertThat(recallModel("installed", true).recalled()).isTrue();
+    }
+
+    private ModelInfo recallModel(String name, boolean confirm) {
+        return cluster.mutate(
+                (api, context) -> api.models().recallModel(context, name, new RecallRequest(null, confirm)));
+    }
+}
