@@ -104,10 +104,16 @@ public final class GroupAdmin {
         }
     }
 
-    /** Returns the generation of the stored replica, or 0 if there is none or its files are corrupt or unreadable. */
+    /** Returns the highest generation that the stored replica knows, or 0 if there is none or its files are unreadable. */
     public static long readGeneration(Disk disk, String groupName) {
         try {
-            return readStoredGeneration(new GroupDirectory(disk, groupName));
+            GroupDirectory directory = new GroupDirectory(disk, groupName);
+            return Math.max(
+                    readStoredGeneration(directory),
+                    directory
+                            .readMetadata()
+                            .map(GroupMetadata::getSupersedingGeneration)
+                            .orElse(0L));
         } catch (IOException e) {
             return 0;
         }

@@ -29,6 +29,9 @@ public record LogStatus(
         boolean isLoading,
         String storageProblem) {
 
+    /** The start of the halt reason of a superseded replica. The later generation follows it. */
+    public static final String SUPERSEDED_REASON = "a member was restored or recovered into generation ";
+
     /** Whether a replica counts toward majorities. */
     public enum Participation {
         /** It is not a voter: it waits to be added, catches up as a learner, or was removed. */

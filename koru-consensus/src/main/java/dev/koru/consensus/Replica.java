@@ -38,6 +38,9 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     private List<String> desiredNodes = List.of();
     private int waitingTickCount;
     private @Nullable LogPosition overridePosition;
+    /** Positive while a superseded replica applies its log, which it does without ticks or messages before it halts. */
+    private long supersedingGeneration;
+
     private int loadFailureCount;
     private boolean hasHeardLeaderSinceFailure;
     private boolean hasDiscardedUnreadableFiles;
@@ -147,9 +150,8 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
             return;
         }
         if (driver.getNode().isSupersededBy(message)) {
-            haltReplica("node %s was restored or recovered into generation %d"
-                    .formatted(message.getSender().getNodeName(), message.getGeneration()));
-        } else {
+            haltAsSuperseded(Math.max(supersedingGeneration, message.getGeneration()));
+        } else if (supersedingGeneration == 0) {
             driver.onMessage(message);
         }
     }
@@ -177,13 +179,21 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
         stopDriver(continuation);
     }
 
+    private void haltAsSuperseded(long generation) {
+        haltReplica(LogStatus.SUPERSEDED_REASON + generation, () -> loader.saveSupersedingGeneration(generation));
+    }
+
     private void haltReplica(String reason) {
+        haltReplica(reason, () -> {});
+    }
+
+    private void haltReplica(String reason, Runnable continuation) {
         LOG.error(
                 "The replica of group {} has halted and keeps its files: {}. See 'koru cluster status'",
                 context.groupName(),
                 reason);
         LogStatus last = status;
-        stopDriver(() -> {});
+        stopDriver(continuation);
         status = new LogStatus(
                 false,
                 Optional.empty(),
@@ -282,6 +292,12 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
         loadFailureCount = 0;
         applySettings();
         result.snapshot().ifPresent(startedDriver::installSnapshot);
+        boolean isSuperseded =
+                result.supersedingGeneration() > result.content().state().generation();
+        supersedingGeneration = isSuperseded ? result.supersedingGeneration() : 0;
+        if (isSuperseded) {
+            startedDriver.scheduleFlush();
+        }
     }
 
     private void applySettings() {
@@ -306,8 +322,10 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     }
 
     private void onTick() {
-        if (driver != null) {
+        if (driver != null && supersedingGeneration == 0) {
             driver.onTick();
+        } else if (driver != null && status.generation() != 0 && status.appliedIndex() >= status.commitIndex()) {
+            haltAsSuperseded(supersedingGeneration);
         }
         boolean isEmpty = driver != null && status.generation() == 0;
         waitingTickCount =

@@ -176,7 +176,7 @@ final class ReplicaDriver<R> {
         });
     }
 
-    private void scheduleFlush() {
+    void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
             context.eventLoop().execute(this::flush);

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaLoader {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLoader.class);
 
-    record Result(GroupDirectory.Content content, Optional<ParsedSnapshot> snapshot) {}
+    record Result(GroupDirectory.Content content, Optional<ParsedSnapshot> snapshot, long supersedingGeneration) {}
 
     private final ReplicaContext context;
     private final Disk hostDirectory;
@@ -34,7 +34,10 @@ final class ReplicaLoader {
                 GroupAdmin.checkNodeName(metadata.get(), context.groupName(), context.nodeName());
                 directory.upgradeMetadata(metadata.get());
                 GroupDirectory.Content content = directory.loadContent(metadata.get(), false);
-                return new Result(content, ParsedSnapshot.readFrom(content.snapshots(), stateMachine));
+                return new Result(
+                        content,
+                        ParsedSnapshot.readFrom(content.snapshots(), stateMachine),
+                        metadata.get().getSupersedingGeneration());
             }
         } catch (CorruptDataException e) {
             LOG.error(
@@ -46,6 +49,19 @@ final class ReplicaLoader {
         long diskId = context.environment().createRandom().nextLong(GroupAdmin.INITIAL_DISK_ID + 1, Long.MAX_VALUE);
         GroupMetadata metadata = directory.writeMetadata(GroupMetadata.newBuilder()
                 .setMember(MemberId.newBuilder().setNodeName(context.nodeName()).setDiskId(diskId)));
-        return new Result(directory.loadContent(metadata, true), Optional.empty());
+        return new Result(directory.loadContent(metadata, true), Optional.empty(), 0);
+    }
+
+    /** Keeps a restart from resuming a log that {@code generation} has replaced. */
+    void saveSupersedingGeneration(long generation) {
+        try {
+            GroupDirectory directory = new GroupDirectory(hostDirectory, context.groupName());
+            Optional<GroupMetadata> metadata = directory.readMetadata();
+            if (metadata.isPresent() && metadata.get().getSupersedingGeneration() < generation) {
+                directory.writeMetadata(metadata.get().toBuilder().setSupersedingGeneration(generation));
+            }
+        } catch (IOException e) {
+            LOG.error("Group {} cannot record generation {}: {}", context.groupName(), generation, e.toString());
+        }
     }
 }

@@ -31,6 +31,9 @@ final class Snapshotter {
     /** A failure is reported for this long. A download fails at the same offset each time, between successful chunks. */
     private static final long PROBLEM_DURATION_MILLIS = 10_000;
 
+    /** Damage would otherwise stay hidden until a member needs the snapshot, when a second disk has already failed. */
+    private static final long VERIFICATION_PERIOD_MILLIS = 600_000;
+
     /** Random intervals keep a majority from stalling for the same snapshot. */
     private static final double MIN_INTERVAL_FRACTION = 0.75;
 
@@ -51,6 +54,8 @@ final class Snapshotter {
     private final RandomGenerator random;
     private double intervalFraction;
     private boolean isWriting;
+    private boolean isStoredSnapshotDamaged;
+    private long verificationTimeMillis;
     private String problem = "";
     private long problemEndMillis = Long.MIN_VALUE;
     private long captureTimeMillis = Long.MIN_VALUE;
@@ -74,16 +79,17 @@ final class Snapshotter {
         this.stateMachine = stateMachine;
         this.applier = applier;
         this.segmentReleaser = segmentReleaser;
+        this.verificationTimeMillis = context.eventLoop().getTimeMillis() + VERIFICATION_PERIOD_MILLIS;
         this.random = context.environment().createRandom();
         this.intervalFraction = random.nextDouble(MIN_INTERVAL_FRACTION, 1);
     }
 
     /** Returns why a snapshot failed recently, or the empty string. */
     String getProblem() {
-        return getTimeMillis() < problemEndMillis ? problem : "";
+        return isStoredSnapshotDamaged || getTimeMillis() < problemEndMillis ? problem : "";
     }
 
-    /** Starts a download or a local snapshot if one is due. */
+    /** Starts a download, a local snapshot or a verification if one is due. */
     void startDueWork() {
         boolean isDownloadNeeded = node.getCompaction().pollDownloadRequest();
         if (isWriting) {
@@ -91,10 +97,14 @@ final class Snapshotter {
         }
         if (isDownloadNeeded && getTimeMillis() >= requestTimeMillis) {
             requestChunk();
-        } else if (node.getCompaction()
-                        .isSnapshotDue(applier.getAppliedPosition().index(), intervalFraction)
-                && getTimeMillis() >= captureTimeMillis) {
+        } else if (isCaptureDue() && getTimeMillis() >= captureTimeMillis) {
             captureSnapshot(applier.getAppliedPosition());
+        } else if (getTimeMillis() >= verificationTimeMillis) {
+            verificationTimeMillis = getTimeMillis() + VERIFICATION_PERIOD_MILLIS;
+            readOnWorker(() -> {}, () -> {
+                store.readSnapshot((metadata, input) -> metadata);
+                return () -> {};
+            });
         }
     }
 
@@ -103,7 +113,7 @@ final class Snapshotter {
             return;
         }
         int chunkBytes = (int) Math.min(MAX_CHUNK_BYTES, context.options().snapshotIntervalBytes());
-        runOnWorker(() -> membersAwaitingChunk.remove(sender), () -> {
+        readOnWorker(() -> membersAwaitingChunk.remove(sender), () -> {
             Optional<SnapshotChunk> chunk = store.readChunk(request, chunkBytes);
             return () -> chunk.ifPresent(present -> node.sendChunk(sender, present));
         });
@@ -129,6 +139,13 @@ final class Snapshotter {
                 requestTimeMillis = Long.MIN_VALUE;
             };
         });
+    }
+
+    /** The store replaces a snapshot only with a later one. */
+    private boolean isCaptureDue() {
+        long appliedIndex = applier.getAppliedPosition().index();
+        return node.getCompaction().isSnapshotDue(appliedIndex, intervalFraction)
+                || (isStoredSnapshotDamaged && appliedIndex > node.getLog().getSnapshotIndex());
     }
 
     private void continueDownload(SnapshotChunk storedChunk) {
@@ -163,6 +180,7 @@ final class Snapshotter {
     }
 
     private void compactLog(SnapshotMetadata metadata, long snapshotBytes) {
+        isStoredSnapshotDamaged = false;
         node.onSnapshotSaved(metadata, snapshotBytes);
         segmentReleaser.accept(metadata.getIndex());
     }
@@ -172,6 +190,24 @@ final class Snapshotter {
         isWriting = true;
         nextRequest = ChunkRequest.getDefaultInstance();
         runOnWorker(() -> isWriting = false, task);
+    }
+
+    /** The applied state is intact, so a new snapshot repairs a stored one that {@code task} cannot read. */
+    private void readOnWorker(Runnable cleanup, WorkerTask task) {
+        runOnWorker(cleanup, () -> {
+            try {
+                return task.run();
+            } catch (IOException e) {
+                LOG.warn(
+                        "The snapshot of group {} is damaged and will be replaced: {}",
+                        context.groupName(),
+                        e.toString());
+                return () -> {
+                    isStoredSnapshotDamaged = true;
+                    problem = "the stored snapshot is damaged: " + e;
+                };
+            }
+        });
     }
 
     private void runOnWorker(Runnable cleanup, WorkerTask task) {
@@ -195,7 +231,7 @@ final class Snapshotter {
             LOG.warn("A snapshot of group {} failed and will be retried: {}", context.groupName(), e.toString());
             return () -> {
                 captureTimeMillis = getTimeMillis() + RETRY_DELAY_MILLIS;
-                problem = "a snapshot cannot be written or read: " + e;
+                problem = "a snapshot cannot be written: " + e;
                 problemEndMillis = getTimeMillis() + PROBLEM_DURATION_MILLIS;
             };
         }

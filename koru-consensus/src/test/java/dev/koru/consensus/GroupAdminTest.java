@@ -56,6 +56,32 @@ class GroupAdminTest {
     }
 
     @Test
+    void supersededMajorityStaysHaltedAcrossRestarts() throws IOException {
+        group.commitCommands(leader, 5);
+        survivor.getMachine().kill();
+        GroupAdmin.forceRecovery(disk, GROUP_NAME, survivor.getName(), 7);
+        survivor.start();
+        List<SimulatedNode> superseded = group.listNodesExcept(survivor);
+        superseded.forEach(SimulatedNode::start);
+        group.runForSeconds(10);
+
+        survivor.getDisk().wipe();
+        group.getNodes().forEach(SimulatedNode::start);
+        group.runForSeconds(10);
+
+        for (SimulatedNode node : superseded) {
+            assertThat(node.getStatus().participation()).isEqualTo(LogStatus.Participation.HALTED);
+            assertThat(node.getStatus().generation()).isOne();
+            assertThat(GroupAdmin.readGeneration(node.getDisk().getRoot(), GROUP_NAME))
+                    .isEqualTo(7);
+        }
+        leader.getMachine().kill();
+        GroupAdmin.forceRecovery(leader.getDisk().getRoot(), GROUP_NAME, leader.getName(), 8);
+        leader.start();
+        group.commitCommands(group.awaitLeader(List.of(leader)), 1);
+    }
+
+    @Test
     void rejoinOrderSparesReplicaOfThatGeneration() {
         group.commitCommands(leader, 5);
         long expectedHash = leader.getStateMachine().getStateHash();

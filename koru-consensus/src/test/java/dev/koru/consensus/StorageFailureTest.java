@@ -44,6 +44,31 @@ class StorageFailureTest {
     }
 
     @Test
+    void leaderReplacesADamagedSnapshotForAnEmptyDisk() {
+        damageLeadersSnapshot();
+
+        follower.getDisk().wipe();
+        follower.start();
+
+        assertThat(group.awaitConvergence()).isSameAs(leader);
+    }
+
+    @Test
+    void idleReplicaRepairsADamagedSnapshot() throws IOException {
+        damageLeadersSnapshot();
+
+        group.runForSeconds(610);
+        leader.start();
+        group.awaitConvergence();
+
+        assertThat(leader.getDisk()
+                        .getRoot()
+                        .openDirectory(SimulatedNode.GROUP_NAME)
+                        .listNames())
+                .noneMatch(name -> name.startsWith("discarded-"));
+    }
+
+    @Test
     void replicaWithABadSectorKeepsItsFilesAndRejoins() throws IOException {
         restartFollowerWithBadSector();
 
@@ -63,6 +88,14 @@ class StorageFailureTest {
 
         assertThat(follower.getStatus().storageProblem()).contains("the log cannot be loaded");
         assertThat(listFollowerFiles()).noneMatch(name -> name.startsWith("discarded-"));
+    }
+
+    private void damageLeadersSnapshot() {
+        while (leader.getStatus().snapshotIndex() == 0) {
+            group.commitCommands(leader, 1);
+        }
+        group.commitCommands(leader, 1);
+        leader.getDisk().corruptFile(path -> path.endsWith("snapshot-0"));
     }
 
     private void restartFollowerWithBadSector() {

@@ -95,6 +95,25 @@ class ControllerRestoreTest {
         assertFails(ErrorCode.CONFLICT, "was recalled", () -> setBaseline("v2"));
     }
 
+    @Test
+    void controllersThatMissedARestoreRefuseChangesWhichGatewaysWouldIgnore() throws IOException {
+        restoreBackup("c1", createBackup());
+        cluster.startController("c1");
+        cluster.awaitView();
+        cluster.getMachine("c1").kill();
+        cluster.getMachine("c1").getDisk().wipe();
+
+        ControllerCluster.NAMES.forEach(cluster::startController);
+        cluster.runSeconds(20);
+
+        assertFails(
+                ErrorCode.UNAVAILABLE,
+                "later generation",
+                () -> cluster.mutate((api, context) -> api.cluster().removeNode(context, "c1")));
+        assertThat(cluster.call(api -> api.cluster().getStatus()).warnings())
+                .anyMatch(warning -> warning.endsWith("koru cluster recover --controller"));
+    }
+
     private void setBaseline(String model) {
         cluster.mutate(
                 (api, context) -> api.models().setBaseline(context, model, BaselineRequest.of(Selector.ALL, false)));

@@ -34,6 +34,7 @@ record ClusterDescriber(
     ClusterStatus describeCluster(ModelCopies.MissingCopies missingCopies) {
         List<String> warnings = new ArrayList<>();
         addControllerWarnings(warnings);
+        addGenerationWarning(warnings);
         UnlistedNodes unlistedNodes = UnlistedNodes.findNodes(topology, local);
         warnings.addAll(unlistedNodes.listWarnings());
         nodes.stream()
@@ -154,6 +155,24 @@ record ClusterDescriber(
         }
     }
 
+    private void addGenerationWarning(List<String> warnings) {
+        long logGeneration = nodes.stream()
+                .flatMap(node -> node.controller().stream())
+                .mapToLong(ReplicaStatus::getGeneration)
+                .max()
+                .orElse(0);
+        local.heartbeats().entrySet().stream()
+                .filter(entry ->
+                        logGeneration > 0 && entry.getValue().getViewStamp().getGeneration() > logGeneration)
+                .findFirst()
+                .ifPresent(entry -> warnings.add(
+                        ("Node %s follows generation %d, which no reachable controller has, so it ignores their decisions. Start the restored node."
+                                        + " If its data is lost, stop one controller, check its clock and run on it: koru cluster recover --controller")
+                                .formatted(
+                                        entry.getKey(),
+                                        entry.getValue().getViewStamp().getGeneration())));
+    }
+
     private void addNodeWarnings(NodeReplicas replicas, List<String> warnings) {
         String name = replicas.node().getName();
         if (!isReachable(replicas)) {
@@ -176,6 +195,10 @@ record ClusterDescriber(
                     ("Node %1$s keeps a log from before a restore or a forced recovery, and counts toward no majority."
                                     + " To discard what only that log has, run: koru node rejoin %1$s --yes")
                             .formatted(name));
+        } else if (replicas.hasSupersededReplica()) {
+            warnings.add(("Node %s has halted for a restore or a forced recovery, whose result no reachable node has."
+                            + " Start the restored node. If its data is lost, stop one node and run on it: koru cluster recover")
+                    .formatted(name));
         } else {
             replicas.streamReplicas()
                     .map(ReplicaStatus::getHaltReason)

@@ -101,6 +101,11 @@ record ReplicaRepairs(NodeCaller nodes, Topology topology, List<NodeReplicas> cl
                     "nodes %s are starting or do not answer, so it is unknown which logs of node '%s' are superseded; start them and repeat the command"
                             .formatted(unknownNames, target.node().getName()));
         }
+        if (!isSuperseded && target.hasSupersededReplica()) {
+            throw ApiException.conflict(
+                    "no node has the generation for which node '%s' has halted; see 'koru cluster status'"
+                            .formatted(target.node().getName()));
+        }
     }
 
     private boolean isStarting(NodeReplicas node) {

@@ -1,5 +1,6 @@
 package dev.koru.controller.peer;
 
+import dev.koru.consensus.LogStatus;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
@@ -117,6 +118,11 @@ public record NodeReplicas(
                                         .map(ControllerResponse::getReplicaStatus)
                                         .findFirst(),
                                 indexByPartition(ingestRequests, ingestResponses)));
+    }
+
+    /** Returns whether a replica has halted for a later generation, which may be unreachable or lost by now. */
+    public boolean hasSupersededReplica() {
+        return streamReplicas().anyMatch(replica -> replica.getHaltReason().startsWith(LogStatus.SUPERSEDED_REASON));
     }
 
     public boolean hasAnswered() {

@@ -2,6 +2,7 @@ package dev.koru.controller.replica;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.cluster.NodeContext;
 import dev.koru.consensus.LogOptions;
 import dev.koru.consensus.LogPosition;
@@ -38,6 +39,9 @@ public final class Replica {
     /** Three heartbeats. Followers that act while they have a leader would raise the rate of false rollbacks by a third. */
     private static final Duration LEADER_LOSS_TIMEOUT = Duration.ofMillis(150);
 
+    /** How long a heartbeat from a later generation blocks mutations. */
+    private static final long LATER_GENERATION_TIMEOUT_MILLIS = 3000;
+
     private final NodeContext context;
     private final EventLoop eventLoop;
     private final DecisionStateMachine stateMachine = new DecisionStateMachine(new Events());
@@ -49,6 +53,8 @@ public final class Replica {
     private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
     private Stamp publishedStamp = Stamp.getDefaultInstance();
     private List<String> desiredNodeNames = List.of();
+    private long laterGeneration;
+    private long laterGenerationEndMillis = Long.MIN_VALUE;
     private boolean leader;
 
     private volatile boolean caughtUp;
@@ -158,6 +164,14 @@ public final class Replica {
                         new LogPosition(witnessed.getGeneration(), witnessed.getEpoch(), witnessed.getIndex()));
     }
 
+    /** Records the stamp of a node's view. It halts nothing, because a copy of a node can send it from anywhere. */
+    public void observeView(Stamp stamp) {
+        if (stamp.getGeneration() > getState().getStamp().getGeneration()) {
+            laterGeneration = stamp.getGeneration();
+            laterGenerationEndMillis = eventLoop.getTimeMillis() + LATER_GENERATION_TIMEOUT_MILLIS;
+        }
+    }
+
     public void rejoinGroup(long generation) {
         getLog().rejoinGroup(generation);
     }
@@ -176,6 +190,13 @@ public final class Replica {
     /** Like {@link #propose}, but confirms the quorum first, so that an isolated leader refuses without appending. */
     public CompletableFuture<ControllerState> confirmAndPropose(Command command) {
         return confirmState().thenCompose(state -> {
+            if (laterGeneration > state.getStamp().getGeneration()
+                    && eventLoop.getTimeMillis() < laterGenerationEndMillis) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "a node follows the later generation %d, and would ignore this change; see 'koru cluster status'"
+                                .formatted(laterGeneration));
+            }
             Policies.checkCommand(state, command);
             return propose(command);
         });

@@ -205,6 +205,7 @@ public final class NodeService {
 
     private void handleHeartbeat(NodeSession session, NodeHeartbeat heartbeat) {
         recordContact(session, heartbeat);
+        replica.observeView(heartbeat.getViewStamp());
         offerStoredView(session, heartbeat);
         session.sendResponse(ControllerResponse.newBuilder()
                 .setHeartbeat(ControllerHeartbeat.newBuilder()

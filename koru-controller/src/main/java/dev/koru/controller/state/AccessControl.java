@@ -37,8 +37,18 @@ public final class AccessControl {
         AccessState.Builder access = transaction.getState().getAccess().toBuilder();
         switch (command.getChangeCase()) {
             case POLICY -> access.setPolicy(command.getPolicy());
-            case CREATE_SIGNING_KEY ->
+            case CREATE_SIGNING_KEY -> {
+                String name = command.getCreateSigningKey().getName();
+                if (transaction
+                        .getState()
+                        .getRevocations()
+                        .getSigningKeyNamesList()
+                        .contains(name)) {
+                    throw ApiException.conflict(
+                            "signing key '" + name + "' was revoked before a restore; use another name");
+                }
                 SigningKeys.createKey(access, command.getCreateSigningKey(), transaction.getOrigin());
+            }
             case REVOKE_SIGNING_KEY -> SigningKeys.revokeKey(access, command.getRevokeSigningKey());
             case ENROLL -> Enrollments.enrollRobot(transaction, access, command.getEnroll());
             case RESET_ENROLLMENT_ROBOT_ID -> Enrollments.withdrawKey(access, command.getResetEnrollmentRobotId());
@@ -64,7 +74,8 @@ public final class AccessControl {
         String name = token.getName();
         if (name.equals(Decision.GATE_ACTOR)
                 || name.equals(Commands.SYSTEM_ACTOR)
-                || findIndex(state, name).isPresent()) {
+                || findIndex(state, name).isPresent()
+                || state.getRevocations().getTokenNamesList().contains(name)) {
             throw ApiException.conflict("token name '" + name + "' is reserved or already used");
         }
         if (state.getTokensList().stream()

@@ -36,11 +36,15 @@ public final class PartitionRecoveries {
         state.putPartitionGenerations(recovery.getPartitionId(), recovery.getGeneration())
                 .setPartitionRecoveryStamp(state.getStamp());
         FleetTable table = state.getInventory().getTable();
-        // An upgrade or a restore also reveals old recoveries, which do not concern the rollouts that started later.
+        // Level 2 compares the clocks of two machines. A start needs an answer from every partition, so a recovery that
+        // is
+        // unknown by then precedes it by no more than one update.
         RollbackControl.rollBackMatches(
                 transaction,
                 rollout -> Rollouts.isActive(rollout)
-                        && TimeUnit.MILLISECONDS.toSeconds(rollout.getStartEpochMillis()) <= recovery.getGeneration()
+                        && (transaction.hasThirdLevel()
+                                || TimeUnit.MILLISECONDS.toSeconds(rollout.getStartEpochMillis())
+                                        <= recovery.getGeneration())
                         && Rollouts.getMemberCohorts(rollout).stream()
                                 .anyMatch(cohortId ->
                                         Cohorts.getSite(table, cohortId).getPartitionId() == recovery.getPartitionId()),

@@ -1,8 +1,10 @@
 package dev.koru.controller.state;
 
+import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.TokenRecord;
@@ -68,6 +70,7 @@ class RecoveryControlTest {
         cluster.setState(recoverView(Upgrades.raiseLevel(cluster.getState(), FeatureLevels.THIRD), firstView));
 
         assertThat(RecoveryControl.createCommand(cluster.getState(), firstView)).isEmpty();
+        assertFails(ErrorCode.CONFLICT, "already used", () -> createCredentials(cluster, "former"));
 
         ControllerState restored = recoverView(
                 Generations.createRecoveredState(newBackup, Instant.ofEpochSecond(100)),
