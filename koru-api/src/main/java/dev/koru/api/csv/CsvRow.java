@@ -20,7 +20,9 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
     private static final Pattern DECIMAL =
             Pattern.compile("(?![1-9][0-9]{0,2}[.,][0-9]{3}$)[0-9]{1,12}[.,][0-9]+([eE][+-]?0?[0-9])?");
 
-    private static final int MAX_COUNT_DIGITS = 12;
+    private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("[0-9]([.,][0-9]+)?E\\+[0-9]+");
+
+private static final int MAX_COUNT_DIGITS = 12;
 
     /** Returns the empty string if the file or the row lacks the column. */
     String getText(String column) {
@@ -46,7 +48,16 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
         return value;
     }
 
-    long getCount(String column) {
+    /** Like {@link #getLabel}, but refuses a rounded number, which can stand for several identifiers. */
+String getIdentifier(String column) {
+String value = getLabel(column);
+if (value.contains("E+") && SCIENTIFIC_NOTATION.matcher(value).matches()) {
+throw createError(column, value, "is a number that a spreadsheet rounded; format the column as text");
+}
+return value;
+}
+
+long getCount(String column) {
         String value = getLabel(column);
         BigDecimal count =
                 COUNT.matcher(value).matches() ? new BigDecimal(value.replace(',', '.')).stripTrailingZeros() : null;

@@ -19,12 +19,12 @@ public final class IncidentCsv {
     }
 
     private static Incident parseRow(CsvRow row) {
-        String key = row.getLabel("idempotency_key");
+        String key = row.getIdentifier("idempotency_key");
         try {
             Validation.requireIdempotencyKey(key);
         } catch (ApiException e) {
             throw row.createError(String.valueOf(e.getMessage()));
         }
-        return new Incident(row.getLabel("robot_id"), row.getLabel("metric"), row.getTime("time"), key);
+        return new Incident(row.getIdentifier("robot_id"), row.getLabel("metric"), row.getTime("time"), key);
     }
 }

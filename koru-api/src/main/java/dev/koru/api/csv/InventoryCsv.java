@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The inventory file: one robot per row. */
 public final class InventoryCsv {
     private static final List<String> COLUMNS = List.of("robot_id", "site", "hardware_revision", "task");
-    private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("[0-9]([.,][0-9]+)?E\\+[0-9]+");
+    
 
     private final LabelPool sites = new LabelPool("site");
     private final LabelPool hardwareRevisions = new LabelPool("hardware_revision");
@@ -91,11 +91,7 @@ public final class InventoryCsv {
     }
 
     private InventoryRow parseRow(CsvRow row) {
-        String robotId = row.getLabel("robot_id");
-        if (robotId.contains("E+") && SCIENTIFIC_NOTATION.matcher(robotId).matches()) {
-            throw row.createError(
-                    "robot_id", robotId, "is a number that a spreadsheet rounded; format the column as text");
-        }
+        String robotId = row.getIdentifier("robot_id");
         Integer firstLineNumber = lineNumbersByRobot.putIfAbsent(robotId, row.lineNumber());
         if (firstLineNumber != null) {
             throw row.createError("robot_id", robotId, "is a duplicate of line " + firstLineNumber);

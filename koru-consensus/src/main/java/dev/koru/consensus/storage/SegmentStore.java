@@ -76,7 +76,11 @@ public final class SegmentStore implements Closeable {
         int frameBytes = FrameCodec.getFrameBytes(batch);
         OpenSegment segment = current;
         if (segment == null || (endOffset > SegmentHeader.BYTES && endOffset + frameBytes > segmentBytes)) {
-            segment = startSegment(segmentBytes, random.nextLong());
+            if (segment != null) {
+// The next use of this file can end later than this one.
+FileStreams.reserveSpace(segment.file(), segmentBytes);
+}
+segment = startSegment(segmentBytes, random.nextLong());
             maintainFreeFiles(segmentBytes);
         }
         segment.file()
@@ -190,6 +194,10 @@ public final class SegmentStore implements Closeable {
         String name = FILE_PREFIX + number;
         try (DiskFile file = directory.openFile(name)) {
             file.write(0, ByteBuffer.allocate(Math.min(segmentBytes, MAX_PREALLOCATED_BYTES)));
+if (current != null && current.header().sequence() > 1) {
+// A log that has filled a segment can be in its steady state before it first uses this file.
+FileStreams.reserveSpace(file, segmentBytes);
+}
             directory.sync();
         } catch (IOException e) {
             directory.delete(name);

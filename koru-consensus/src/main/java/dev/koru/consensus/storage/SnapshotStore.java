@@ -72,7 +72,9 @@ public final class SnapshotStore {
             writer.writeState(output);
             output.flush();
             long bodyBytes = endOffset.get() - BODY_OFFSET;
-            activateSlot(file, new Header(getSpareSlot(), metadata.getIndex(), bodyBytes, (int) checksum.getValue()));
+            // A later snapshot that is somewhat larger then still fits on a full disk.
+FileStreams.reserveSpace(file, endOffset.get() + bodyBytes / 4);
+activateSlot(file, new Header(getSpareSlot(), metadata.getIndex(), bodyBytes, (int) checksum.getValue()));
         }
     }
 

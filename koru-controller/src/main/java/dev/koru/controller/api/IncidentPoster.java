@@ -1,5 +1,6 @@
 package dev.koru.controller.api;
 
+import dev.koru.controller.state.AuditLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.koru.api.ApiException;
@@ -126,7 +127,7 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
                 .collect(Collectors.toCollection(TreeSet::new));
         return requests.saveCommand(Commands.createCommand(actor)
                 .setOperation(Commands.createOperation(
-                        "incidents.post", "incidents", incidents.size() + " of " + String.join(", ", metricNames))));
+                        AuditLog.POST_INCIDENTS_ACTION, "incidents", incidents.size() + " of " + String.join(", ", metricNames))));
     }
 
     private CompletableFuture<List<IncidentSummary>> sendIncidents(List<IncidentPosting.Incident> incidents) {

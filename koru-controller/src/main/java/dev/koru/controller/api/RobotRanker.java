@@ -1,5 +1,9 @@
 package dev.koru.controller.api;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.TreeMap;
 import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
 import dev.koru.api.robot.WorstRobot;
@@ -31,6 +35,7 @@ import java.util.stream.Stream;
 /** Ranks the robots of one rollout by their events on its model: from its saved rankings, or else from the partitions. */
 record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRecord rollout) {
     private static final String DEFAULT_METRIC = "takeover";
+private static final int MAX_PARTITION_LIMIT = 100_000;
 
     CompletableFuture<List<WorstRobot>> listWorstRobots(WorstRobotQuery query) {
         String metric = Objects.requireNonNullElseGet(
@@ -115,18 +120,44 @@ record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRec
         WorstRobotsQuery query = WorstRobotsQuery.newBuilder()
                 .setModelId(ModelDigests.toModelId(rollout.getModel().getDigest()))
                 .setMetricId(Metrics.getEventDefinition(state, metric).getId())
-                .setLimit(limit)
+                .setStartEpochMillis(rollout.getStartEpochMillis()).setLimit(limit)
                 .build();
-        return partitions
-                .sendByCohort(
-                        state,
-                        cohortIds,
-                        ids -> IngestRequest.newBuilder()
-                                .setWorstRobotsQuery(query.toBuilder().addAllCohortIds(ids)))
-                .thenApply(responses -> selectWorst(
-                        responses.stream().flatMap(response -> response.getWorstRobots().getRobotsList().stream()),
-                        limit));
-    }
+return queryPartitions(query.toBuilder().addAllCohortIds(cohortIds.stream().boxed().toList()))
+.thenCompose(answer -> sumMovedRobots(query, cohortIds, answer.getMovedRobotsList())
+.thenApply(moved -> selectWorst(Stream.concat(moved.stream(), answer.getRobotsList().stream()), limit)));
+}
+
+/** Returns those of {@code moved} that are or were in {@code cohortIds} during the rollout, with their events in all partitions. */
+private CompletableFuture<List<WorstRobots.Robot>> sumMovedRobots(WorstRobotsQuery query, BitSet cohortIds, List<WorstRobots.Robot> moved) {
+FleetTable table = state.getInventory().getTable();
+Map<Integer, Integer> cohortIdsByRobot = new TreeMap<>();
+for (WorstRobots.Robot robot : moved) {
+int robotId = robot.getRobotId();
+IntStream.of(robotId < table.getRobotCohortIdsCount() ? table.getRobotCohortIds(robotId) : -1, robot.getCohortId())
+.filter(cohortId -> cohortId >= 0 && cohortIds.get(cohortId))
+.findFirst()
+.ifPresent(cohortId -> cohortIdsByRobot.put(robotId, cohortId));
+}
+if (cohortIdsByRobot.isEmpty()) {
+return CompletableFuture.completedFuture(List.of());
+}
+return queryPartitions(query.toBuilder().addAllRobotIds(cohortIdsByRobot.keySet()).setLimit(MAX_PARTITION_LIMIT)).thenApply(answer -> {
+Map<Integer, Long> eventCounts = answer.getRobotsList().stream().collect(Collectors.groupingBy(WorstRobots.Robot::getRobotId, Collectors.summingLong(WorstRobots.Robot::getEventCount)));
+return cohortIdsByRobot.entrySet().stream()
+.map(entry -> WorstRobots.Robot.newBuilder().setRobotId(entry.getKey()).setCohortId(entry.getValue())
+.setEventCount((int) Math.min(Integer.MAX_VALUE, eventCounts.getOrDefault(entry.getKey(), 0L))).build())
+.toList();
+});
+}
+
+/** Concatenates the answers of all partitions, because a robot leaves its events behind when it moves. */
+private CompletableFuture<WorstRobots> queryPartitions(WorstRobotsQuery.Builder query) {
+return partitions.sendToAll(state, IngestRequest.newBuilder().setWorstRobotsQuery(query)).thenApply(responses -> {
+WorstRobots.Builder all = WorstRobots.newBuilder();
+responses.forEach(response -> all.mergeFrom(response.getWorstRobots()));
+return all.build();
+});
+}
 
     /** A robot can be in several rankings, which were not read at the same instant. */
     private static List<WorstRobots.Robot> selectWorst(Stream<WorstRobots.Robot> robots, int limit) {

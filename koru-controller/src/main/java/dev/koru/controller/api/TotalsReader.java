@@ -1,5 +1,7 @@
 package dev.koru.controller.api;
 
+import dev.koru.controller.state.Cohorts;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.api.Validation;
 import dev.koru.api.fleet.RobotQuery;
 import dev.koru.api.report.EventCounts;
@@ -23,7 +25,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Sums the report totals of all partitions. The totals of a site are those of the robots that are there now. */
+/** Sums the report totals of all partitions. The totals of a site are those of the reports that were made there. */
 record TotalsReader(PartitionCaller partitions, Executor worker) {
     /** Bounds the time for which a page occupies a partition's event loop. */
     private static final int ROBOTS_PER_PAGE = 2000;
@@ -34,8 +36,11 @@ record TotalsReader(PartitionCaller partitions, Executor worker) {
         if (request.site() != null) {
             FleetService.selectRobots(state, new RobotQuery(request.site(), null, null))
                     .forEach(robot -> builder.addRobotIds(robot.id()));
-            Validation.require(
-                    builder.getRobotIdsCount() > 0,
+            if (FeatureLevels.hasThirdLevel(state.getSettings())) {
+Cohorts.checkSites(state.getInventory().getTable(), List.of(request.site()));
+builder.setSiteName(request.site());
+}
+Validation.require(builder.hasSiteName() || builder.getRobotIdsCount() > 0,
                     "the inventory has no robots at site " + Validation.quote(request.site()));
         }
         TotalsQuery query = builder.build();

@@ -1,5 +1,6 @@
 package dev.koru.controller.replica;
 
+import dev.koru.protocol.FeatureLevels;
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.cluster.NodeContext;
@@ -89,7 +90,11 @@ public final class Reverter {
         ControllerState state =
                 applyLogTail(applied, entry -> !repeatsRequest(entry, command), (previous, entry) -> {});
         Policies.checkCommand(state, command);
-        return issueOrder(state, command);
+Command.Builder ordered = command.toBuilder();
+if (FeatureLevels.hasThirdLevel(applied.getSettings())) {
+ordered.getOriginBuilder().setOrderEpochMillis(context.environment().getWallTime().toEpochMilli());
+}
+return issueOrder(state, ordered.build());
     }
 
     /** Accepts an order from another node, unless it is known or not authentic. */

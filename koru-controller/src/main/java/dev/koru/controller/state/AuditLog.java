@@ -1,5 +1,6 @@
 package dev.koru.controller.state;
 
+import java.util.Set;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.controller.proto.AuditPage;
@@ -17,11 +18,13 @@ import java.util.stream.Stream;
 
 /** The record of every audited command. It is part of the state, so it survives log compaction. */
 public final class AuditLog {
-    /** The one action whose records expire, because their number grows with the fleet. */
-    public static final String ENROLL_ACTION = "robot.enroll";
+    /** The records of these two actions expire, because their number grows with the fleet. */
+public static final String ENROLL_ACTION = "robot.enroll";
+
+public static final String POST_INCIDENTS_ACTION = "incidents.post";
 
     static final int PAGE_SIZE = 1000;
-    /** Idempotency keys and enrollments are retained in this many full pages, and in the current one. */
+    /** Idempotency keys and the records that expire are retained in this many full pages, and in the current one. */
     static final int RECENT_PAGE_COUNT = 100;
 
     private AuditLog() {}
@@ -75,7 +78,7 @@ public final class AuditLog {
         int pageIndex = state.getAuditPagesCount() - 1;
         if (pageIndex < 0 || state.getAuditPages(pageIndex).getRecordsCount() == PAGE_SIZE) {
             state.addAuditPages(AuditPage.getDefaultInstance());
-            removeEnrollments(state, pageIndex - RECENT_PAGE_COUNT);
+            removeExpiringRecords(state, pageIndex - RECENT_PAGE_COUNT);
             pageIndex++;
         }
         AuditPage page = state.getAuditPages(pageIndex);
@@ -96,10 +99,11 @@ public final class AuditLog {
                 : operation;
     }
 
-    private static void removeEnrollments(ControllerState.Builder state, int pageIndex) {
+    private static void removeExpiringRecords(ControllerState.Builder state, int pageIndex) {
         if (pageIndex >= 0) {
-            List<AuditRecord> retained = state.getAuditPages(pageIndex).getRecordsList().stream()
-                    .filter(record -> !record.getOperation().getAction().equals(ENROLL_ACTION))
+            Set<String> expiringActions = FeatureLevels.hasThirdLevel(state.getSettings()) ? Set.of(ENROLL_ACTION, POST_INCIDENTS_ACTION) : Set.of(ENROLL_ACTION);
+List<AuditRecord> retained = state.getAuditPages(pageIndex).getRecordsList().stream()
+                    .filter(record -> !expiringActions.contains(record.getOperation().getAction()))
                     .toList();
             state.setAuditPages(pageIndex, AuditPage.newBuilder().addAllRecords(retained));
         }

@@ -1,5 +1,7 @@
 package dev.koru.controller.state;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
@@ -29,12 +31,13 @@ class AuditLogTest {
         ApiAssertions.assertFails(ErrorCode.CONFLICT, "different request", () -> setPaused("second", true));
     }
 
-    @Test
-    void onlyOldEnrollmentsExpire() {
+    @ParameterizedTest
+@ValueSource(strings = {AuditLog.ENROLL_ACTION, AuditLog.POST_INCIDENTS_ACTION})
+void onlyOldEnrollmentsAndPostsExpire(String action) {
         ControllerState.Builder state = fixture.getState().toBuilder();
         int enrollmentCount = (AuditLog.RECENT_PAGE_COUNT + 1) * AuditLog.PAGE_SIZE;
         Command enrollment = Commands.createCommand("admin")
-                .setOperation(Commands.createOperation(AuditLog.ENROLL_ACTION, "robot", ""))
+                .setOperation(Commands.createOperation(action, "robot", ""))
                 .build();
 
         IntStream.range(0, enrollmentCount).forEach(index -> AuditLog.appendRecord(state, enrollment));

@@ -40,7 +40,11 @@ public final class RangeSet {
         bounds[start + 1] = mergedLast;
     }
 
-    public boolean overlapsRange(long first, long last) {
+    public void clear() {
+bounds = NO_BOUNDS;
+}
+
+public boolean overlapsRange(long first, long last) {
         int index = findRangeEndingFrom(first);
         return index < bounds.length && bounds[index] <= last;
     }

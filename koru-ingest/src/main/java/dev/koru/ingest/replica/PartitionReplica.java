@@ -44,7 +44,7 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         placement = new ReplicaPlacement(context, log, statuses);
         fetcher = new SegmentFetcher(context, store, statuses);
         ReportExporter exporter =
-                new ReportExporter(log, store, fetcher, storage.createExportWorker(context.eventLoop()));
+                new ReportExporter(log, store, fetcher, storage.createExportWorker(context.eventLoop()), context.services().controllers());
         requestHandler = new RequestHandler(
                 context,
                 log,

@@ -1,5 +1,6 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.ingest.proto.SegmentRows;
 import java.io.IOException;
 import java.util.Optional;
@@ -23,7 +24,11 @@ final class PendingSegment {
         return rows.getReportCount();
     }
 
-    synchronized byte[] readFile(SegmentFiles files) throws IOException {
+    UnwrittenSegment toUnwritten() {
+return UnwrittenSegment.newBuilder().setNumber(id.number()).setGeneration(id.generation()).setClockHour(id.clockHour()).setDirectoryName(id.directoryName()).setRows(rows).build();
+}
+
+synchronized byte[] readFile(SegmentFiles files) throws IOException {
         return writtenBytes == 0 ? SegmentEncoder.encodeSegment(rows) : files.readSegment(id);
     }
 

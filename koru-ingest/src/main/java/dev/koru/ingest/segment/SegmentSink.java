@@ -1,5 +1,7 @@
 package dev.koru.ingest.segment;
 
+import java.util.List;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.ingest.proto.SegmentRows;
 import java.io.Flushable;
 
@@ -10,6 +12,6 @@ public interface SegmentSink {
 
     void setCatalog(SegmentCatalog catalog);
 
-    /** Returns a blocking task, for any thread, that makes the segments added so far durable. */
-    Flushable capturePendingWrites();
+    /** Returns a blocking task, for any thread, that makes the segments added so far durable, and returns those for which it failed. */
+BlockingWorker.Task<List<UnwrittenSegment>> capturePendingWrites();
 }

@@ -1,5 +1,7 @@
 package dev.koru.ingest.segment;
 
+import java.util.ArrayList;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.runtime.Futures;
 import java.io.Flushable;
@@ -68,7 +70,9 @@ public final class SegmentStore implements SegmentSink {
 
     @Override
     public void addSegment(SegmentId id, SegmentRows rows) {
-        pendingSegments.add(new PendingSegment(id, rows));
+        if (findPendingSegment(id).isEmpty()) {
+pendingSegments.add(new PendingSegment(id, rows));
+}
         writeNextSegment();
     }
 
@@ -79,13 +83,20 @@ public final class SegmentStore implements SegmentSink {
     }
 
     @Override
-    public Flushable capturePendingWrites() {
+    public BlockingWorker.Task<List<UnwrittenSegment>> capturePendingWrites() {
         List<PendingSegment> captured = List.copyOf(pendingSegments);
         return () -> {
-            for (PendingSegment segment : captured) {
-                segment.writeOnce(files, Optional.empty());
-            }
-        };
+List<UnwrittenSegment> unwritten = new ArrayList<>();
+for (PendingSegment segment : captured) {
+try {
+segment.writeOnce(files, Optional.empty());
+} catch (IOException e) {
+// writeNextSegment retries it, and reports the failure.
+unwritten.add(segment.toUnwritten());
+}
+}
+return unwritten;
+};
     }
 
     public SegmentCatalog getCatalog() {

@@ -1,5 +1,6 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.ingest.proto.CohortPeriod;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.protocol.report.MetricKey;
 import dev.koru.protocol.wire.CohortDeparture;
@@ -16,79 +17,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Sums the reports of a segment by cohort, model and hour. Not thread-safe. */
+/** Sums reports by cohort, model and hour. Not thread-safe. */
 public final class SegmentSummer {
     private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
-    private record Group(long epochHour, String siteName, FleetTable.Cohort cohort, long modelId) {}
+    private record Group(long epochHour, String siteName, String hardwareRevision, String task, long modelId) {}
 
     private record Totals(ReportCounts.Builder counts, Map<MetricKey, MetricTotal.Builder> metrics) {}
 
-    private final Map<Integer, FleetTable.Cohort> cohortsById = new HashMap<>();
-    private final Map<String, Integer> cohortIdsByRobot = new HashMap<>();
-    private PartitionInventory indexedInventory = PartitionInventory.getDefaultInstance();
+    private final CohortResolver cohorts;
+    private final Map<Group, Totals> sums = new LinkedHashMap<>();
 
-    public List<StoredReportPage.Sum> sumSegment(
-            byte[] file,
-            ReportFilter filter,
-            PartitionInventory inventory,
-            Map<String, List<CohortDeparture>> departuresByRobot)
-            throws IOException {
-        indexInventory(inventory);
-        Map<Group, Totals> sums = new LinkedHashMap<>();
-        new SegmentReader(file, filter, 0).forEachRemaining(report -> {
-            if (report.getGapReportCount() == 0) {
-                addReport(
-                        report,
-                        sums.computeIfAbsent(
-                                getGroup(report, departuresByRobot.getOrDefault(report.getRobotName(), List.of())),
-                                absent -> new Totals(ReportCounts.newBuilder(), new LinkedHashMap<>())));
-            }
-        });
-        return sums.entrySet().stream()
-                .map(entry -> buildSum(entry.getKey(), entry.getValue()))
-                .toList();
+    public SegmentSummer(CohortResolver cohorts) {
+        this.cohorts = cohorts;
     }
 
-    private void indexInventory(PartitionInventory inventory) {
-        if (inventory.equals(indexedInventory)) {
-            return;
-        }
-        indexedInventory = inventory;
-        cohortsById.clear();
-        inventory.getCohortsList().forEach(cohort -> cohortsById.put(cohort.getId(), cohort.getAttributes()));
-        cohortIdsByRobot.clear();
-        for (int index = 0; index < inventory.getRobotIdsCount(); index++) {
-            cohortIdsByRobot.put(inventory.getRobotNames(index), inventory.getRobotCohortIds(index));
+    public void addReport(StoredReport report) {
+        if (report.getGapReportCount() == 0) {
+            CohortPeriod period = cohorts.findPeriod(report);
+            Group group = new Group(Math.floorDiv(report.getEndEpochMillis(), HOUR_MILLIS), report.getSiteName(), period.getHardwareRevision(), period.getTask(), report.getModelId());
+            addReport(report, sums.computeIfAbsent(group, absent -> new Totals(ReportCounts.newBuilder(), new LinkedHashMap<>())));
         }
     }
 
-    private Group getGroup(StoredReport report, List<CohortDeparture> departures) {
-        return new Group(
-                Math.floorDiv(report.getEndEpochMillis(), HOUR_MILLIS),
-                report.getSiteName(),
-                getCohort(report, departures),
-                report.getModelId());
-    }
-
-    /** Returns the robot's cohort at the report's site and time. An offline robot still reports from a site that it has left. */
-    private FleetTable.Cohort getCohort(StoredReport report, List<CohortDeparture> departures) {
-        FleetTable.Cohort cohort = FleetTable.Cohort.getDefaultInstance();
-        for (CohortDeparture departure : departures) {
-            Optional<FleetTable.Cohort> former = findCohortAtSite(departure.getCohortId(), report.getSiteName());
-            cohort = former.orElse(cohort);
-            if (former.isPresent() && departure.getEpochMillis() > report.getEndEpochMillis()) {
-                return cohort;
-            }
-        }
-        return findCohortAtSite(cohortIdsByRobot.getOrDefault(report.getRobotName(), -1), report.getSiteName())
-                .orElse(cohort);
-    }
-
-    private Optional<FleetTable.Cohort> findCohortAtSite(int cohortId, String siteName) {
-        return Optional.ofNullable(cohortsById.get(cohortId))
-                .filter(cohort ->
-                        indexedInventory.getSiteNames(cohort.getSiteId()).equals(siteName));
+    public List<StoredReportPage.Sum> listSums() {
+        return sums.entrySet().stream().map(entry -> buildSum(entry.getKey(), entry.getValue())).toList();
     }
 
     private static void addReport(StoredReport report, Totals totals) {
@@ -116,8 +69,8 @@ public final class SegmentSummer {
         StoredReportPage.Sum.Builder sum = StoredReportPage.Sum.newBuilder()
                 .setEpochHour(group.epochHour())
                 .setSiteName(group.siteName())
-                .setHardwareRevision(group.cohort().getHardwareRevision())
-                .setTask(group.cohort().getTask())
+                .setHardwareRevision(group.hardwareRevision())
+                .setTask(group.task())
                 .setModelId(group.modelId())
                 .setCounts(totals.counts());
         totals.metrics()

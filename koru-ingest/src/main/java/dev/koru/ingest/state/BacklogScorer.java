@@ -13,6 +13,7 @@ final class BacklogScorer {
     private static final int MAX_INTERVAL_MILLIS = 5000;
 
     private final EvidenceRecorder recorder;
+private final long minEndMillis;
     private int intervalMillis;
     private int workingMillis;
     private int pickAttemptCount;
@@ -20,8 +21,9 @@ final class BacklogScorer {
     /** By name index. */
     private final int[] counterSums = new int[MetricNames.MAX_COUNT];
 
-    /** {@code recorder} must have selected the source of the reports. */
-    BacklogScorer(EvidenceRecorder recorder) {
+    /** {@code recorder} must have selected the source of the reports. None of them ended before {@code minEndMillis}. */
+    BacklogScorer(EvidenceRecorder recorder, long minEndMillis) {
+this.minEndMillis = minEndMillis;
         this.recorder = recorder;
     }
 
@@ -43,7 +45,7 @@ final class BacklogScorer {
                     || hasEvents(report)
                     || intervalMillis >= MAX_INTERVAL_MILLIS
                     || !cursor.hasRemaining()) {
-                addSummary(report, endMillis);
+                addSummary(report, Math.max(minEndMillis, endMillis));
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.ingest.proto.StoredModelChanges;
@@ -16,24 +17,18 @@ record ModelTimeline(ByteString encoded) {
     static final int MAX_CHANGE_COUNT = 128;
 
     /** The times of a status and of the reports around it can differ by this much. */
-    private static final long MAX_SKEW_SECONDS = 5;
+    static final long MAX_SKEW_SECONDS = 5;
 
-    List<RobotStatusPage.ModelChange> listChanges() {
-        StoredModelChanges stored;
-        try {
-            stored = StoredModelChanges.parseFrom(encoded);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the stored model changes are malformed", e);
-        }
-        List<RobotStatusPage.ModelChange> changes = new ArrayList<>();
-        long epochSeconds = 0;
-        for (int index = 0; index < stored.getElapsedSecondsCount(); index++) {
-            epochSeconds += stored.getElapsedSeconds(index);
-            changes.add(createChange(
-                    epochSeconds, stored.getModelIds(stored.getModelIndexes(index)), stored.getCohortIds(index)));
-        }
-        return changes;
-    }
+List<RobotStatusPage.ModelChange> listChanges() {
+return decodeRuns().listChanges();
+}
+
+/** Returns the timeline after {@code edit}. Only feature level 3 can store the result. */
+ModelTimeline withRuns(Consumer<ModelRuns> edit) {
+ModelRuns runs = decodeRuns();
+edit.accept(runs);
+return new ModelTimeline(runs.toStored().toByteString());
+}
 
     Optional<RobotStatusPage.ModelChange> findChangeBefore(long epochMillis) {
         return listChanges().stream()
@@ -41,7 +36,8 @@ record ModelTimeline(ByteString encoded) {
                 .reduce((earlier, later) -> later);
     }
 
-    ModelTimeline withCurrentModel(long epochSeconds, long modelId, int cohortId) {
+    /** The rule of feature level 2 for a status. */
+ModelTimeline withCurrentModel(long epochSeconds, long modelId, int cohortId) {
         List<RobotStatusPage.ModelChange> changes = listChanges();
         if (!changes.isEmpty() && changes.get(changes.size() - 1).getModelId() == modelId) {
             return this;
@@ -50,7 +46,7 @@ record ModelTimeline(ByteString encoded) {
         return fromChanges(changes);
     }
 
-    /** Corrects the past with a late report. A change without a connection was recorded only at the reconnection. */
+    /** The rule of feature level 2 for a late report. A change without a connection was recorded only at the reconnection. */
     ModelTimeline withPastModel(long epochSeconds, long modelId) {
         List<RobotStatusPage.ModelChange> changes = listChanges();
         int nextIndex = (int) changes.stream()
@@ -72,22 +68,32 @@ record ModelTimeline(ByteString encoded) {
         return change.getModelId() == modelId || epochSeconds - change.getEpochSeconds() <= MAX_SKEW_SECONDS;
     }
 
-    private static ModelTimeline fromChanges(List<RobotStatusPage.ModelChange> changes) {
+    private ModelRuns decodeRuns() {
+try {
+return new ModelRuns(StoredModelChanges.parseFrom(encoded));
+} catch (InvalidProtocolBufferException e) {
+throw new IllegalStateException("the stored model changes are malformed", e);
+}
+}
+
+private static ModelTimeline fromChanges(List<RobotStatusPage.ModelChange> changes) {
+return new ModelTimeline(encodeChanges(changes.subList(Math.max(0, changes.size() - MAX_CHANGE_COUNT), changes.size())).build().toByteString());
+}
+
+static StoredModelChanges.Builder encodeChanges(List<RobotStatusPage.ModelChange> changes) {
         StoredModelChanges.Builder stored = StoredModelChanges.newBuilder();
         Map<Long, Integer> modelIndexes = new LinkedHashMap<>();
         long previousSeconds = 0;
-        for (RobotStatusPage.ModelChange change :
-                changes.subList(Math.max(0, changes.size() - MAX_CHANGE_COUNT), changes.size())) {
+        for (RobotStatusPage.ModelChange change : changes) {
             stored.addElapsedSeconds(change.getEpochSeconds() - previousSeconds)
                     .addCohortIds(change.getCohortId())
                     .addModelIndexes(modelIndexes.computeIfAbsent(change.getModelId(), absent -> modelIndexes.size()));
             previousSeconds = change.getEpochSeconds();
         }
-        return new ModelTimeline(
-                stored.addAllModelIds(modelIndexes.keySet()).build().toByteString());
+        return stored.addAllModelIds(modelIndexes.keySet());
     }
 
-    private static RobotStatusPage.ModelChange createChange(long epochSeconds, long modelId, int cohortId) {
+    static RobotStatusPage.ModelChange createChange(long epochSeconds, long modelId, int cohortId) {
         return RobotStatusPage.ModelChange.newBuilder()
                 .setEpochSeconds(epochSeconds)
                 .setModelId(modelId)

@@ -1,5 +1,10 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.proto.CohortPeriod;
+import dev.koru.ingest.segment.CohortResolver;
+import java.util.HashSet;
+import java.util.Optional;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
@@ -29,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -64,7 +70,10 @@ final class PartitionState {
     PartitionConfiguration configuration;
     SegmentCatalog catalog;
     OpenSegment openSegment;
-    long clockMillis;
+/** The segments in the snapshot that was read, until the state machine has passed them on. */
+List<UnwrittenSegment> unwrittenSegments;
+
+long clockMillis;
     long term;
 
     /** The highest level in the log, and at least the lowest that this release writes. */
@@ -97,6 +106,7 @@ final class PartitionState {
         catalog = new SegmentCatalog(snapshot.getPeriodsList(), snapshot.getNextSegmentNumber());
         clockMillis = snapshot.getClockMillis();
         term = snapshot.getTerm();
+unwrittenSegments = snapshot.getUnwrittenSegmentsList();
         arrivalEpochMillis = snapshot.getArrivalEpochMillis();
     }
 
@@ -128,13 +138,14 @@ final class PartitionState {
         return state;
     }
 
-    SnapshotWriter captureSnapshot() {
+    /** {@code pendingWrites} runs when the snapshot is written, and returns the segments that it must contain. */
+SnapshotWriter captureSnapshot(BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites) {
         PartitionSnapshot.Builder builder = PartitionSnapshot.newBuilder()
                 .addAllPeriods(catalog.periods())
                 .setNextSegmentNumber(catalog.nextSegmentNumber())
                 .setOpenSegment(openSegment.captureRows());
         Arrays.stream(totals).forEach(builder::addTotals);
-        return completeSnapshot(builder, metricTotals.captureTotals());
+        return completeSnapshot(builder, metricTotals.captureTotals(), pendingWrites);
     }
 
     /** Captures a snapshot that has no stored reports and no totals. */
@@ -143,11 +154,11 @@ final class PartitionState {
                 PartitionSnapshot.newBuilder()
                         .setOpenSegment(new OpenSegment().captureRows())
                         .addAllTotals(Collections.nCopies(totals.length, 0L)),
-                header -> {});
+                header -> {}, List::of);
     }
 
     private SnapshotWriter completeSnapshot(
-            PartitionSnapshot.Builder builder, Consumer<PartitionSnapshot.Builder> totalsWriter) {
+            PartitionSnapshot.Builder builder, Consumer<PartitionSnapshot.Builder> totalsWriter, BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites) {
         List<RobotSnapshot> robotSnapshots = robots.captureRobots();
         RobotRows rows = robots.rows.copyRows(robotSnapshots.size());
         builder.setFeatureLevel(featureLevel)
@@ -165,6 +176,7 @@ final class PartitionState {
             PartitionSnapshot.Builder header =
                     builder.clone().mergeFrom(splitFields.call()).setCounter(counterSnapshot.toByteString());
             keyWriter.andThen(totalsWriter).accept(header);
+header.addAllUnwrittenSegments(pendingWrites.call());
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
             messages.writeMessageNoTag(header.build());
             rows.writeTo(messages);
@@ -187,7 +199,19 @@ final class PartitionState {
             arrivalEpochMillis = entry.getEpochMillis();
         }
         epochMillis = entry.getEpochMillis();
-        featureLevel = Math.max(featureLevel, entry.getFeatureLevel());
+        boolean hadThirdLevel = hasThirdLevel();
+featureLevel = Math.max(featureLevel, entry.getFeatureLevel());
+if (hasThirdLevel() && !hadThirdLevel) {
+robots.getRobotsWithSlots().forEach(this::raiseToThirdLevel);
+}
+}
+
+private void raiseToThirdLevel(RobotState robot) {
+SiteCounter.assignLastSite(this, robot);
+if (robot.cohortId == RobotState.NO_COHORT && robot.getStatus() == null) {
+// A split has released the robot, and left a copy of its events.
+robotIncidents.clearRobot(robot.slot);
+}
     }
 
     /** Returns true if the ids in {@code batch} mean the same as in the configuration. */
@@ -208,13 +232,22 @@ final class PartitionState {
     ApplyResult applyConfiguration(PartitionConfiguration change) {
         PartitionConfiguration previous = configuration;
         PartitionConfiguration.Builder merged = change.toBuilder();
+boolean restored = change.getStamp().getGeneration() != previous.getStamp().getGeneration();
+PartitionInventory inventory = change.hasInventory() ? change.getInventory() : previous.getInventory();
+BitSet unchangedIds = restored ? findUnchangedCohortIds(previous.getInventory(), inventory) : new BitSet();
+if (restored) {
+Set<String> robotNames = new HashSet<>(inventory.getRobotNamesList());
+recordFormerPeriods((robot, cohort) -> !unchangedIds.get(cohort.getId()) || !robotNames.contains(robot.name));
+}
         if (change.hasInventory()) {
-            indexInventory(change.getInventory());
+List<RobotState> absentRobots = robots.getRobotsWithSlots().stream().filter(robot -> robot.cohortId == RobotState.NO_COHORT).toList();
+indexInventory(change.getInventory());
+absentRobots.forEach(this::recordReturn);
         } else {
             merged.setInventory(previous.getInventory());
         }
-        if (change.getStamp().getGeneration() != previous.getStamp().getGeneration()) {
-            retainDepartures(previous.getInventory(), merged.getInventory());
+        if (restored) {
+retainDepartures(unchangedIds);
         }
         configuration = merged.build();
         indexMetrics();
@@ -222,8 +255,30 @@ final class PartitionState {
         return ApplyResult.APPLIED;
     }
 
-    /** Keeps the departures from the cohorts whose ids a restore has left unchanged. */
-    private void retainDepartures(PartitionInventory previous, PartitionInventory next) {
+    private void recordReturn(RobotState robot) {
+if (hasThirdLevel() && robot.cohortId != RobotState.NO_COHORT) {
+robots.getRobotForChange(robot.slot).timeline = robot.timeline.withRuns(runs -> runs.addReturn(toEpochSeconds(clockMillis)));
+}
+}
+
+/** Keeps, by name, the stays in the cohorts that the inventory is about to lose, because hourly sums group by them. */
+void recordFormerPeriods(BiPredicate<RobotState, PartitionInventory.Cohort> isLost) {
+if (!hasThirdLevel()) {
+return;
+}
+PartitionInventory inventory = configuration.getInventory();
+Map<Integer, PartitionInventory.Cohort> cohorts = inventory.getCohortsList().stream().collect(Collectors.toMap(PartitionInventory.Cohort::getId, cohort -> cohort));
+for (RobotState robot : robots.getIdentifiedRobots()) {
+List<CohortPeriod> periods = CohortResolver.listPeriods(robot.departures, robot.cohortId, epochMillis,
+cohortId -> Optional.ofNullable(cohorts.get(cohortId)).filter(cohort -> isLost.test(robot, cohort)).map(cohort -> CohortResolver.createPeriod(inventory, cohort)));
+if (robot.slot != RobotRows.NO_SLOT && !periods.isEmpty()) {
+robots.getRobotForChange(robot.slot).formerPeriods = Stream.concat(robot.formerPeriods.stream(), periods.stream()).toList();
+}
+}
+}
+
+/** Returns the ids that denote the same cohort before and after a restore. */
+private static BitSet findUnchangedCohortIds(PartitionInventory previous, PartitionInventory next) {
         Set<PartitionInventory.Cohort> previousCohorts = Set.copyOf(previous.getCohortsList());
         BitSet unchangedIds = new BitSet();
         for (PartitionInventory.Cohort cohort : next.getCohortsList()) {
@@ -233,7 +288,11 @@ final class PartitionState {
                     previousCohorts.contains(cohort)
                             && previous.getSiteNames(siteId).equals(next.getSiteNames(siteId)));
         }
-        Map<Integer, List<CohortDeparture>> departuresBySlot = robots.getIdentifiedRobots().stream()
+        return unchangedIds;
+}
+
+private void retainDepartures(BitSet unchangedIds) {
+Map<Integer, List<CohortDeparture>> departuresBySlot = robots.getIdentifiedRobots().stream()
                 .filter(robot -> !robot.departures.isEmpty())
                 .collect(Collectors.toMap(robot -> robot.slot, robot -> robot.departures));
         robots.clearDepartures();

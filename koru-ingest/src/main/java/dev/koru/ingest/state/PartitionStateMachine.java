@@ -1,5 +1,9 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.segment.BlockingWorker;
+import java.util.List;
+import dev.koru.ingest.segment.SegmentId;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import com.google.protobuf.ByteString;
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
@@ -78,14 +82,17 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
 
     @Override
     public SnapshotWriter captureSnapshot() {
-        Flushable sealedSegments = segments.capturePendingWrites();
-        SnapshotWriter stateWriter = state.captureSnapshot();
-        return output -> {
-            // The snapshot lets the log discard the entries from which these segments could be rebuilt.
-            sealedSegments.flush();
-            stateWriter.writeTo(output);
-        };
-    }
+// The snapshot lets the log discard the entries from which these segments could be rebuilt.
+BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites = segments.capturePendingWrites();
+boolean canHoldSegments = state.hasThirdLevel();
+return state.captureSnapshot(() -> {
+List<UnwrittenSegment> unwritten = pendingWrites.call();
+if (!unwritten.isEmpty() && !canHoldSegments) {
+throw new IOException("report segment " + unwritten.get(0).getNumber() + " cannot be written");
+}
+return unwritten;
+});
+}
 
     @Override
     public Runnable readSnapshot(LogPosition snapshotPosition, InputStream input) throws IOException {
@@ -93,6 +100,8 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
         return () -> {
             state = restored;
             position = snapshotPosition;
+state.unwrittenSegments.forEach(segment -> segments.addSegment(new SegmentId(segment.getNumber(), segment.getGeneration(), segment.getClockHour(), segment.getDirectoryName()), segment.getRows()));
+state.unwrittenSegments = List.of();
             segments.setCatalog(state.catalog);
             listener.onStateChanged();
         };

@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import java.util.Optional;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
@@ -153,9 +154,7 @@ final class ReportApplier {
                 && columns.getInt(row, ReportColumn.SCORABLE) != 0
                 && !robotRows.isScored(slot, bootId, block)
                 && (late
-                        || filter.containsEvent(
-                                readBlock(row, block.offset()),
-                                metricNames.get(columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX))))
+                        || containsCriticalEvent(row, block))
                 && !state.robots.getRobot(slot).hasUnmatchedSummaries(bootId)) {
             scoreBlock(row, readBlock(row, block.offset()), bootId);
         }
@@ -163,7 +162,8 @@ final class ReportApplier {
 
     private void scoreBlock(int row, EncodedBlock block, long bootId) {
         RobotState robot = state.robots.getRobotForChange(slots[row]);
-        List<RangeSet.Range> ranges =
+        long minEndMillis = findMinEndMillis(row, block, bootId);
+List<RangeSet.Range> ranges =
                 robot.markScored(bootId, new RangeSet.Range(block.firstSequence(), block.getLastSequence()));
         recorder.selectSource(
                 robot.slot,
@@ -171,19 +171,41 @@ final class ReportApplier {
                 batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)),
                 columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX));
         for (EncodedBlock part : BlockSplitter.splitBlock(block, block.isGap() ? List.of() : ranges, Long.MAX_VALUE)) {
-            new BacklogScorer(recorder).scoreReports(part, state.clockMillis - getMillisSinceArrival(row));
+            new BacklogScorer(recorder, minEndMillis).scoreReports(part, state.clockMillis - getMillisSinceArrival(row));
         }
     }
 
-    /** Robots that were made from one disk image send the same spooled reports. Those belong to the first that had the boot. */
+    /**
+ * The robot's wall clock dates the reports of an earlier boot, and can put a critical event before its rollout. One that
+ * follows every scored report occurred after the boot's last contact.
+ */
+private long findMinEndMillis(int row, EncodedBlock block, long bootId) {
+return state.hasThirdLevel() && columns.getInt(row, ReportColumn.EARLIER_BOOT) != 0 && containsCriticalEvent(row, block)
+? state.robots.getRobotForChange(slots[row]).findLastContactBefore(bootId, block.firstSequence()).orElse(Long.MIN_VALUE) : Long.MIN_VALUE;
+}
+
+private boolean containsCriticalEvent(int row, EncodedBlock block) {
+CriticalEventFilter filter = criticalFilters.get(columns.getInt(row, ReportColumn.MODEL_INDEX));
+return filter.hasMetrics() && filter.containsEvent(readBlock(row, block.offset()), metricNames.get(columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX)));
+}
+
+/** Robots that were made from one disk image send the same spooled reports. Those belong to the first that had the boot. */
     private int findOwnerSlot(int row) {
         RobotState sender = state.robots.getRobot(slots[row]);
         long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
-        if (columns.getInt(row, ReportColumn.EARLIER_BOOT) == 0 || sender.hasBoot(bootId)) {
-            return sender.slot;
-        }
+        if (columns.getInt(row, ReportColumn.EARLIER_BOOT) == 0) {
+state.robots.reclaimBoot(sender.slot, bootId);
+return sender.slot;
+}
+if (sender.hasBoot(bootId)) {
+return sender.slot;
+}
         List<Integer> cohortIds = state.listCohortIds(columns.getInt(row, ReportColumn.SITE_ID));
-        RobotState owner = state.robots.findBootOwner(bootId, cohortIds).orElse(sender);
+        Optional<RobotState> knownOwner = state.robots.findBootOwner(bootId, cohortIds);
+if (knownOwner.isEmpty() && state.hasThirdLevel()) {
+state.robots.adoptBoot(sender.slot, bootId);
+}
+RobotState owner = knownOwner.orElse(sender);
         state.robots.getRobotForChange(owner.slot).hasOtherSites |= !cohortIds.contains(owner.cohortId);
         return owner.slot;
     }
@@ -212,7 +234,11 @@ final class ReportApplier {
 
     private void storeBlock(int row, EncodedBlock block, BlockTotals totals) {
         boolean late = block.ageMillis() > getMaxTimelyAge(row);
-        ReportCounters counters = new ReportCounters();
+        if (!block.isGap()) {
+recordModel(row, block, totals, late);
+}
+int streamIndex = findStreamIndex(row);
+ReportCounters counters = new ReportCounters();
         if (block.isGap()) {
             counters.gapReportCount = block.reportCount();
         } else {
@@ -221,28 +247,33 @@ final class ReportApplier {
             counters.addTotals(totals);
             sumReadings(row, block);
         }
-        if (late && !block.isGap()) {
-            recordPastModel(row, block.ageMillis() + totals.spanMillis());
-        }
+        
         addCounters(row, counters);
         long gatewayEpochMillis = state.epochMillis - getMillisSinceArrival(row);
         long arrivalEpochMillis = state.hasThirdLevel() ? state.arrivalEpochMillis : gatewayEpochMillis;
         state.openSegment.appendBlock(
-                findStreamIndex(row),
+                streamIndex,
                 block.withDelay(arrivalEpochMillis - gatewayEpochMillis),
                 arrivalEpochMillis,
                 late);
     }
 
-    private void recordPastModel(int row, long ageMillis) {
-        ModelTimeline timeline = state.robots.getRobot(slots[row]).timeline;
-        ModelTimeline corrected = timeline.withPastModel(
-                state.toEpochSeconds(state.clockMillis - getMillisSinceArrival(row) - ageMillis),
-                batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)));
-        if (!corrected.equals(timeline)) {
-            state.robots.getRobotForChange(slots[row]).timeline = corrected;
-        }
-    }
+/** Statuses date the changes of a connected robot, so a prompt block with the model of the previous one adds nothing. */
+private void recordModel(int row, EncodedBlock block, BlockTotals totals, boolean late) {
+long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
+if (!late && (!state.hasThirdLevel() || (block.ageMillis() <= PartitionState.MAX_DELAY_MILLIS && robotRows.get(slots[row], Field.STREAM_MODEL_ID) == modelId))) {
+return;
+}
+RobotState robot = state.robots.getRobot(slots[row]);
+long lastMillis = state.clockMillis - getMillisSinceArrival(row) - block.ageMillis();
+long firstMillis = lastMillis - totals.spanMillis();
+ModelTimeline corrected = state.hasThirdLevel()
+? robot.timeline.withRuns(runs -> runs.addReports(state.toEpochSeconds(firstMillis), state.toEpochSeconds(lastMillis), modelId, robot.findCohortIdAt(state.toEpochMillis(firstMillis))))
+: robot.timeline.withPastModel(state.toEpochSeconds(firstMillis), modelId);
+if (!corrected.equals(robot.timeline)) {
+state.robots.getRobotForChange(slots[row]).timeline = corrected;
+}
+}
 
     private void sumReadings(int row, EncodedBlock block) {
         int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
@@ -271,7 +302,8 @@ final class ReportApplier {
                 // Such an id denotes another site in each batch.
                 || siteId <= ReportBatchWriter.FIRST_NAMED_SITE_ID
                 || robotRows.get(slot, Field.STREAM_MODEL_ID) != modelId) {
-            RobotState robot = state.robots.getRobot(slot);
+            SiteCounter.selectSite(state, slot, getSiteName(siteId));
+RobotState robot = state.robots.getRobot(slot);
             int streamIndex = state.openSegment.addStream(
                     robot.id,
                     new ReportStream(robot.name, getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex)));

@@ -70,7 +70,13 @@ final class RobotIncidents {
         counts[firstIndex] = (int) Math.min(Integer.MAX_VALUE, (long) counts[firstIndex] + count);
     }
 
-    int getEventCount(int slot, long modelId, int metricId) {
+    void clearRobot(int slot) {
+if (slot * MODEL_COUNT < modelIds.length) {
+countsByMetric.values().forEach(counts -> Arrays.fill(counts, slot * MODEL_COUNT, (slot + 1) * MODEL_COUNT, 0));
+}
+}
+
+int getEventCount(int slot, long modelId, int metricId) {
         int[] counts = countsByMetric.get(metricId);
         if (counts == null || slot * MODEL_COUNT >= modelIds.length) {
             return 0;

@@ -1,5 +1,9 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.segment.CohortResolver;
+import dev.koru.protocol.wire.FleetTable;
+import java.util.function.Predicate;
+import dev.koru.ingest.proto.SiteTotals;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotConditions;
 import dev.koru.protocol.wire.CohortDeparture;
@@ -43,12 +47,13 @@ public final class RobotQueries {
         return state.robots.hasRobot(robotName);
     }
 
-    /** Returns, by robot name, the cohorts that each robot has left, the oldest first. */
-    public Map<String, List<CohortDeparture>> indexDepartures() {
-        return state.robots.getIdentifiedRobots().stream()
-                .filter(robot -> !robot.departures.isEmpty())
-                .collect(Collectors.toMap(robot -> robot.name, robot -> robot.departures));
-    }
+/** {@code fleet} must be of the configuration's generation, or empty. Any thread may use the result. */
+public CohortResolver captureCohortResolver(FleetTable fleet) {
+Map<String, CohortResolver.Moves> moves = state.robots.getRobotsWithSlots().stream()
+.filter(robot -> !robot.departures.isEmpty() || !robot.formerPeriods.isEmpty())
+.collect(Collectors.toMap(robot -> robot.name, robot -> new CohortResolver.Moves(robot.formerPeriods, robot.departures)));
+return new CohortResolver(state.configuration.getInventory(), fleet, moves);
+}
 
     public PartitionTotals getTotals(TotalsQuery query) {
         HealthReport.checkRange("robot_limit", query.getRobotLimit(), MAX_PAGE_SIZE);
@@ -56,17 +61,21 @@ public final class RobotQueries {
         PartitionTotals.Builder totals = PartitionTotals.newBuilder()
                 .setCounts(ReportCounters.toCounts(state.totals, 0))
                 .addAllMetrics(state.metricTotals.listTotals());
-        if (query.getRobotLimit() > 0) {
-            fillPage(
-                            selectRobots(query.getRobotIdsList()),
-                            query.getStartRobotId(),
-                            query.getRobotLimit(),
-                            robot -> totals.addRobots(robot.describeTotals()
-                                    .addAllMetrics(state.metricTotals.listRobotTotals(robot.slot))))
-                    .ifPresent(totals::setNextRobotId);
-        }
-        return totals.build();
-    }
+if (query.getRobotLimit() == 0) {
+return totals.build();
+}
+Set<Integer> robotIds = Set.copyOf(query.getRobotIdsList());
+Predicate<RobotState> isSelected = robot -> robotIds.contains(robot.id) || (query.hasSiteName() ? SiteCounter.hasSite(robot, query.getSiteName()) : robotIds.isEmpty());
+Consumer<RobotState> page = robot -> {
+SiteTotals sum = query.hasSiteName() ? SiteCounter.sumSite(state, robot, query.getSiteName()) : SiteCounter.sumAllSites(state, robot);
+totals.addRobots(robot.describeTotals().setCounts(sum.getCounts()).addAllMetrics(sum.getMetricsList()));
+};
+fillPage(state.robots.getIdentifiedRobots().stream().filter(isSelected).toList(), query.getStartRobotId(), query.getRobotLimit(), page)
+.ifPresentOrElse(totals::setNextRobotId,
+// A restore has removed these robots from the inventory, but their reports remain.
+() -> state.robots.getRobotsWithSlots().stream().filter(robot -> robot.id == RobotState.NO_ID && isSelected.test(robot)).forEach(page));
+return totals.build();
+}
 
     public RobotStatusPage getStatuses(RobotStatusQuery query) {
         HealthReport.checkRange("limit", query.getLimit(), MAX_PAGE_SIZE);
@@ -93,20 +102,35 @@ public final class RobotQueries {
 
     public WorstRobots findWorstRobots(WorstRobotsQuery query) {
         HealthReport.checkRange("limit", query.getLimit(), MAX_PAGE_SIZE);
-        WorstRobots.Builder worst = WorstRobots.newBuilder();
-        query.getCohortIdsList().stream()
-                .flatMap(cohortId -> state.robots.getGroups().listRobots(cohortId).stream())
-                .map(robot -> WorstRobots.Robot.newBuilder()
-                        .setRobotId(robot.id)
-                        .setCohortId(robot.cohortId)
-                        .setEventCount(state.robotIncidents.getEventCount(
-                                robot.slot, query.getModelId(), query.getMetricId())))
+WorstRobots.Builder worst = WorstRobots.newBuilder();
+Stream<RobotState> robots = query.getRobotIdsCount() > 0 ? selectRobots(query.getRobotIdsList()).stream()
+: query.getCohortIdsList().stream().flatMap(cohortId -> state.robots.getGroups().listRobots(cohortId).stream());
+robots.map(robot -> countEvents(robot, query).setCohortId(robot.cohortId))
                 .filter(robot -> robot.getEventCount() > 0)
                 .sorted(Comparator.comparingInt(robot -> -robot.getEventCount()))
                 .limit(query.getLimit())
                 .forEach(worst::addRobots);
-        return worst.build();
-    }
+if (state.hasThirdLevel() && query.getRobotIdsCount() == 0) {
+addMovedRobots(query, worst);
+}
+return worst.build();
+}
+
+private void addMovedRobots(WorstRobotsQuery query, WorstRobots.Builder worst) {
+Set<Integer> cohortIds = Set.copyOf(query.getCohortIdsList());
+state.robots.getIdentifiedRobots().stream()
+.filter(robot -> !robot.departures.isEmpty())
+.map(robot -> countEvents(robot, query).setCohortId(robot.departures.stream()
+   .filter(departure -> departure.getEpochMillis() >= query.getStartEpochMillis())
+   .map(CohortDeparture::getCohortId).filter(cohortIds::contains)
+   .reduce(RobotState.NO_COHORT, (earlier, later) -> later)))
+.filter(robot -> robot.getEventCount() > 0)
+.forEach(worst::addMovedRobots);
+}
+
+private WorstRobots.Robot.Builder countEvents(RobotState robot, WorstRobotsQuery query) {
+return WorstRobots.Robot.newBuilder().setRobotId(robot.id).setEventCount(state.robotIncidents.getEventCount(robot.slot, query.getModelId(), query.getMetricId()));
+}
 
     public ObservedModels countObservedModels() {
         ObservedModels.Builder models = ObservedModels.newBuilder();
@@ -153,9 +177,6 @@ public final class RobotQueries {
     }
 
     private List<RobotState> selectRobots(List<Integer> robotIds) {
-        if (robotIds.isEmpty()) {
-            return state.robots.getIdentifiedRobots();
-        }
         return robotIds.stream()
                 .sorted()
                 .distinct()

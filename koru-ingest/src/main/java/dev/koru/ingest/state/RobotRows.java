@@ -90,12 +90,10 @@ final class RobotRows {
         return new RobotRows(Arrays.copyOf(values, (lastSlot + 1) * ROW_LENGTH));
     }
 
-    /** Resets what refers to the reports that a partition has stored. */
-    void clearStoredReports() {
-        for (int slot = 0; slot < values.length / ROW_LENGTH; slot++) {
+    /** Resets what refers to the stored reports of a robot: its counters and its stream. */
+    void clearStoredReports(int slot) {
             set(slot, Field.STREAM_NUMBER, 0);
             Arrays.fill(values, slot * ROW_LENGTH + COUNTERS_OFFSET, (slot + 1) * ROW_LENGTH, 0);
-        }
     }
 
     void reserveRow(int slot) {

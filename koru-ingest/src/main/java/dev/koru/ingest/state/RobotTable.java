@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RobotTable {
 
-    final RobotRows rows;
+    private static final int MAX_ADOPTED_BOOT_COUNT = 8;
+
+final RobotRows rows;
 
     private final Map<String, RobotState> robotsByName = new HashMap<>();
     private final List<RobotState> robotsBySlot = new ArrayList<>();
@@ -29,6 +31,7 @@ final class RobotTable {
     private List<RobotState> identifiedRobots = List.of();
     private RobotGroups groups = new RobotGroups(List.of());
     private final BitSet slotsWithOtherSites = new BitSet();
+private final Map<Long, RobotState> robotsByAdoptedBoot = new HashMap<>();
 
     RobotTable(RobotRows rows) {
         this.rows = rows;
@@ -43,6 +46,7 @@ final class RobotTable {
         RobotState robot = findOrAddRobot(saved.getName());
         allocateSlot(robot);
         robot.restoreSnapshot(saved);
+robot.adoptedBootIds.forEach(bootId -> robotsByAdoptedBoot.put(bootId, robot));
         storeSnapshot(robot.slot, saved);
         changedSlots.clear(robot.slot);
     }
@@ -90,7 +94,18 @@ final class RobotTable {
                 .forEach(robot -> getRobotForChange(robot.slot).departures = List.of());
     }
 
-    /** Returns a time after which no robot has left a cohort. */
+    /** Resets what refers to the stored reports, which stay with the parent of a split. */
+void clearStoredReports() {
+for (RobotState robot : robotsBySlot) {
+rows.clearStoredReports(robot.slot);
+if (!robot.earlierSiteTotals.isEmpty() || !robot.formerPeriods.isEmpty()) {
+getRobotForChange(robot.slot).earlierSiteTotals = List.of();
+robot.formerPeriods = List.of();
+}
+}
+}
+
+/** Returns a time after which no robot has left a cohort. */
     long getLastDepartureEpochMillis() {
         return lastDepartureEpochMillis;
     }
@@ -101,7 +116,10 @@ final class RobotTable {
 
     /** Returns the robot that has {@code bootId}, whose reports come from the site of {@code siteCohortIds}. */
     Optional<RobotState> findBootOwner(long bootId, List<Integer> siteCohortIds) {
-        refreshSnapshots();
+if (robotsByAdoptedBoot.containsKey(bootId)) {
+return Optional.of(robotsByAdoptedBoot.get(bootId));
+}
+refreshSnapshots();
         return Stream.concat(
                         siteCohortIds.stream().flatMap(cohortId -> groups.listRobots(cohortId).stream()),
                         slotsWithOtherSites.stream().mapToObj(this::getRobot))
@@ -109,7 +127,38 @@ final class RobotTable {
                 .findFirst();
     }
 
-    /** Returns the slot for a frame of {@code robotId}, or {@link RobotRows#NO_SLOT} for an unknown id. */
+    /** Records that a robot is the first to send an earlier boot, which may still run on the original of its disk image. */
+void adoptBoot(int slot, long bootId) {
+RobotState robot = getRobotForChange(slot);
+if (robot.adoptedBootIds.size() == MAX_ADOPTED_BOOT_COUNT) {
+forgetAdoption(robot, robot.adoptedBootIds.get(0));
+}
+robot.adoptedBootIds = Stream.concat(robot.adoptedBootIds.stream(), Stream.of(bootId)).toList();
+robotsByAdoptedBoot.put(bootId, robot);
+}
+
+/** Gives a robot the deduplication state of the boot that it runs, if another robot has adopted that. */
+void reclaimBoot(int slot, long bootId) {
+RobotState adopter = robotsByAdoptedBoot.get(bootId);
+if (adopter != null) {
+forgetAdoption(getRobotForChange(adopter.slot), bootId);
+if (adopter.slot != slot) {
+getRobotForChange(slot).takeBoot(adopter, bootId);
+}
+}
+}
+
+private void forgetAdoption(RobotState robot, long bootId) {
+robot.adoptedBootIds = robot.adoptedBootIds.stream().filter(id -> id != bootId).toList();
+robotsByAdoptedBoot.remove(bootId);
+}
+
+/** Returns every robot that has a slot, with or without an id. */
+List<RobotState> getRobotsWithSlots() {
+return robotsBySlot;
+}
+
+/** Returns the slot for a frame of {@code robotId}, or {@link RobotRows#NO_SLOT} for an unknown id. */
     int useSlot(int robotId) {
         if (robotId < 0 || robotId >= slotsById.length) {
             return RobotRows.NO_SLOT;

@@ -1,5 +1,10 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.segment.CohortResolver;
+import dev.koru.ingest.proto.CohortPeriod;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import dev.koru.cluster.SitePartitions;
 import dev.koru.consensus.SnapshotWriter;
@@ -61,7 +66,8 @@ public final class SplitState {
                 writer.writeTo(output);
                 return Compression.compress(output.toByteString());
             });
-            retainSites(state, split.getParentId(), countPartitions(split));
+            state.recordFormerPeriods((robot, cohort) -> SitePartitions.getPartitionId(cohort.getAttributes().getSiteId(), countPartitions(split)) == split.getChildId());
+retainSites(state, split.getParentId(), countPartitions(split));
         }
         return ApplyResult.APPLIED;
     }
@@ -105,7 +111,7 @@ public final class SplitState {
         } catch (IOException e) {
             throw new UnreadableDataException("the handoff of a split is malformed: " + e.getMessage(), e);
         }
-        child.robots.rows.clearStoredReports();
+        child.robots.clearStoredReports();
         child.splits.retainSites(child, incoming.getSplit().getChildId(), countPartitions(incoming.getSplit()));
         child.gateways.extendDeadlines(child.clockMillis);
         child.maskSilence();
@@ -143,6 +149,9 @@ public final class SplitState {
             int lastSiteId = (int) state.robots.rows.get(robot.slot, RobotRows.Field.STREAM_SITE_ID);
             if (!isOwnSite.test(siteIdsByCohort.getOrDefault(robot.cohortId, lastSiteId))) {
                 state.robots.releaseRobot(robot);
+if (state.hasThirdLevel()) {
+state.robotIncidents.clearRobot(robot.slot);
+}
             }
             inventory.addRobotCohortIds(robot.cohortId);
         }

@@ -1,5 +1,6 @@
 package dev.koru.ingest.state;
 
+import java.util.List;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.state.RobotRows.Field;
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one summary batch: deduplicates its summaries, passes them to the gate's counter and advances the watermark. */
 final class SummaryApplier {
-    private final PartitionState state;
+    private static final List<SummaryColumn> EVIDENCE_COLUMNS = List.of(SummaryColumn.WORKING_MILLIS, SummaryColumn.TAKEOVER_COUNT, SummaryColumn.STUCK_COUNT, SummaryColumn.SAFETY_STOP_COUNT, SummaryColumn.PICK_FAILURE_COUNT);
+
+private final PartitionState state;
     private final RobotRows robotRows;
     private final SummaryBatch batch;
     private final ColumnReader<SummaryColumn> columns;
@@ -142,7 +145,8 @@ final class SummaryApplier {
             robotRows.set(slot, Field.SUMMARY_SEQUENCE, applySummary(row, robotRows.get(slot, Field.SUMMARY_SEQUENCE)));
             return true;
         }
-        BootState boot = state.robots.getRobotForChange(slot).useBoot(bootId);
+        state.robots.reclaimBoot(slot, bootId);
+BootState boot = state.robots.getRobotForChange(slot).useBoot(bootId);
         if (boot != null) {
             boot.summarySequence = applySummary(row, boot.summarySequence);
         }
@@ -155,18 +159,23 @@ final class SummaryApplier {
             // The gateway has not learned of a split or a move, so the robot must send the frame again.
             return null;
         }
-        BootState boot = robot.useBoot(columns.getLong(row, SummaryColumn.BOOT_ID));
+        long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
+state.robots.reclaimBoot(robot.slot, bootId);
+BootState boot = robot.useBoot(bootId);
         if (boot == null) {
             return null;
         }
         if (change.hasStatus()
                 && (boot.status == null || change.getStatus().getSequence() >= boot.status.getSequence())) {
             boot.status = change.getStatus();
+if (state.hasThirdLevel()) {
+robot.timeline = robot.timeline.withRuns(runs -> runs.addStatus(state.toEpochSeconds(getArrivalMillis(row)), state.toEpochSeconds(state.clockMillis), change.getStatus().getRunningModelId(), robot.cohortId));
+}
         }
         if (isLatestFrame) {
             robot.setCurrentBoot(boot, state.clockMillis);
         }
-        if (isLatestFrame && change.hasStatus() && boot.status != null) {
+        if (!state.hasThirdLevel() && isLatestFrame && change.hasStatus() && boot.status != null) {
             robot.timeline = robot.timeline.withCurrentModel(
                     state.toEpochSeconds(getArrivalMillis(row)), boot.status.getRunningModelId(), robot.cohortId);
         }
@@ -192,7 +201,7 @@ final class SummaryApplier {
         if (state.toEpochMillis(endMillis) < state.robots.getLastDepartureEpochMillis() && getCounterFlags(row) == 0) {
             recorder.selectCohortAt(endMillis);
         }
-        if (markScored(row)) {
+        if (markScored(row, highestSequence == 0)) {
             scoreSummary(row, endMillis);
         } else if (getCounterFlags(row) != 0) {
             recorder.addSummary(endMillis, 0, 0, 0, 0, 0, 0, 0, getCounterFlags(row));
@@ -201,16 +210,13 @@ final class SummaryApplier {
     }
 
     /** Returns false, and leaves the summary's other reports to the bulk lane, if that has already scored any of them. */
-    private boolean markScored(int row) {
+    private boolean markScored(int row, boolean isFirstOfBoot) {
         int slot = slots[row];
         long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
         long first = columns.getLong(row, SummaryColumn.FIRST_REPORT_SEQUENCE);
         int reportCount = columns.getInt(row, SummaryColumn.REPORT_COUNT);
         if (first <= 0 || first > ReportApplier.MAX_SEQUENCE || reportCount <= 0) {
-            if ((getCounterFlags(row) & PartitionCounter.UNCLEAN_RESTART) != 0) {
-                // The first release has no such signal, so it must not make hasUnmatchedSummaries true.
-                state.robots.getRobotForChange(slot).markScored(bootId, new RangeSet.Range(0, 0));
-            }
+            recordUnmatchedSummary(row, bootId, isFirstOfBoot);
             return true;
         }
         if (robotRows.isCurrentBoot(slot, bootId) && robotRows.get(slot, Field.SCORED_NEXT_SEQUENCE) == first) {
@@ -222,7 +228,17 @@ final class SummaryApplier {
                 .markScoredIfNew(bootId, new RangeSet.Range(first, first + reportCount - 1));
     }
 
-    private void scoreSummary(int row, long endMillis) {
+    /** A summary without reports is a signal, or is from the first release. Only the latter makes hasUnmatchedSummaries true. */
+private void recordUnmatchedSummary(int row, long bootId, boolean isFirstOfBoot) {
+boolean hasEvidence = EVIDENCE_COLUMNS.stream().anyMatch(column -> columns.getInt(row, column) != 0);
+if ((getCounterFlags(row) & PartitionCounter.UNCLEAN_RESTART) != 0 || (state.hasThirdLevel() && isFirstOfBoot && !hasEvidence)) {
+state.robots.getRobotForChange(slots[row]).markScored(bootId, RobotState.SIGNAL_RANGE);
+} else if (state.hasThirdLevel() && hasEvidence && state.robots.getRobot(slots[row]).hasOnlySignals(bootId)) {
+state.robots.getRobotForChange(slots[row]).clearScoredRanges(bootId);
+}
+}
+
+private void scoreSummary(int row, long endMillis) {
         recorder.addSummary(
                 endMillis,
                 columns.getInt(row, SummaryColumn.INTERVAL_MILLIS),

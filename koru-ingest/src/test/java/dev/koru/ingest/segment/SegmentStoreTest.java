@@ -1,5 +1,6 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.ingest.proto.UnwrittenSegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,7 +75,7 @@ class SegmentStoreTest {
         peerCopy = new CompletableFuture<>();
         SegmentId id = sealSegment(0);
 
-        store.capturePendingWrites().flush();
+        assertThat(store.capturePendingWrites().call()).isEmpty();
         machine.losePower();
 
         assertThat(new SegmentFiles(() -> machine.getDisk().getRoot(), "partition-0", "a").readSegment(id))
@@ -87,7 +88,7 @@ class SegmentStoreTest {
         SegmentId id = sealSegment(0);
         runSeconds(2, () -> store.runMaintenance(expired -> expired));
         assertThat(store.getStorageProblem()).contains("cannot be written");
-        assertThatThrownBy(store.capturePendingWrites()::flush).isInstanceOf(IOException.class);
+        assertThat(store.capturePendingWrites().call()).extracting(UnwrittenSegment::getRows).containsExactly(ROWS);
         assertThat(simulation.awaitResult(store.readSegment(id), Duration.ofSeconds(1)))
                 .isPresent();
 

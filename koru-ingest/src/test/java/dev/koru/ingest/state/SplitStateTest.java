@@ -1,5 +1,12 @@
 package dev.koru.ingest.state;
 
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.FleetTable;
+import java.util.List;
+import dev.koru.ingest.segment.SegmentSummer;
+import dev.koru.protocol.wire.WorstRobots;
+import dev.koru.protocol.wire.WorstRobotsQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -98,7 +105,39 @@ class SplitStateTest {
         assertThat(counts.getReportCount()).isEqualTo(4000);
     }
 
-    private ApplyResult sendChunk(long term, int offset, int endOffset) {
+    @Test
+void onlyTheChildKeepsTheEventsOfItsRobots() {
+    sendChunk(1, 0, handoff.size());
+    WorstRobotsQuery query = WorstRobotsQuery.newBuilder().setModelId(TestFleet.KNOWN_GOOD_ID).setMetricId(BuiltInMetrics.TAKEOVER).addRobotIds(0).addRobotIds(10).setLimit(2).build();
+
+    assertThat(parent.getRobots().findWorstRobots(query).getRobotsList()).extracting(WorstRobots.Robot::getRobotId).containsExactly(0);
+    assertThat(child.getRobots().findWorstRobots(query).getRobotsList()).extracting(WorstRobots.Robot::getRobotId).containsExactly(10);
+}
+
+@Test
+void parentKeepsTheCohortsOfItsReports() throws IOException {
+    assertThat(sumReports(parent, FleetTable.getDefaultInstance())).containsExactly("site-0/r0/pick", "site-1/r0/pick");
+}
+
+@Test
+void fleetSuppliesWhatASplitAtLevel2HasDropped() throws IOException {
+    TestPartition older = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
+    older.applyReports(TestFleet.createReportFrame(15, 1, 5));
+    older.applySummaries(1, createSummary(15, 1));
+    older.applyEntry(PartitionEntry.newBuilder().setSplit(SPLIT));
+    older.featureLevel = FeatureLevels.THIRD;
+
+    assertThat(sumReports(older, TestFleet.createFleet())).containsExactly("site-1/r1/pick");
+    assertThat(older.getRobots().findWorstRobots(WorstRobotsQuery.newBuilder().setModelId(TestFleet.KNOWN_GOOD_ID).setMetricId(BuiltInMetrics.TAKEOVER).addRobotIds(15).setLimit(1).build()).getRobotsList()).isEmpty();
+}
+
+private static List<String> sumReports(TestPartition partition, FleetTable fleet) throws IOException {
+    SegmentSummer summer = new SegmentSummer(partition.getRobots().captureCohortResolver(fleet));
+    partition.readReports().forEach(summer::addReport);
+    return summer.listSums().stream().map(sum -> String.join("/", sum.getSiteName(), sum.getHardwareRevision(), sum.getTask())).toList();
+}
+
+private ApplyResult sendChunk(long term, int offset, int endOffset) {
         return child.applyEntry(PartitionEntry.newBuilder()
                 .setHandoffChunk(HandoffChunk.newBuilder()
                         .setSplit(SPLIT)

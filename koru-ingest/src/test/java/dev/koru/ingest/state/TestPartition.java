@@ -1,5 +1,7 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.segment.BlockingWorker;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.gate.count.FleetCounts;
@@ -170,7 +172,7 @@ final class TestPartition implements SegmentSink {
     }
 
     @Override
-    public Flushable capturePendingWrites() {
-        return () -> {};
+    public BlockingWorker.Task<List<UnwrittenSegment>> capturePendingWrites() {
+return List::of;
     }
 }

@@ -1,0 +1,140 @@
+package dev.koru.ingest.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import dev.koru.protocol.wire.RobotStatusPage;
+import dev.koru.ingest.proto.StoredModelChanges;
+import dev.koru.ingest.proto.StoredModelChanges.Kind;
+
+/**
+ * The periods in which a robot is known to have run each model, in time order. Statuses and reports can be added in any
+ * order: each widens the run of its model, or splits the run of another one. Not thread-safe.
+ */
+final class ModelRuns {
+    private final List<Run> runs = new ArrayList<>();
+
+    /** The first and the last evidence of a model, in seconds since the epoch. */
+    private static final class Run {
+        final long modelId;
+        final int cohortId;
+        Kind kind = Kind.OBSERVED;
+        long firstSeconds;
+        long lastSeconds;
+
+        Run(long modelId, int cohortId, long firstSeconds, long lastSeconds) {
+            this.modelId = modelId;
+            this.cohortId = cohortId;
+            this.firstSeconds = firstSeconds;
+            this.lastSeconds = lastSeconds;
+        }
+
+        Run withKind(Kind newKind) {
+            kind = newKind;
+            return this;
+        }
+    }
+
+    ModelRuns(StoredModelChanges stored) {
+        long seconds = 0;
+        for (int index = 0; index < stored.getElapsedSecondsCount(); index++) {
+            seconds += stored.getElapsedSeconds(index);
+            boolean hasDuration = index < stored.getDurationSecondsCount();
+            runs.add(new Run(
+                            stored.getModelIds(stored.getModelIndexes(index)),
+                            stored.getCohortIds(index),
+                            seconds,
+                            seconds + (hasDuration ? stored.getDurationSeconds(index) : 0))
+                    .withKind(hasDuration ? stored.getKinds(index) : Kind.OBSERVED));
+        }
+    }
+
+    List<RobotStatusPage.ModelChange> listChanges() {
+        List<RobotStatusPage.ModelChange> changes = new ArrayList<>();
+        for (int index = 0; index < runs.size(); index++) {
+            Run run = runs.get(index);
+            long startSeconds = run.kind == Kind.RESUMED && index > 0
+                    ? Math.min(run.firstSeconds, runs.get(index - 1).lastSeconds + 1)
+                    : run.firstSeconds;
+            if (run.kind != Kind.RETURN) {
+                changes.add(ModelTimeline.createChange(startSeconds, run.modelId, run.cohortId));
+            }
+        }
+        return changes;
+    }
+
+    /** Adds a status that arrived at {@code arrivalSeconds}. {@code nowSeconds} is the time of its log entry. */
+    void addStatus(long arrivalSeconds, long nowSeconds, long modelId, int cohortId) {
+        long seconds = arrivalSeconds;
+        if (!runs.isEmpty()) {
+            Run last = runs.get(runs.size() - 1);
+            // The status is the latest evidence, even if the wall clock has stepped back or its frame waited.
+            if (last.kind == Kind.RETURN || last.lastSeconds > nowSeconds) {
+                seconds = Math.max(seconds, last.lastSeconds);
+            }
+        }
+        insertRun(new Run(modelId, cohortId, seconds, seconds), ModelTimeline.MAX_SKEW_SECONDS);
+    }
+
+    /** Adds consecutive reports, of which the first and the last ended at the given times. */
+    void addReports(long firstSeconds, long lastSeconds, long modelId, int cohortId) {
+        int index = findRunIndex(firstSeconds);
+        boolean overlapsSwitch = hasModel(index - 1, modelId)
+                && lastSeconds - runs.get(index).firstSeconds <= ModelTimeline.MAX_SKEW_SECONDS;
+        if (!overlapsSwitch) {
+            insertRun(new Run(modelId, cohortId, firstSeconds, lastSeconds), 0);
+        }
+    }
+
+    /** Keeps later evidence from extending the runs before the robot's stay in another partition. */
+    void addReturn(long seconds) {
+        if (!runs.isEmpty() && runs.get(runs.size() - 1).kind != Kind.RETURN) {
+            long returnSeconds = Math.max(seconds, runs.get(runs.size() - 1).lastSeconds);
+            runs.add(new Run(runs.get(0).modelId, RobotState.NO_COHORT, returnSeconds, returnSeconds).withKind(Kind.RETURN));
+        }
+    }
+
+    /** Keeps the last {@link ModelTimeline#MAX_CHANGE_COUNT} runs. */
+    StoredModelChanges toStored() {
+        while (runs.stream().filter(run -> run.kind != Kind.RETURN).count() > ModelTimeline.MAX_CHANGE_COUNT) {
+            runs.remove(0);
+        }
+        StoredModelChanges.Builder stored = ModelTimeline.encodeChanges(runs.stream()
+                .map(run -> ModelTimeline.createChange(run.firstSeconds, run.modelId, run.cohortId))
+                .toList());
+        runs.forEach(run -> stored.addDurationSeconds(run.lastSeconds - run.firstSeconds).addKinds(run.kind));
+        return stored.build();
+    }
+
+    /** An enclosing run resumes after {@code added} if it has evidence over {@code skewSeconds} later. */
+    private void insertRun(Run added, long skewSeconds) {
+        int index = findRunIndex(added.firstSeconds);
+        long nextSeconds = index + 1 < runs.size() ? runs.get(index + 1).firstSeconds : Long.MAX_VALUE;
+        added.lastSeconds = Math.min(added.lastSeconds, nextSeconds);
+        if (hasModel(index, added.modelId)) {
+            runs.get(index).lastSeconds = Math.max(runs.get(index).lastSeconds, added.lastSeconds);
+            return;
+        }
+        if (index >= 0) {
+            Run previous = runs.get(index);
+            boolean precedesOwnRun = hasModel(index + 1, added.modelId)
+                    && nextSeconds - added.lastSeconds <= ModelTimeline.MAX_SKEW_SECONDS;
+            if (previous.lastSeconds > added.lastSeconds + skewSeconds && !precedesOwnRun) {
+                runs.add(index + 1, new Run(previous.modelId, added.cohortId, previous.lastSeconds, previous.lastSeconds).withKind(Kind.RESUMED));
+            }
+            previous.lastSeconds = Math.min(previous.lastSeconds, added.firstSeconds);
+        }
+        if (hasModel(index + 1, added.modelId)) {
+            added.lastSeconds = runs.remove(index + 1).lastSeconds;
+        }
+        runs.add(index + 1, added);
+    }
+
+    /** Returns the index of the last run that has begun by {@code seconds}, or -1. */
+    private int findRunIndex(long seconds) {
+        return (int) runs.stream().takeWhile(run -> run.firstSeconds <= seconds).count() - 1;
+    }
+
+    private boolean hasModel(int index, long modelId) {
+        return index >= 0 && index < runs.size() && runs.get(index).modelId == modelId && runs.get(index).kind != Kind.RETURN;
+    }
+}

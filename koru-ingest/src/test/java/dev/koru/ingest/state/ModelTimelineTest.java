@@ -1,0 +1,153 @@
+package dev.koru.ingest.state;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import java.io.IOException;
+import dev.koru.protocol.wire.IncidentPosting;
+import java.util.List;
+import dev.koru.ingest.proto.PartitionEntry;
+import java.util.Random;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import dev.koru.ingest.ReportRow;
+import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.RobotStatusQuery;
+import dev.koru.protocol.wire.StoredReport;
+import dev.koru.ingest.SummaryRow;
+import org.junit.jupiter.api.Test;
+import dev.koru.ingest.TestFleet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import org.assertj.core.groups.Tuple;
+
+/** The timeline of robot 0, whose clock starts at second 1,000. */
+class ModelTimelineTest {
+    private static final long GOOD = TestFleet.KNOWN_GOOD_ID;
+    private static final long CANDIDATE = TestFleet.CANDIDATE_ID;
+
+    private final TestPartition partition = new TestPartition();
+    private long statusSequence;
+
+    @BeforeEach
+    void connectRobot() {
+        sendStatus(GOOD, 0);
+    }
+
+    @Test
+    void hasAModelThatRanOnlyWhileTheRobotWasOffline() {
+        partition.clockMillis = 100_000;
+        sendStatus(GOOD, 0);
+
+        sendReports(CANDIDATE, 10, 20);
+        sendReports(CANDIDATE, 30, 50);
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(10L, CANDIDATE), tuple(51L, GOOD));
+
+        sendReports(GOOD, 55, 80);
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(10L, CANDIDATE), tuple(55L, GOOD));
+    }
+
+    @Test
+    void reportsThatPrecedeTheirStatusDateTheChange() {
+        partition.clockMillis = 100_000;
+        sendReports(CANDIDATE, 40, 80);
+        sendStatus(CANDIDATE, 0);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(40L, CANDIDATE));
+    }
+
+    /** The log clock stands still while all replicas are down, so a frame that waited seems older than the last one. */
+    @Test
+    void hasAStatusThatWaitedAtAnotherGatewayDuringAnOutage() {
+        SummaryRow.Builder frame = TestFleet.createSummaryFrame(0, 2, 0)
+                .setStatus(RobotStatus.newBuilder().setSequence(2).setRunningModelId(CANDIDATE));
+        partition.applyEntry(PartitionEntry.newBuilder()
+                .setEpochMillis(1_060_000)
+                .setSummaryBatch(TestFleet.createSummaryBatch(2, frame).setAgeMillis(20_000)));
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(40L, CANDIDATE));
+    }
+
+    @Test
+    void recordsTheModelWithWhichARobotReturnsFromAnotherPartition() throws IOException {
+        partition.moveRobot(0, RobotState.NO_COHORT);
+        partition.clockMillis = 1000;
+        sendStatus(GOOD, 0);
+        partition.restartFromSnapshot();
+        partition.clockMillis = 100_000;
+        partition.moveRobot(0, 0);
+        sendStatus(GOOD, 2000);
+
+        assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(100L, GOOD));
+    }
+
+    @Test
+    void postedIncidentHasTheModelThatAllPartitionsKnow() throws IOException {
+        IncidentPosting.Builder posting = IncidentPosting.newBuilder();
+        posting.addIncidentsBuilder().setRobotName("robot-0").setMetricName("takeover").setEpochMillis(1_000_000).setFallbackModelId(CANDIDATE);
+        partition.applyEntry(PartitionEntry.newBuilder().setIncidentPosting(posting));
+
+        assertThat(partition.readReports()).extracting(StoredReport::getModelId).containsExactly(CANDIDATE);
+    }
+
+    /** The robot changes its model while offline. Its spool arrives in order, and the status at any point in between. */
+    @RepeatedTest(100)
+    void equalsWhatTheRobotRanInAnyOrderOfTheLanes(RepetitionInfo repetition) throws IOException {
+        Random random = new Random(repetition.getCurrentRepetition());
+        List<Tuple> expected = new ArrayList<>(List.of(tuple(0L, GOOD)));
+        List<Runnable> deliveries = new ArrayList<>();
+        long modelId = GOOD;
+        int second = 1;
+        for (int blockIndex = 0; blockIndex < 12; blockIndex++) {
+            long blockModelId = random.nextBoolean() ? modelId : List.of(GOOD, CANDIDATE, 7L).get(random.nextInt(3));
+            int firstSecond = second;
+            int lastSecond = firstSecond + random.nextInt(7, 30);
+            deliveries.add(() -> sendReports(blockModelId, firstSecond, lastSecond));
+            if (blockModelId != modelId) {
+                expected.add(tuple((long) firstSecond, blockModelId));
+            }
+            modelId = blockModelId;
+            second = lastSecond + 1;
+        }
+        long lastModelId = modelId;
+        partition.clockMillis = 1000L * (second + 11);
+        deliveries.add(random.nextInt(deliveries.size() + 1), () -> sendStatus(lastModelId, 0));
+
+        for (Runnable delivery : deliveries) {
+            delivery.run();
+            partition.restartFromSnapshot();
+        }
+
+        assertThat(listChanges()).isEqualTo(expected);
+    }
+
+    @Test
+    void keepsTheLastChanges() {
+        for (int index = 1; index <= 200; index++) {
+            partition.clockMillis = 1000L * index;
+            sendStatus(index % 2 == 0 ? GOOD : CANDIDATE, 0);
+        }
+
+        assertThat(listChanges()).hasSize(ModelTimeline.MAX_CHANGE_COUNT).endsWith(tuple(200L, GOOD));
+    }
+
+    private void sendStatus(long modelId, int waitMillis) {
+        statusSequence++;
+        partition.applySummaries(1, TestFleet.createSummaryFrame(0, statusSequence, 0)
+                .setWaitMillis(waitMillis)
+                .setStatus(RobotStatus.newBuilder().setSequence(statusSequence).setRunningModelId(modelId)));
+    }
+
+    /** Sends one report for each second. Its sequence number is that second. */
+    private void sendReports(long modelId, int firstSecond, int lastSecond) {
+        ReportRow.Builder frame = TestFleet.createReportFrame(0, firstSecond, lastSecond - firstSecond + 1);
+        frame.getBlockBuilder().setModelId(modelId).setAgeMillis(partition.clockMillis - 1000L * lastSecond);
+        partition.applyReports(frame);
+    }
+
+    private List<Tuple> listChanges() {
+        RobotStatusQuery query = RobotStatusQuery.newBuilder().addRobotIds(0).setLimit(1).setIncludeModelChanges(true).build();
+        return partition.getRobots().getStatuses(query).getRobots(0).getModelChangesList().stream()
+                .map(change -> tuple(change.getEpochSeconds() - 1000, change.getModelId()))
+                .toList();
+    }
+}
