@@ -67,6 +67,9 @@ final class LogWriter {
                     node.finishWrite();
                 });
             } catch (IOException e) {
+                if (!store.hasFreeFile()) {
+                    replicaExecutor.execute(() -> node.getCompaction().requestSnapshot());
+                }
                 if (!isRetry) {
                     LOG.error(
                             "Group {} cannot write its log and keeps retrying: {}", context.groupName(), e.toString());
@@ -76,6 +79,7 @@ final class LogWriter {
                                 RETRY_DELAY,
                                 () -> replicaExecutor.execute(() -> {
                                     problem = isRetry ? "the log cannot be written: " + e : "";
+
                                     submitBatch(batch, true);
                                 }));
             }

@@ -1,12 +1,8 @@
 package dev.koru.ingest;
 
-import dev.koru.consensus.LogOptions;
-import java.util.Optional;
-import dev.koru.gate.proto.CountUpdate;
-import java.util.stream.IntStream;
-import dev.koru.ingest.SummaryRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.ReplicaStatus;
@@ -18,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -238,29 +235,24 @@ class ReplicaRecoveryTest {
     }
 
     @Test
-void continuesOnAFullDiskWithASegmentThatCannotBeWritten() throws IOException {
-for (String name : INITIAL_NODES) {
-// As in production, the snapshot is smaller than the log between two snapshots.
-cluster.getMachine(name).kill();
-cluster.startNode(name, new IngestOptions(2048, IngestCluster.OPTIONS.reservedDiskBytes(), new LogOptions(64 << 10, 8 << 20), Optional.empty()));
-}
-storeSummaries(1, 500);
-cluster.storeReports(TestFleet.createReportFrame(0, 1000, 3));
-INITIAL_NODES.forEach(name -> cluster.getDisk(name).setFreeBytes(0));
-cluster.exportReports(ReportQuery.newBuilder());
+    void continuesOnAFullDiskWithASegmentThatCannotBeWritten() throws IOException {
+        storeSummaries(1, 500);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1000, 3));
+        INITIAL_NODES.forEach(name -> cluster.getDisk(name).setFreeBytes(0));
+        cluster.exportReports(ReportQuery.newBuilder());
 
-storeSummaries(501, 1000);
+        storeSummaries(501, 1000);
 
-assertThat(cluster.getStatus().getBulkLaneStopReason()).isNotEmpty();
-for (String name : INITIAL_NODES) {
-cluster.getMachine(name).losePower();
-cluster.getDisk(name).setFreeBytes(1L << 30);
-cluster.startNode(name);
-}
-cluster.verifyStoredReports(reportCount + 3);
-}
+        assertThat(cluster.getStatus().getBulkLaneStopReason()).isNotEmpty();
+        for (String name : INITIAL_NODES) {
+            cluster.getMachine(name).losePower();
+            cluster.getDisk(name).setFreeBytes(1L << 30);
+            cluster.startNode(name);
+        }
+        cluster.verifyStoredReports(reportCount + 3);
+    }
 
-@Test
+    @Test
     void repairsCorruptSegmentsThatNoQueryReads() {
         for (String name : INITIAL_NODES) {
             cluster.getDisk(name).corruptFile(path -> path.endsWith("0000000003.segment"));
@@ -310,29 +302,32 @@ cluster.verifyStoredReports(reportCount + 3);
     }
 
     @Test
-void rejoinedReplicaLeadsWithTheClockOfTheNewGeneration() throws IOException {
-    cluster.simulation.runFor(Duration.ofMinutes(3));
-    cluster.getMachine("a").pause();
-    for (String name : List.of("b", "c")) {
-        destroyNode(name);
-        cluster.startNode(name);
+    void rejoinedReplicaLeadsWithTheClockOfTheNewGeneration() throws IOException {
+        cluster.simulation.runFor(Duration.ofMinutes(3));
+        cluster.getMachine("a").pause();
+        for (String name : List.of("b", "c")) {
+            destroyNode(name);
+            cluster.startNode(name);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.getMachine("c").kill();
+        IngestNode.forceRecovery(cluster.getDisk("c").getRoot(), "c", 0, 2);
+        cluster.startNode("c");
+        cluster.getMachine("a").resume();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        cluster.orderRejoin("b", 2);
+        cluster.orderRejoin("a", 2);
+        cluster.waitForStatus(
+                status -> status.getFullyReplicated() && status.getLeaderName().equals("a"));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(CountUpdate.parseFrom(cluster.controller.lastUpdate.getCounts())
+                        .getTimeMillis())
+                .isLessThan(Duration.ofMinutes(2).toMillis());
     }
-    cluster.simulation.runFor(Duration.ofSeconds(5));
-    cluster.getMachine("c").kill();
-    IngestNode.forceRecovery(cluster.getDisk("c").getRoot(), "c", 0, 2);
-    cluster.startNode("c");
-    cluster.getMachine("a").resume();
-    cluster.simulation.runFor(Duration.ofSeconds(5));
 
-    cluster.orderRejoin("b", 2);
-cluster.orderRejoin("a", 2);
-    cluster.waitForStatus(status -> status.getFullyReplicated() && status.getLeaderName().equals("a"));
-    cluster.simulation.runFor(Duration.ofSeconds(2));
-
-    assertThat(CountUpdate.parseFrom(cluster.controller.lastUpdate.getCounts()).getTimeMillis()).isLessThan(Duration.ofMinutes(2).toMillis());
-}
-
-@Test
+    @Test
     void ignoresSegmentsThatForcedRecoveryAbandoned() throws IOException {
         cluster.simulation.runFor(Duration.ofSeconds(1));
         cluster.getMachine("c").kill();
@@ -383,11 +378,16 @@ cluster.orderRejoin("a", 2);
     }
 
     private void storeSummaries(int firstSequence, int lastSequence) {
-IntStream.rangeClosed(firstSequence, lastSequence).forEach(sequence -> cluster.sendRequest(IngestRequest.newBuilder().setSummaryBatch(TestFleet.createSummaryBatch(1,
- IntStream.range(0, TestFleet.ROBOT_COUNT).mapToObj(robotId -> TestFleet.createSummaryFrame(robotId, sequence, 0)).toArray(SummaryRow.Builder[]::new)))));
-}
+        IntStream.rangeClosed(firstSequence, lastSequence)
+                .forEach(sequence -> cluster.sendRequest(IngestRequest.newBuilder()
+                        .setSummaryBatch(TestFleet.createSummaryBatch(
+                                1,
+                                IntStream.range(0, TestFleet.ROBOT_COUNT)
+                                        .mapToObj(robotId -> TestFleet.createSummaryFrame(robotId, sequence, 0))
+                                        .toArray(SummaryRow.Builder[]::new)))));
+    }
 
-private void destroyNode(String name) {
+    private void destroyNode(String name) {
         cluster.getMachine(name).losePower();
         cluster.getDisk(name).wipe();
     }

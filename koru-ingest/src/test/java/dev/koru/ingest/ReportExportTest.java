@@ -1,22 +1,21 @@
 package dev.koru.ingest;
 
-import java.util.Collections;
-import dev.koru.protocol.report.HealthReport;
-import java.util.stream.IntStream;
-import dev.koru.protocol.report.MetricNames;
-import dev.koru.protocol.report.ReportCodec;
-import dev.koru.ingest.ReportRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricReading;
+import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -138,25 +137,34 @@ class ReportExportTest {
                 .isEqualTo(3);
     }
 
-@Test
-void sumsOfASegmentWithManyReadingsTakeSeveralPages() throws IOException {
-    IngestCluster cluster = new IngestCluster(7);
-    List<MetricReading> readings = IntStream.range(0, 64).mapToObj(index -> MetricReading.ofCount("counter_" + index, 0)).toList();
-    HealthReport report = TestFleet.createReport(1).withReadings(readings);
-    MetricNames names = MetricNames.EMPTY.withNamesOf(report);
-    ReportRow.Builder[] frames = new ReportRow.Builder[TestFleet.ROBOT_COUNT];
-    for (int robotId = 0; robotId < frames.length; robotId++) {
-        frames[robotId] = TestFleet.createReportFrame(robotId, 1, 1000);
-        frames[robotId].getBlockBuilder().setMetricNames(names.encoded()).setReports(ReportCodec.encode(Collections.nCopies(1000, report), names));
+    @Test
+    void sumsOfASegmentWithManyReadingsTakeSeveralPages() throws IOException {
+        IngestCluster cluster = new IngestCluster(7);
+        List<MetricReading> readings = IntStream.range(0, 64)
+                .mapToObj(index -> MetricReading.ofCount("counter_" + index, 0))
+                .toList();
+        HealthReport report = TestFleet.createReport(1).withReadings(readings);
+        MetricNames names = MetricNames.EMPTY.withNamesOf(report);
+        ReportRow.Builder[] frames = new ReportRow.Builder[TestFleet.ROBOT_COUNT];
+        for (int robotId = 0; robotId < frames.length; robotId++) {
+            frames[robotId] = TestFleet.createReportFrame(robotId, 1, 1000);
+            frames[robotId]
+                    .getBlockBuilder()
+                    .setMetricNames(names.encoded())
+                    .setReports(ReportCodec.encode(Collections.nCopies(1000, report), names));
+        }
+        cluster.storeReports(frames);
+        ReportQuery.Builder query = ReportQuery.newBuilder().setSummed(true).setLimit(1);
+
+        StoredReportPage first = cluster.readPage(query);
+        StoredReportPage second = cluster.readPage(query.setPageToken(first.getNextPageToken()));
+
+        assertThat(first.getNextPageToken()).isNotEmpty();
+        assertThat(second.getNextPageToken()).isEmpty();
+        assertThat(Stream.of(first, second)
+                        .flatMap(page -> page.getSumsList().stream())
+                        .mapToLong(sum -> sum.getCounts().getReportCount())
+                        .sum())
+                .isEqualTo(100_000);
     }
-    cluster.storeReports(frames);
-    ReportQuery.Builder query = ReportQuery.newBuilder().setSummed(true).setLimit(1);
-
-    StoredReportPage first = cluster.readPage(query);
-    StoredReportPage second = cluster.readPage(query.setPageToken(first.getNextPageToken()));
-
-    assertThat(first.getNextPageToken()).isNotEmpty();
-    assertThat(second.getNextPageToken()).isEmpty();
-    assertThat(Stream.of(first, second).flatMap(page -> page.getSumsList().stream()).mapToLong(sum -> sum.getCounts().getReportCount()).sum()).isEqualTo(100_000);
-}
 }

@@ -22,7 +22,7 @@ record CsvRow(int lineNumber, List<String> columns, List<String> cells) {
 
     private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("[0-9]([.,][0-9]+)?E\\+[0-9]+");
 
-private static final int MAX_COUNT_DIGITS = 12;
+    private static final int MAX_COUNT_DIGITS = 12;
 
     /** Returns the empty string if the file or the row lacks the column. */
     String getText(String column) {
@@ -49,15 +49,15 @@ private static final int MAX_COUNT_DIGITS = 12;
     }
 
     /** Like {@link #getLabel}, but refuses a rounded number, which can stand for several identifiers. */
-String getIdentifier(String column) {
-String value = getLabel(column);
-if (value.contains("E+") && SCIENTIFIC_NOTATION.matcher(value).matches()) {
-throw createError(column, value, "is a number that a spreadsheet rounded; format the column as text");
-}
-return value;
-}
+    String getIdentifier(String column) {
+        String value = getLabel(column);
+        if (value.contains("E+") && SCIENTIFIC_NOTATION.matcher(value).matches()) {
+            throw createError(column, value, "is a number that a spreadsheet rounded; format the column as text");
+        }
+        return value;
+    }
 
-long getCount(String column) {
+    long getCount(String column) {
         String value = getLabel(column);
         BigDecimal count =
                 COUNT.matcher(value).matches() ? new BigDecimal(value.replace(',', '.')).stripTrailingZeros() : null;

@@ -16,14 +16,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The inventory file: one robot per row. */
 public final class InventoryCsv {
     private static final List<String> COLUMNS = List.of("robot_id", "site", "hardware_revision", "task");
-    
 
     private final LabelPool sites = new LabelPool("site");
     private final LabelPool hardwareRevisions = new LabelPool("hardware_revision");

@@ -1,10 +1,12 @@
 package dev.koru.api.csv;
 
-import java.io.ByteArrayInputStream;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class IncidentCsvTest {
     @ParameterizedTest
     @CsvSource({"robot-1, 2.02701E+12, idempotency_key", "1.23457E+11, ticket-1, robot_id"})

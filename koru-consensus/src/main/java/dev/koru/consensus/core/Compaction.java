@@ -7,6 +7,7 @@ public final class Compaction {
     private final boolean hasDiscardedState;
     private long snapshotBytes;
     private boolean isDownloadRequested;
+    private boolean isSnapshotRequested;
 
     /**
      * Creates the policy for {@code log}.
@@ -26,6 +27,7 @@ public final class Compaction {
      */
     public boolean isSnapshotDue(long appliedIndex, double intervalFraction) {
         return log.countBytes(log.getSnapshotIndex(), appliedIndex) >= intervalFraction * getThresholdBytes()
+                || (isSnapshotRequested && appliedIndex > log.getSnapshotIndex())
                 || (log.getSnapshotIndex() == 0
                         && log.getConfigurationAt(appliedIndex).getGeneration() > 1);
     }
@@ -42,6 +44,11 @@ public final class Compaction {
         return wasRequested;
     }
 
+    /** Makes the next snapshot due at once, because it frees segment files for a log that cannot grow. */
+    public void requestSnapshot() {
+        isSnapshotRequested = true;
+    }
+
     void requestDownload() {
         isDownloadRequested = true;
     }
@@ -53,6 +60,7 @@ public final class Compaction {
     /** Discards covered entries, but keeps a short tail and, within a limit, those after {@code slowestMatchIndex}. */
     void compactLog(long newSnapshotBytes, long slowestMatchIndex) {
         snapshotBytes = newSnapshotBytes;
+        isSnapshotRequested = false;
         long neededBytes = log.countBytes(slowestMatchIndex, log.getSnapshotIndex());
         log.compactPrefix(Math.max(intervalBytes / 8, Math.min(neededBytes, 2 * getThresholdBytes())));
     }

@@ -1,20 +1,20 @@
 package dev.koru.consensus.storage;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Unbuffered stream views of a {@link DiskFile}. Closing a stream leaves the file open. */
 final class FileStreams {
     private static final Logger LOG = LoggerFactory.getLogger(FileStreams.class);
-private static final int RESERVATION_STEP_BYTES = 1 << 20;
+    private static final int RESERVATION_STEP_BYTES = 1 << 20;
 
-private FileStreams() {}
+    private FileStreams() {}
 
     static InputStream openInput(DiskFile file, long startOffset, long sizeBytes) {
         return new InputStream() {
@@ -37,17 +37,17 @@ private FileStreams() {}
     }
 
     /** Extends {@code file} with zeros, so that later writes below {@code sizeBytes} need no free space. It ignores a full disk. */
-static void reserveSpace(DiskFile file, long sizeBytes) {
-try {
-for (long offset = file.getSize(); offset < sizeBytes; offset += RESERVATION_STEP_BYTES) {
-file.write(offset, ByteBuffer.allocate((int) Math.min(RESERVATION_STEP_BYTES, sizeBytes - offset)));
-}
-} catch (IOException e) {
-LOG.warn("Cannot reserve {} bytes for a file of the log: {}", sizeBytes, e.getMessage());
-}
-}
+    static void reserveSpace(DiskFile file, long sizeBytes) {
+        try {
+            for (long offset = file.getSize(); offset < sizeBytes; offset += RESERVATION_STEP_BYTES) {
+                file.write(offset, ByteBuffer.allocate((int) Math.min(RESERVATION_STEP_BYTES, sizeBytes - offset)));
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot reserve {} bytes for a file of the log: {}", sizeBytes, e.getMessage());
+        }
+    }
 
-static OutputStream openOutput(DiskFile file, AtomicLong position) {
+    static OutputStream openOutput(DiskFile file, AtomicLong position) {
         return new OutputStream() {
             @Override
             public void write(int value) throws IOException {

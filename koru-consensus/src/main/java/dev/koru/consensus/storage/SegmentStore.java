@@ -77,10 +77,10 @@ public final class SegmentStore implements Closeable {
         OpenSegment segment = current;
         if (segment == null || (endOffset > SegmentHeader.BYTES && endOffset + frameBytes > segmentBytes)) {
             if (segment != null) {
-// The next use of this file can end later than this one.
-FileStreams.reserveSpace(segment.file(), segmentBytes);
-}
-segment = startSegment(segmentBytes, random.nextLong());
+                // The next use of this file can end later than this one.
+                FileStreams.reserveSpace(segment.file(), segmentBytes);
+            }
+            segment = startSegment(segmentBytes, random.nextLong());
             maintainFreeFiles(segmentBytes);
         }
         segment.file()
@@ -88,6 +88,10 @@ segment = startSegment(segmentBytes, random.nextLong());
         syncFile(segment.file());
         endOffset += frameBytes;
         recordMaxIndex(batch);
+    }
+
+    public boolean hasFreeFile() {
+        return !freeNames.isEmpty();
     }
 
     /** Allows the reuse of the segments that a durable snapshot at {@code snapshotIndex} covers. */
@@ -194,10 +198,10 @@ segment = startSegment(segmentBytes, random.nextLong());
         String name = FILE_PREFIX + number;
         try (DiskFile file = directory.openFile(name)) {
             file.write(0, ByteBuffer.allocate(Math.min(segmentBytes, MAX_PREALLOCATED_BYTES)));
-if (current != null && current.header().sequence() > 1) {
-// A log that has filled a segment can be in its steady state before it first uses this file.
-FileStreams.reserveSpace(file, segmentBytes);
-}
+            if (current != null && current.header().sequence() > 1) {
+                // A log that has filled a segment can be in its steady state before it first uses this file.
+                FileStreams.reserveSpace(file, segmentBytes);
+            }
             directory.sync();
         } catch (IOException e) {
             directory.delete(name);

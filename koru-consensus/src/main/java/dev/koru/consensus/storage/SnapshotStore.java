@@ -73,8 +73,8 @@ public final class SnapshotStore {
             output.flush();
             long bodyBytes = endOffset.get() - BODY_OFFSET;
             // A later snapshot that is somewhat larger then still fits on a full disk.
-FileStreams.reserveSpace(file, endOffset.get() + bodyBytes / 4);
-activateSlot(file, new Header(getSpareSlot(), metadata.getIndex(), bodyBytes, (int) checksum.getValue()));
+            FileStreams.reserveSpace(file, endOffset.get() + bodyBytes / 4);
+            activateSlot(file, new Header(getSpareSlot(), metadata.getIndex(), bodyBytes, (int) checksum.getValue()));
         }
     }
 

@@ -96,25 +96,31 @@ class SegmentStoreTest {
     }
 
     @Test
-void reusesWholeSegmentsOnAFullDisk() throws IOException {
-SplittableRandom random = new SplittableRandom(4);
-SimulatedDisk disk = new SimulatedDisk(random);
-SegmentStore store = SegmentStore.open(disk.getRoot(), batch -> {});
-int batchCount = 60;
-for (int index = 0; index < batchCount; index++) {
-// The large commands leave a quarter of each segment unused, and the small ones less.
-byte[] command = new byte[index < 10 ? 1_500_000 : 500_000];
-store.appendBatch(LogBatch.newBuilder().setPreviousIndex(index).addEntries(Entry.newBuilder().setCommand(ByteString.copyFrom(command))).build(), 4_100_000, random);
-store.releaseSegments(index);
-disk.setFreeBytes(index < 9 ? Long.MAX_VALUE / 2 : 0);
-}
+    void reusesWholeSegmentsOnAFullDisk() throws IOException {
+        SplittableRandom random = new SplittableRandom(4);
+        SimulatedDisk disk = new SimulatedDisk(random);
+        SegmentStore store = SegmentStore.open(disk.getRoot(), batch -> {});
+        int batchCount = 60;
+        for (int index = 0; index < batchCount; index++) {
+            // The large commands leave a quarter of each segment unused, and the small ones less.
+            byte[] command = new byte[index < 10 ? 1_500_000 : 500_000];
+            store.appendBatch(
+                    LogBatch.newBuilder()
+                            .setPreviousIndex(index)
+                            .addEntries(Entry.newBuilder().setCommand(ByteString.copyFrom(command)))
+                            .build(),
+                    4_100_000,
+                    random);
+            store.releaseSegments(index);
+            disk.setFreeBytes(index < 9 ? Long.MAX_VALUE / 2 : 0);
+        }
 
-List<LogBatch> actual = new ArrayList<>();
-SegmentStore.open(disk.getRoot(), actual::add).close();
-assertThat(actual).last().extracting(LogBatch::getPreviousIndex).isEqualTo(batchCount - 1L);
-}
+        List<LogBatch> actual = new ArrayList<>();
+        SegmentStore.open(disk.getRoot(), actual::add).close();
+        assertThat(actual).last().extracting(LogBatch::getPreviousIndex).isEqualTo(batchCount - 1L);
+    }
 
-private static LogBatch createBatch(long previousIndex) {
+    private static LogBatch createBatch(long previousIndex) {
         SplittableRandom random = new SplittableRandom(previousIndex);
         byte[] command = new byte[random.nextInt(1_500)];
         random.nextBytes(command);

@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.controller.state.AuditLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.koru.api.ApiException;
@@ -12,6 +11,7 @@ import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Metrics;
@@ -127,7 +127,9 @@ record IncidentPoster(RequestExecutor requests, PartitionCaller partitions, Cont
                 .collect(Collectors.toCollection(TreeSet::new));
         return requests.saveCommand(Commands.createCommand(actor)
                 .setOperation(Commands.createOperation(
-                        AuditLog.POST_INCIDENTS_ACTION, "incidents", incidents.size() + " of " + String.join(", ", metricNames))));
+                        AuditLog.POST_INCIDENTS_ACTION,
+                        "incidents",
+                        incidents.size() + " of " + String.join(", ", metricNames))));
     }
 
     private CompletableFuture<List<IncidentSummary>> sendIncidents(List<IncidentPosting.Incident> incidents) {

@@ -1,9 +1,5 @@
 package dev.koru.controller.api;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.TreeMap;
 import dev.koru.api.Validation;
 import dev.koru.api.json.Json;
 import dev.koru.api.robot.WorstRobot;
@@ -27,15 +23,19 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Ranks the robots of one rollout by their events on its model: from its saved rankings, or else from the partitions. */
 record RobotRanker(PartitionCaller partitions, ControllerState state, RolloutRecord rollout) {
     private static final String DEFAULT_METRIC = "takeover";
-private static final int MAX_PARTITION_LIMIT = 100_000;
+    private static final int MAX_PARTITION_LIMIT = 100_000;
 
     CompletableFuture<List<WorstRobot>> listWorstRobots(WorstRobotQuery query) {
         String metric = Objects.requireNonNullElseGet(
@@ -120,44 +120,62 @@ private static final int MAX_PARTITION_LIMIT = 100_000;
         WorstRobotsQuery query = WorstRobotsQuery.newBuilder()
                 .setModelId(ModelDigests.toModelId(rollout.getModel().getDigest()))
                 .setMetricId(Metrics.getEventDefinition(state, metric).getId())
-                .setStartEpochMillis(rollout.getStartEpochMillis()).setLimit(limit)
+                .setStartEpochMillis(rollout.getStartEpochMillis())
+                .setLimit(limit)
                 .build();
-return queryPartitions(query.toBuilder().addAllCohortIds(cohortIds.stream().boxed().toList()))
-.thenCompose(answer -> sumMovedRobots(query, cohortIds, answer.getMovedRobotsList())
-.thenApply(moved -> selectWorst(Stream.concat(moved.stream(), answer.getRobotsList().stream()), limit)));
-}
+        return queryPartitions(query.toBuilder()
+                        .addAllCohortIds(cohortIds.stream().boxed().toList()))
+                .thenCompose(answer -> sumMovedRobots(query, cohortIds, answer.getMovedRobotsList())
+                        .thenApply(moved ->
+                                selectWorst(Stream.concat(moved.stream(), answer.getRobotsList().stream()), limit)));
+    }
 
-/** Returns those of {@code moved} that are or were in {@code cohortIds} during the rollout, with their events in all partitions. */
-private CompletableFuture<List<WorstRobots.Robot>> sumMovedRobots(WorstRobotsQuery query, BitSet cohortIds, List<WorstRobots.Robot> moved) {
-FleetTable table = state.getInventory().getTable();
-Map<Integer, Integer> cohortIdsByRobot = new TreeMap<>();
-for (WorstRobots.Robot robot : moved) {
-int robotId = robot.getRobotId();
-IntStream.of(robotId < table.getRobotCohortIdsCount() ? table.getRobotCohortIds(robotId) : -1, robot.getCohortId())
-.filter(cohortId -> cohortId >= 0 && cohortIds.get(cohortId))
-.findFirst()
-.ifPresent(cohortId -> cohortIdsByRobot.put(robotId, cohortId));
-}
-if (cohortIdsByRobot.isEmpty()) {
-return CompletableFuture.completedFuture(List.of());
-}
-return queryPartitions(query.toBuilder().addAllRobotIds(cohortIdsByRobot.keySet()).setLimit(MAX_PARTITION_LIMIT)).thenApply(answer -> {
-Map<Integer, Long> eventCounts = answer.getRobotsList().stream().collect(Collectors.groupingBy(WorstRobots.Robot::getRobotId, Collectors.summingLong(WorstRobots.Robot::getEventCount)));
-return cohortIdsByRobot.entrySet().stream()
-.map(entry -> WorstRobots.Robot.newBuilder().setRobotId(entry.getKey()).setCohortId(entry.getValue())
-.setEventCount((int) Math.min(Integer.MAX_VALUE, eventCounts.getOrDefault(entry.getKey(), 0L))).build())
-.toList();
-});
-}
+    /** Returns those of {@code moved} that are or were in {@code cohortIds} during the rollout, with their events in all partitions. */
+    private CompletableFuture<List<WorstRobots.Robot>> sumMovedRobots(
+            WorstRobotsQuery query, BitSet cohortIds, List<WorstRobots.Robot> moved) {
+        FleetTable table = state.getInventory().getTable();
+        Map<Integer, Integer> cohortIdsByRobot = new TreeMap<>();
+        for (WorstRobots.Robot robot : moved) {
+            int robotId = robot.getRobotId();
+            IntStream.of(
+                            robotId < table.getRobotCohortIdsCount() ? table.getRobotCohortIds(robotId) : -1,
+                            robot.getCohortId())
+                    .filter(cohortId -> cohortId >= 0 && cohortIds.get(cohortId))
+                    .findFirst()
+                    .ifPresent(cohortId -> cohortIdsByRobot.put(robotId, cohortId));
+        }
+        if (cohortIdsByRobot.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return queryPartitions(query.toBuilder()
+                        .addAllRobotIds(cohortIdsByRobot.keySet())
+                        .setLimit(MAX_PARTITION_LIMIT))
+                .thenApply(answer -> {
+                    Map<Integer, Long> eventCounts = answer.getRobotsList().stream()
+                            .collect(Collectors.groupingBy(
+                                    WorstRobots.Robot::getRobotId,
+                                    Collectors.summingLong(WorstRobots.Robot::getEventCount)));
+                    return cohortIdsByRobot.entrySet().stream()
+                            .map(entry -> WorstRobots.Robot.newBuilder()
+                                    .setRobotId(entry.getKey())
+                                    .setCohortId(entry.getValue())
+                                    .setEventCount((int)
+                                            Math.min(Integer.MAX_VALUE, eventCounts.getOrDefault(entry.getKey(), 0L)))
+                                    .build())
+                            .toList();
+                });
+    }
 
-/** Concatenates the answers of all partitions, because a robot leaves its events behind when it moves. */
-private CompletableFuture<WorstRobots> queryPartitions(WorstRobotsQuery.Builder query) {
-return partitions.sendToAll(state, IngestRequest.newBuilder().setWorstRobotsQuery(query)).thenApply(responses -> {
-WorstRobots.Builder all = WorstRobots.newBuilder();
-responses.forEach(response -> all.mergeFrom(response.getWorstRobots()));
-return all.build();
-});
-}
+    /** Concatenates the answers of all partitions, because a robot leaves its events behind when it moves. */
+    private CompletableFuture<WorstRobots> queryPartitions(WorstRobotsQuery.Builder query) {
+        return partitions
+                .sendToAll(state, IngestRequest.newBuilder().setWorstRobotsQuery(query))
+                .thenApply(responses -> {
+                    WorstRobots.Builder all = WorstRobots.newBuilder();
+                    responses.forEach(response -> all.mergeFrom(response.getWorstRobots()));
+                    return all.build();
+                });
+    }
 
     /** A robot can be in several rankings, which were not read at the same instant. */
     private static List<WorstRobots.Robot> selectWorst(Stream<WorstRobots.Robot> robots, int limit) {

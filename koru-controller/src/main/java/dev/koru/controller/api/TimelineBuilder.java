@@ -4,6 +4,7 @@ import dev.koru.api.json.Json;
 import dev.koru.api.robot.RobotTimeline;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.Origin;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
@@ -54,10 +55,7 @@ final class TimelineBuilder {
 
     /** {@code records} has one element for each partition to which the robot has belonged. */
     RobotTimeline buildTimeline(List<RobotStatusPage.Robot> records) {
-        List<RobotStatusPage.ModelChange> changes = records.stream()
-                .flatMap(record -> record.getModelChangesList().stream())
-                .sorted(Comparator.comparingLong(RobotStatusPage.ModelChange::getEpochSeconds))
-                .toList();
+        List<RobotStatusPage.ModelChange> changes = mergeChanges(records);
         Map<Integer, List<DecisionRecord>> decisionsByCohortId = new HashMap<>();
         return new RobotTimeline(
                 records.stream()
@@ -74,12 +72,31 @@ final class TimelineBuilder {
                         .toList());
     }
 
+    /** Each partition records the model with which the robot arrives, which need not be a change. */
+    private static List<RobotStatusPage.ModelChange> mergeChanges(List<RobotStatusPage.Robot> records) {
+        List<RobotStatusPage.ModelChange> starts = records.stream()
+                .flatMap(record -> record.getModelChangesList().stream())
+                .sorted(Comparator.comparingLong(RobotStatusPage.ModelChange::getEpochSeconds))
+                .toList();
+        return IntStream.range(0, starts.size())
+                .filter(index -> index == 0
+                        || starts.get(index).getModelId()
+                                != starts.get(index - 1).getModelId())
+                .mapToObj(starts::get)
+                .toList();
+    }
+
     private RobotTimeline.ModelStart describeChange(
             RobotStatusPage.ModelChange change, long previousModelId, List<DecisionRecord> decisions) {
         Instant time = Instant.ofEpochSecond(change.getEpochSeconds());
+        long maxEpochMillis = time.toEpochMilli() + CLOCK_MARGIN_MILLIS;
+        // What preceded the last assignment of the previous model cannot have ended it.
+        int firstIndex = findLast(decisions, maxEpochMillis, decision -> startsCandidate(decision, previousModelId))
+                .map(decisions::indexOf)
+                .orElse(0);
         Optional<DecisionRecord> cause = findLast(
-                decisions,
-                time.toEpochMilli() + CLOCK_MARGIN_MILLIS,
+                decisions.subList(firstIndex, decisions.size()),
+                maxEpochMillis,
                 decision -> startsCandidate(decision, change.getModelId())
                         || (getCandidateId(decision) == previousModelId
                                 && FROM_CANDIDATE.contains(decision.getKind())));
@@ -125,7 +142,13 @@ final class TimelineBuilder {
     private static Optional<DecisionRecord> findLast(
             List<DecisionRecord> decisions, long maxEpochMillis, Predicate<DecisionRecord> condition) {
         return decisions.stream()
-                .filter(decision -> decision.getOrigin().getEpochMillis() <= maxEpochMillis && condition.test(decision))
+                .filter(decision ->
+                        getEffectiveMillis(decision.getOrigin()) <= maxEpochMillis && condition.test(decision))
                 .reduce((earlier, later) -> later);
+    }
+
+    /** Robots obey the order of a revert before its decision is saved. */
+    private static long getEffectiveMillis(Origin origin) {
+        return origin.getOrderEpochMillis() == 0 ? origin.getEpochMillis() : origin.getOrderEpochMillis();
     }
 }

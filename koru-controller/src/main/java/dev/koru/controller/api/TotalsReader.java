@@ -1,7 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.controller.state.Cohorts;
-import dev.koru.protocol.FeatureLevels;
 import dev.koru.api.Validation;
 import dev.koru.api.fleet.RobotQuery;
 import dev.koru.api.report.EventCounts;
@@ -10,6 +8,8 @@ import dev.koru.api.report.ReportTotals;
 import dev.koru.controller.peer.Futures;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Cohorts;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.ReportCounts;
@@ -37,10 +37,11 @@ record TotalsReader(PartitionCaller partitions, Executor worker) {
             FleetService.selectRobots(state, new RobotQuery(request.site(), null, null))
                     .forEach(robot -> builder.addRobotIds(robot.id()));
             if (FeatureLevels.hasThirdLevel(state.getSettings())) {
-Cohorts.checkSites(state.getInventory().getTable(), List.of(request.site()));
-builder.setSiteName(request.site());
-}
-Validation.require(builder.hasSiteName() || builder.getRobotIdsCount() > 0,
+                Cohorts.checkSites(state.getInventory().getTable(), List.of(request.site()));
+                builder.setSiteName(request.site());
+            }
+            Validation.require(
+                    builder.hasSiteName() || builder.getRobotIdsCount() > 0,
                     "the inventory has no robots at site " + Validation.quote(request.site()));
         }
         TotalsQuery query = builder.build();

@@ -1,6 +1,5 @@
 package dev.koru.controller.replica;
 
-import dev.koru.protocol.FeatureLevels;
 import com.google.protobuf.ByteString;
 import dev.koru.api.ApiException;
 import dev.koru.cluster.NodeContext;
@@ -14,6 +13,7 @@ import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.OrderBuilder;
 import dev.koru.controller.state.OrderControl;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.security.OrderSignatures;
@@ -90,11 +90,12 @@ public final class Reverter {
         ControllerState state =
                 applyLogTail(applied, entry -> !repeatsRequest(entry, command), (previous, entry) -> {});
         Policies.checkCommand(state, command);
-Command.Builder ordered = command.toBuilder();
-if (FeatureLevels.hasThirdLevel(applied.getSettings())) {
-ordered.getOriginBuilder().setOrderEpochMillis(context.environment().getWallTime().toEpochMilli());
-}
-return issueOrder(state, ordered.build());
+        Command.Builder ordered = command.toBuilder();
+        if (FeatureLevels.hasThirdLevel(applied.getSettings())) {
+            ordered.getOriginBuilder()
+                    .setOrderEpochMillis(context.environment().getWallTime().toEpochMilli());
+        }
+        return issueOrder(state, ordered.build());
     }
 
     /** Accepts an order from another node, unless it is known or not authentic. */

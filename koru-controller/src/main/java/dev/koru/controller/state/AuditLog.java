@@ -1,6 +1,5 @@
 package dev.koru.controller.state;
 
-import java.util.Set;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.controller.proto.AuditPage;
@@ -14,14 +13,15 @@ import dev.koru.protocol.FeatureLevels;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The record of every audited command. It is part of the state, so it survives log compaction. */
 public final class AuditLog {
     /** The records of these two actions expire, because their number grows with the fleet. */
-public static final String ENROLL_ACTION = "robot.enroll";
+    public static final String ENROLL_ACTION = "robot.enroll";
 
-public static final String POST_INCIDENTS_ACTION = "incidents.post";
+    public static final String POST_INCIDENTS_ACTION = "incidents.post";
 
     static final int PAGE_SIZE = 1000;
     /** Idempotency keys and the records that expire are retained in this many full pages, and in the current one. */
@@ -101,9 +101,12 @@ public static final String POST_INCIDENTS_ACTION = "incidents.post";
 
     private static void removeExpiringRecords(ControllerState.Builder state, int pageIndex) {
         if (pageIndex >= 0) {
-            Set<String> expiringActions = FeatureLevels.hasThirdLevel(state.getSettings()) ? Set.of(ENROLL_ACTION, POST_INCIDENTS_ACTION) : Set.of(ENROLL_ACTION);
-List<AuditRecord> retained = state.getAuditPages(pageIndex).getRecordsList().stream()
-                    .filter(record -> !expiringActions.contains(record.getOperation().getAction()))
+            Set<String> expiringActions = FeatureLevels.hasThirdLevel(state.getSettings())
+                    ? Set.of(ENROLL_ACTION, POST_INCIDENTS_ACTION)
+                    : Set.of(ENROLL_ACTION);
+            List<AuditRecord> retained = state.getAuditPages(pageIndex).getRecordsList().stream()
+                    .filter(record ->
+                            !expiringActions.contains(record.getOperation().getAction()))
                     .toList();
             state.setAuditPages(pageIndex, AuditPage.newBuilder().addAllRecords(retained));
         }

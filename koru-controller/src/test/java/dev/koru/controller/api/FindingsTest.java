@@ -87,24 +87,27 @@ class FindingsTest {
     }
 
     @Test
-void worstRobotsHaveTheirEventsOfAllPartitions() {
-    cluster.startRelease();
-    WorstRobots.Robot.Builder moved = WorstRobots.Robot.newBuilder().setRobotId(1);
-    cluster.getEdge().setQueryHandler(request -> {
-        WorstRobots.Builder worst = WorstRobots.newBuilder().addRobots(moved.setCohortId(0).setEventCount(1));
-        moved.setCohortId(-1).setEventCount(40);
-        if (request.getWorstRobotsQuery().getRobotIdsCount() > 0) {
-            worst.addRobots(moved);
-        } else {
-            worst.addMovedRobots(moved).addRobotsBuilder().setRobotId(2).setEventCount(2);
-        }
-        return IngestResponse.newBuilder().setWorstRobots(worst);
-    });
+    void worstRobotsHaveTheirEventsOfAllPartitions() {
+        cluster.startRelease();
+        WorstRobots.Robot.Builder moved = WorstRobots.Robot.newBuilder().setRobotId(1);
+        cluster.getEdge().setQueryHandler(request -> {
+            WorstRobots.Builder worst =
+                    WorstRobots.newBuilder().addRobots(moved.setCohortId(0).setEventCount(1));
+            moved.setCohortId(-1).setEventCount(40);
+            if (request.getWorstRobotsQuery().getRobotIdsCount() > 0) {
+                worst.addRobots(moved);
+            } else {
+                worst.addMovedRobots(moved).addRobotsBuilder().setRobotId(2).setEventCount(2);
+            }
+            return IngestResponse.newBuilder().setWorstRobots(worst);
+        });
 
-    assertThat(listWorstRobots(null, null)).extracting(WorstRobot::eventCount).containsExactly(41, 2);
-}
+        assertThat(listWorstRobots(null, null))
+                .extracting(WorstRobot::eventCount)
+                .containsExactly(41, 2);
+    }
 
-@Test
+    @Test
     void worstRobotsOfARollbackDoNotChangeWithLaterCounts() {
         cluster.startRelease();
         setEventCounts(0);

@@ -1,7 +1,5 @@
 package dev.koru.controller.state;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
@@ -14,6 +12,8 @@ import dev.koru.controller.testing.ApiAssertions;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditLogTest {
     private final StateFixture fixture = new StateFixture();
@@ -32,8 +32,8 @@ class AuditLogTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {AuditLog.ENROLL_ACTION, AuditLog.POST_INCIDENTS_ACTION})
-void onlyOldEnrollmentsAndPostsExpire(String action) {
+    @ValueSource(strings = {AuditLog.ENROLL_ACTION, AuditLog.POST_INCIDENTS_ACTION})
+    void onlyOldEnrollmentsAndPostsExpire(String action) {
         ControllerState.Builder state = fixture.getState().toBuilder();
         int enrollmentCount = (AuditLog.RECENT_PAGE_COUNT + 1) * AuditLog.PAGE_SIZE;
         Command enrollment = Commands.createCommand("admin")

@@ -41,10 +41,10 @@ public final class RangeSet {
     }
 
     public void clear() {
-bounds = NO_BOUNDS;
-}
+        bounds = NO_BOUNDS;
+    }
 
-public boolean overlapsRange(long first, long last) {
+    public boolean overlapsRange(long first, long last) {
         int index = findRangeEndingFrom(first);
         return index < bounds.length && bounds[index] <= last;
     }

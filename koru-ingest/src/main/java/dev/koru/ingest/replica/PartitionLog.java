@@ -21,12 +21,12 @@ final class PartitionLog {
     private final ReplicaContext context;
     private final PartitionStateMachine stateMachine;
     private final ReplicatedLog<ApplyResult> group;
-    
+
     private final ProposalWindow window;
     private final EntryParser validator = new EntryParser();
     private LogClock clock;
-private long clockGeneration;
-private long lastProposalMillis;
+    private long clockGeneration;
+    private long lastProposalMillis;
     private boolean leader;
 
     PartitionLog(ReplicaContext context, PartitionStateMachine stateMachine) {
@@ -78,11 +78,11 @@ private long lastProposalMillis;
     void onStateChanged() {
         long nowMillis = context.eventLoop().getTimeMillis();
         long stateMillis = getState().getClockMillis();
-if (getPosition().generation() != clockGeneration) {
-// A recovery can set the clock back, and the time of the discarded log would expire every report.
-clockGeneration = getPosition().generation();
-clock = new LogClock(nowMillis);
-}
+        if (getPosition().generation() != clockGeneration) {
+            // A recovery can set the clock back, and the time of the discarded log would expire every report.
+            clockGeneration = getPosition().generation();
+            clock = new LogClock(nowMillis);
+        }
         // The state of a new partition jumps to the clock of its parent.
         clock.observeEntry(leader ? Math.max(stateMillis, clock.getClockMillis(nowMillis)) : stateMillis, nowMillis);
     }

@@ -43,8 +43,12 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         publisher = new CountPublisher(context, log);
         placement = new ReplicaPlacement(context, log, statuses);
         fetcher = new SegmentFetcher(context, store, statuses);
-        ReportExporter exporter =
-                new ReportExporter(log, store, fetcher, storage.createExportWorker(context.eventLoop()), context.services().controllers());
+        ReportExporter exporter = new ReportExporter(
+                log,
+                store,
+                fetcher,
+                storage.createExportWorker(context.eventLoop()),
+                context.services().controllers());
         requestHandler = new RequestHandler(
                 context,
                 log,

@@ -1,27 +1,23 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.cluster.ClusterView;
-import dev.koru.protocol.FeatureLevels;
-import dev.koru.protocol.wire.FleetTable;
-import java.io.IOException;
-import java.util.OptionalLong;
-import dev.koru.ingest.state.PartitionQueries;
 import com.google.protobuf.ByteString;
+import dev.koru.cluster.ClusterView;
 import dev.koru.ingest.proto.PartitionEntry;
-import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.ReportFilter;
 import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentScanner;
 import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.ingest.segment.SegmentSummer;
-import dev.koru.protocol.wire.CohortDeparture;
+import dev.koru.ingest.state.PartitionQueries;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReportPage;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,25 +26,25 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ReportExporter {
     private static final int MAX_CONCURRENT_PAGES = 4;
-/** Under a second of work, so that the pages of all concurrent queries end within the controllers' timeout. */
-private static final long MAX_SUMMED_READING_COUNT = 4_000_000;
+    /** Under a second of work, so that the pages of all concurrent queries end within the controllers' timeout. */
+    private static final long MAX_SUMMED_READING_COUNT = 4_000_000;
 
     private final PartitionLog log;
     private final SegmentStore store;
     private final SegmentFetcher fetcher;
     private final BlockingWorker worker;
-private final ControllerLink controllers;
+    private final ControllerLink controllers;
     private final SegmentScanner scanner = new SegmentScanner();
-    
+
     private int activePageCount;
 
     /** Fills a page from a segment file on the worker. Returns the next offset, or empty at the end of the file. */
-@FunctionalInterface
-private interface PageReader {
-OptionalLong readPage(byte[] file, StoredReportPage.Builder page) throws IOException;
-}
+    @FunctionalInterface
+    private interface PageReader {
+        OptionalLong readPage(byte[] file, StoredReportPage.Builder page) throws IOException;
+    }
 
-/** The position of an export: {@code offset} reports of segment {@code segmentNumber} were scanned. */
+    /** The position of an export: {@code offset} reports of segment {@code segmentNumber} were scanned. */
     private record Cursor(long generation, long segmentNumber, long offset, long endSegmentNumber) {
         private static final int SIZE_BYTES = 4 * Long.BYTES;
 
@@ -74,8 +70,13 @@ OptionalLong readPage(byte[] file, StoredReportPage.Builder page) throws IOExcep
         }
     }
 
-    ReportExporter(PartitionLog log, SegmentStore store, SegmentFetcher fetcher, BlockingWorker worker, ControllerLink controllers) {
-this.controllers = controllers;
+    ReportExporter(
+            PartitionLog log,
+            SegmentStore store,
+            SegmentFetcher fetcher,
+            BlockingWorker worker,
+            ControllerLink controllers) {
+        this.controllers = controllers;
         this.log = log;
         this.store = store;
         this.fetcher = fetcher;
@@ -126,31 +127,41 @@ this.controllers = controllers;
         }
         SegmentId id = next.get();
         long offset = id.number() == cursor.segmentNumber() ? cursor.offset() : 0;
-SegmentScanner.Position start = new SegmentScanner.Position(id, filter, offset);
-PageReader reader = query.getSummed() ? createSumReader(start) : (file, page) -> scanner.scanSegment(start, file, query.getLimit(), page::addReports);
-return fetcher.readSegment(id).thenCompose(content -> worker.submitTask(() -> {
-StoredReportPage.Builder page = StoredReportPage.newBuilder().setNextPageToken(cursor.createToken(id.number() + 1, 0));
-if (content.isEmpty()) {
-page.setLostSegmentCount(1);
-} else {
-reader.readPage(content.get(), page).ifPresent(nextOffset -> page.setNextPageToken(cursor.createToken(id.number(), nextOffset)));
-}
-return page.build().toByteString();
-}));
-}
+        SegmentScanner.Position start = new SegmentScanner.Position(id, filter, offset);
+        PageReader reader = query.getSummed()
+                ? createSumReader(start)
+                : (file, page) -> scanner.scanSegment(start, file, query.getLimit(), page::addReports);
+        return fetcher.readSegment(id)
+                .thenCompose(content -> worker.submitTask(() -> {
+                    StoredReportPage.Builder page =
+                            StoredReportPage.newBuilder().setNextPageToken(cursor.createToken(id.number() + 1, 0));
+                    if (content.isEmpty()) {
+                        page.setLostSegmentCount(1);
+                    } else {
+                        reader.readPage(content.get(), page)
+                                .ifPresent(nextOffset ->
+                                        page.setNextPageToken(cursor.createToken(id.number(), nextOffset)));
+                    }
+                    return page.build().toByteString();
+                }));
+    }
 
-private PageReader createSumReader(SegmentScanner.Position start) {
-PartitionQueries state = log.getState();
-FleetTable fleet = controllers.findView()
-.filter(view -> view.stamp().getGeneration() == state.getConfiguration().getStamp().getGeneration())
-.map(ClusterView::fleet).orElse(FleetTable.getDefaultInstance());
-SegmentSummer summer = new SegmentSummer(state.getRobots().captureCohortResolver(fleet));
-// A leader of level 2 would continue such an export at the start of the segment.
-long maxReadingCount = state.getFeatureLevel() >= FeatureLevels.THIRD ? MAX_SUMMED_READING_COUNT : Long.MAX_VALUE;
-return (file, page) -> {
-OptionalLong nextOffset = scanner.sumSegment(start, file, maxReadingCount, summer);
-page.addAllSums(summer.listSums());
-return nextOffset;
-};
-}
+    private PageReader createSumReader(SegmentScanner.Position start) {
+        PartitionQueries state = log.getState();
+        FleetTable fleet = controllers
+                .findView()
+                .filter(view -> view.stamp().getGeneration()
+                        == state.getConfiguration().getStamp().getGeneration())
+                .map(ClusterView::fleet)
+                .orElse(FleetTable.getDefaultInstance());
+        SegmentSummer summer = new SegmentSummer(state.getRobots().captureCohortResolver(fleet));
+        // A leader of level 2 would continue such an export at the start of the segment.
+        long maxReadingCount =
+                state.getFeatureLevel() >= FeatureLevels.THIRD ? MAX_SUMMED_READING_COUNT : Long.MAX_VALUE;
+        return (file, page) -> {
+            OptionalLong nextOffset = scanner.sumSegment(start, file, maxReadingCount, summer);
+            page.addAllSums(summer.listSums());
+            return nextOffset;
+        };
+    }
 }

@@ -1,20 +1,19 @@
 package dev.koru.ingest.segment;
 
-import java.util.function.IntFunction;
-import java.util.Optional;
-import java.util.ArrayList;
-import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.ingest.proto.CohortPeriod;
-import java.util.Comparator;
+import dev.koru.ingest.proto.PartitionInventory;
+import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.FleetTable;
-import java.util.function.Function;
+import dev.koru.protocol.wire.StoredReport;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.koru.ingest.proto.PartitionInventory;
-import dev.koru.protocol.wire.StoredReport;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
+
 /** Finds the cohort in which a robot made a stored report. It indexes its data on first use. Not thread-safe. */
 public final class CohortResolver {
     private final PartitionInventory inventory;
@@ -38,20 +37,32 @@ public final class CohortResolver {
 
     /** Returns a period without an end. */
     public static CohortPeriod createPeriod(PartitionInventory inventory, PartitionInventory.Cohort cohort) {
-return createPeriod(inventory.getSiteNames(cohort.getAttributes().getSiteId()), cohort.getAttributes());
-}
+        return createPeriod(inventory.getSiteNames(cohort.getAttributes().getSiteId()), cohort.getAttributes());
+    }
 
-private static CohortPeriod createPeriod(String siteName, FleetTable.Cohort cohort) {
-        return CohortPeriod.newBuilder().setSiteName(siteName).setHardwareRevision(cohort.getHardwareRevision()).setTask(cohort.getTask()).build();
+    private static CohortPeriod createPeriod(String siteName, FleetTable.Cohort cohort) {
+        return CohortPeriod.newBuilder()
+                .setSiteName(siteName)
+                .setHardwareRevision(cohort.getHardwareRevision())
+                .setTask(cohort.getTask())
+                .build();
     }
 
     /** Returns a robot's periods in the cohorts that {@code cohorts} resolves. The current one ends at {@code endEpochMillis}. */
     public static List<CohortPeriod> listPeriods(
-            List<CohortDeparture> departures, int currentCohortId, long endEpochMillis, IntFunction<Optional<CohortPeriod>> cohorts) {
-        CohortDeparture current = CohortDeparture.newBuilder().setCohortId(currentCohortId).setEpochMillis(endEpochMillis).build();
+            List<CohortDeparture> departures,
+            int currentCohortId,
+            long endEpochMillis,
+            IntFunction<Optional<CohortPeriod>> cohorts) {
+        CohortDeparture current = CohortDeparture.newBuilder()
+                .setCohortId(currentCohortId)
+                .setEpochMillis(endEpochMillis)
+                .build();
         return Stream.concat(departures.stream(), Stream.of(current))
                 .flatMap(departure -> cohorts.apply(departure.getCohortId()).stream()
-                        .map(period -> period.toBuilder().setEndEpochMillis(departure.getEpochMillis()).build()))
+                        .map(period -> period.toBuilder()
+                                .setEndEpochMillis(departure.getEpochMillis())
+                                .build()))
                 .toList();
     }
 
@@ -75,7 +86,11 @@ private static CohortPeriod createPeriod(String siteName, FleetTable.Cohort coho
         }
         Moves moves = movesByRobot.getOrDefault(robotName, Moves.NONE);
         List<CohortPeriod> periods = new ArrayList<>(moves.formerPeriods());
-        periods.addAll(listPeriods(moves.departures(), cohortIdsByRobot.getOrDefault(robotName, -1), Long.MAX_VALUE, cohortId -> Optional.ofNullable(periodsByCohort.get(cohortId))));
+        periods.addAll(listPeriods(
+                moves.departures(),
+                cohortIdsByRobot.getOrDefault(robotName, -1),
+                Long.MAX_VALUE,
+                cohortId -> Optional.ofNullable(periodsByCohort.get(cohortId))));
         periods.sort(Comparator.comparingLong(CohortPeriod::getEndEpochMillis));
         return periods;
     }
@@ -83,7 +98,8 @@ private static CohortPeriod createPeriod(String siteName, FleetTable.Cohort coho
     private void indexInventory() {
         for (int cohortId = 0; cohortId < fleet.getCohortsCount(); cohortId++) {
             FleetTable.Cohort cohort = fleet.getCohorts(cohortId);
-            periodsByCohort.put(cohortId, createPeriod(fleet.getSites(cohort.getSiteId()).getName(), cohort));
+            periodsByCohort.put(
+                    cohortId, createPeriod(fleet.getSites(cohort.getSiteId()).getName(), cohort));
         }
         for (PartitionInventory.Cohort cohort : inventory.getCohortsList()) {
             periodsByCohort.put(cohort.getId(), createPeriod(inventory, cohort));
@@ -92,7 +108,8 @@ private static CohortPeriod createPeriod(String siteName, FleetTable.Cohort coho
             int robotId = inventory.getRobotIds(index);
             int cohortId = inventory.getRobotCohortIds(index);
             boolean usesFleet = cohortId < 0 && robotId < fleet.getRobotCohortIdsCount();
-            cohortIdsByRobot.put(inventory.getRobotNames(index), usesFleet ? fleet.getRobotCohortIds(robotId) : cohortId);
+            cohortIdsByRobot.put(
+                    inventory.getRobotNames(index), usesFleet ? fleet.getRobotCohortIds(robotId) : cohortId);
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -25,10 +25,16 @@ final class PendingSegment {
     }
 
     UnwrittenSegment toUnwritten() {
-return UnwrittenSegment.newBuilder().setNumber(id.number()).setGeneration(id.generation()).setClockHour(id.clockHour()).setDirectoryName(id.directoryName()).setRows(rows).build();
-}
+        return UnwrittenSegment.newBuilder()
+                .setNumber(id.number())
+                .setGeneration(id.generation())
+                .setClockHour(id.clockHour())
+                .setDirectoryName(id.directoryName())
+                .setRows(rows)
+                .build();
+    }
 
-synchronized byte[] readFile(SegmentFiles files) throws IOException {
+    synchronized byte[] readFile(SegmentFiles files) throws IOException {
         return writtenBytes == 0 ? SegmentEncoder.encodeSegment(rows) : files.readSegment(id);
     }
 

@@ -1,9 +1,8 @@
 package dev.koru.ingest.segment;
 
-import java.util.List;
-import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.ingest.proto.SegmentRows;
-import java.io.Flushable;
+import dev.koru.ingest.proto.UnwrittenSegment;
+import java.util.List;
 
 /** Where the state machine puts sealed segments. Called on the partition's event loop. */
 public interface SegmentSink {
@@ -13,5 +12,5 @@ public interface SegmentSink {
     void setCatalog(SegmentCatalog catalog);
 
     /** Returns a blocking task, for any thread, that makes the segments added so far durable, and returns those for which it failed. */
-BlockingWorker.Task<List<UnwrittenSegment>> capturePendingWrites();
+    BlockingWorker.Task<List<UnwrittenSegment>> capturePendingWrites();
 }

@@ -1,12 +1,11 @@
 package dev.koru.ingest.segment;
 
-import java.util.ArrayList;
-import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.runtime.Futures;
-import java.io.Flushable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -71,8 +70,8 @@ public final class SegmentStore implements SegmentSink {
     @Override
     public void addSegment(SegmentId id, SegmentRows rows) {
         if (findPendingSegment(id).isEmpty()) {
-pendingSegments.add(new PendingSegment(id, rows));
-}
+            pendingSegments.add(new PendingSegment(id, rows));
+        }
         writeNextSegment();
     }
 
@@ -86,17 +85,17 @@ pendingSegments.add(new PendingSegment(id, rows));
     public BlockingWorker.Task<List<UnwrittenSegment>> capturePendingWrites() {
         List<PendingSegment> captured = List.copyOf(pendingSegments);
         return () -> {
-List<UnwrittenSegment> unwritten = new ArrayList<>();
-for (PendingSegment segment : captured) {
-try {
-segment.writeOnce(files, Optional.empty());
-} catch (IOException e) {
-// writeNextSegment retries it, and reports the failure.
-unwritten.add(segment.toUnwritten());
-}
-}
-return unwritten;
-};
+            List<UnwrittenSegment> unwritten = new ArrayList<>();
+            for (PendingSegment segment : captured) {
+                try {
+                    segment.writeOnce(files, Optional.empty());
+                } catch (IOException e) {
+                    // writeNextSegment retries it, and reports the failure.
+                    unwritten.add(segment.toUnwritten());
+                }
+            }
+            return unwritten;
+        };
     }
 
     public SegmentCatalog getCatalog() {

@@ -1,21 +1,15 @@
 package dev.koru.ingest.segment;
 
 import dev.koru.ingest.proto.CohortPeriod;
-import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.protocol.report.MetricKey;
-import dev.koru.protocol.wire.CohortDeparture;
-import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.MetricTotal;
 import dev.koru.protocol.wire.ReportCounts;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Sums reports by cohort, model and hour. Not thread-safe. */
 public final class SegmentSummer {
@@ -35,13 +29,23 @@ public final class SegmentSummer {
     public void addReport(StoredReport report) {
         if (report.getGapReportCount() == 0) {
             CohortPeriod period = cohorts.findPeriod(report);
-            Group group = new Group(Math.floorDiv(report.getEndEpochMillis(), HOUR_MILLIS), report.getSiteName(), period.getHardwareRevision(), period.getTask(), report.getModelId());
-            addReport(report, sums.computeIfAbsent(group, absent -> new Totals(ReportCounts.newBuilder(), new LinkedHashMap<>())));
+            Group group = new Group(
+                    Math.floorDiv(report.getEndEpochMillis(), HOUR_MILLIS),
+                    report.getSiteName(),
+                    period.getHardwareRevision(),
+                    period.getTask(),
+                    report.getModelId());
+            addReport(
+                    report,
+                    sums.computeIfAbsent(
+                            group, absent -> new Totals(ReportCounts.newBuilder(), new LinkedHashMap<>())));
         }
     }
 
     public List<StoredReportPage.Sum> listSums() {
-        return sums.entrySet().stream().map(entry -> buildSum(entry.getKey(), entry.getValue())).toList();
+        return sums.entrySet().stream()
+                .map(entry -> buildSum(entry.getKey(), entry.getValue()))
+                .toList();
     }
 
     private static void addReport(StoredReport report, Totals totals) {

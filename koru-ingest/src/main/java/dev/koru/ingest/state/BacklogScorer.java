@@ -13,7 +13,7 @@ final class BacklogScorer {
     private static final int MAX_INTERVAL_MILLIS = 5000;
 
     private final EvidenceRecorder recorder;
-private final long minEndMillis;
+    private final long minEndMillis;
     private int intervalMillis;
     private int workingMillis;
     private int pickAttemptCount;
@@ -23,7 +23,7 @@ private final long minEndMillis;
 
     /** {@code recorder} must have selected the source of the reports. None of them ended before {@code minEndMillis}. */
     BacklogScorer(EvidenceRecorder recorder, long minEndMillis) {
-this.minEndMillis = minEndMillis;
+        this.minEndMillis = minEndMillis;
         this.recorder = recorder;
     }
 

@@ -70,7 +70,7 @@ final class IncidentApplier {
         long ageMillis = Math.max(0, state.epochMillis - incident.getEpochMillis());
         Optional<Long> knownModelId = robot.timeline
                 .findChangeBefore(incident.getEpochMillis())
-.filter(change -> !state.hasThirdLevel() || !incident.hasFallbackModelId())
+                .filter(change -> !state.hasThirdLevel() || !incident.hasFallbackModelId())
                 .map(RobotStatusPage.ModelChange::getModelId)
                 .or(() -> Optional.of(incident.getFallbackModelId()).filter(modelId -> incident.hasFallbackModelId()));
         long occurredMillis = state.clockMillis - ageMillis;
@@ -84,7 +84,7 @@ final class IncidentApplier {
             state.recordEvents(slot, modelId, incident.getMetricId(), 1);
         });
         SiteCounter.selectSite(state, slot, state.getSiteName(incident.getSiteId()));
-MetricKey key = new MetricKey(incident.getMetricName(), true);
+        MetricKey key = new MetricKey(incident.getMetricName(), true);
         state.metricTotals.addReadings(slot, state.metricTotals.useSeries(key, state.epochMillis), 1, 1);
         HealthReport report =
                 new HealthReport(0, false, 0, 0, 0, 0, 0).withReadings(List.of(MetricReading.ofCount(key.name(), 1)));

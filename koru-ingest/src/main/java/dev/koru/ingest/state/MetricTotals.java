@@ -116,13 +116,13 @@ final class MetricTotals {
     }
 
     /** The overall totals remain. */
-void clearRobot(int slot) {
-if (slot < rowsBySlot.length) {
-rowsBySlot[slot] = EMPTY_ROW;
-}
-}
+    void clearRobot(int slot) {
+        if (slot < rowsBySlot.length) {
+            rowsBySlot[slot] = EMPTY_ROW;
+        }
+    }
 
-/** Loads a robot's totals into the CPU cache. The result has no meaning. */
+    /** Loads a robot's totals into the CPU cache. The result has no meaning. */
     long touchRobot(int slot) {
         double[] row = getRow(slot);
         return row.length == 0 ? 0 : (long) row[row.length - 1];

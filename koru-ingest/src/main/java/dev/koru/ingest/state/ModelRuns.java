@@ -1,10 +1,10 @@
 package dev.koru.ingest.state;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.ingest.proto.StoredModelChanges;
 import dev.koru.ingest.proto.StoredModelChanges.Kind;
+import dev.koru.protocol.wire.RobotStatusPage;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The periods in which a robot is known to have run each model, in time order. Statuses and reports can be added in any
@@ -89,7 +89,8 @@ final class ModelRuns {
     void addReturn(long seconds) {
         if (!runs.isEmpty() && runs.get(runs.size() - 1).kind != Kind.RETURN) {
             long returnSeconds = Math.max(seconds, runs.get(runs.size() - 1).lastSeconds);
-            runs.add(new Run(runs.get(0).modelId, RobotState.NO_COHORT, returnSeconds, returnSeconds).withKind(Kind.RETURN));
+            runs.add(new Run(runs.get(0).modelId, RobotState.NO_COHORT, returnSeconds, returnSeconds)
+                    .withKind(Kind.RETURN));
         }
     }
 
@@ -101,7 +102,8 @@ final class ModelRuns {
         StoredModelChanges.Builder stored = ModelTimeline.encodeChanges(runs.stream()
                 .map(run -> ModelTimeline.createChange(run.firstSeconds, run.modelId, run.cohortId))
                 .toList());
-        runs.forEach(run -> stored.addDurationSeconds(run.lastSeconds - run.firstSeconds).addKinds(run.kind));
+        runs.forEach(run ->
+                stored.addDurationSeconds(run.lastSeconds - run.firstSeconds).addKinds(run.kind));
         return stored.build();
     }
 
@@ -119,7 +121,10 @@ final class ModelRuns {
             boolean precedesOwnRun = hasModel(index + 1, added.modelId)
                     && nextSeconds - added.lastSeconds <= ModelTimeline.MAX_SKEW_SECONDS;
             if (previous.lastSeconds > added.lastSeconds + skewSeconds && !precedesOwnRun) {
-                runs.add(index + 1, new Run(previous.modelId, added.cohortId, previous.lastSeconds, previous.lastSeconds).withKind(Kind.RESUMED));
+                runs.add(
+                        index + 1,
+                        new Run(previous.modelId, added.cohortId, previous.lastSeconds, previous.lastSeconds)
+                                .withKind(Kind.RESUMED));
             }
             previous.lastSeconds = Math.min(previous.lastSeconds, added.firstSeconds);
         }
@@ -135,6 +140,9 @@ final class ModelRuns {
     }
 
     private boolean hasModel(int index, long modelId) {
-        return index >= 0 && index < runs.size() && runs.get(index).modelId == modelId && runs.get(index).kind != Kind.RETURN;
+        return index >= 0
+                && index < runs.size()
+                && runs.get(index).modelId == modelId
+                && runs.get(index).kind != Kind.RETURN;
     }
 }

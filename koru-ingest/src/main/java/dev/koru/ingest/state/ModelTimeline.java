@@ -1,15 +1,14 @@
 package dev.koru.ingest.state;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.koru.ingest.proto.StoredModelChanges;
 import dev.koru.protocol.wire.RobotStatusPage;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** When one robot changed its model, to the second. Immutable, so a snapshot shares it. */
 record ModelTimeline(ByteString encoded) {
@@ -19,16 +18,16 @@ record ModelTimeline(ByteString encoded) {
     /** The times of a status and of the reports around it can differ by this much. */
     static final long MAX_SKEW_SECONDS = 5;
 
-List<RobotStatusPage.ModelChange> listChanges() {
-return decodeRuns().listChanges();
-}
+    List<RobotStatusPage.ModelChange> listChanges() {
+        return decodeRuns().listChanges();
+    }
 
-/** Returns the timeline after {@code edit}. Only feature level 3 can store the result. */
-ModelTimeline withRuns(Consumer<ModelRuns> edit) {
-ModelRuns runs = decodeRuns();
-edit.accept(runs);
-return new ModelTimeline(runs.toStored().toByteString());
-}
+    /** Returns the timeline after {@code edit}. Only feature level 3 can store the result. */
+    ModelTimeline withRuns(Consumer<ModelRuns> edit) {
+        ModelRuns runs = decodeRuns();
+        edit.accept(runs);
+        return new ModelTimeline(runs.toStored().toByteString());
+    }
 
     Optional<RobotStatusPage.ModelChange> findChangeBefore(long epochMillis) {
         return listChanges().stream()
@@ -37,7 +36,7 @@ return new ModelTimeline(runs.toStored().toByteString());
     }
 
     /** The rule of feature level 2 for a status. */
-ModelTimeline withCurrentModel(long epochSeconds, long modelId, int cohortId) {
+    ModelTimeline withCurrentModel(long epochSeconds, long modelId, int cohortId) {
         List<RobotStatusPage.ModelChange> changes = listChanges();
         if (!changes.isEmpty() && changes.get(changes.size() - 1).getModelId() == modelId) {
             return this;
@@ -69,18 +68,21 @@ ModelTimeline withCurrentModel(long epochSeconds, long modelId, int cohortId) {
     }
 
     private ModelRuns decodeRuns() {
-try {
-return new ModelRuns(StoredModelChanges.parseFrom(encoded));
-} catch (InvalidProtocolBufferException e) {
-throw new IllegalStateException("the stored model changes are malformed", e);
-}
-}
+        try {
+            return new ModelRuns(StoredModelChanges.parseFrom(encoded));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the stored model changes are malformed", e);
+        }
+    }
 
-private static ModelTimeline fromChanges(List<RobotStatusPage.ModelChange> changes) {
-return new ModelTimeline(encodeChanges(changes.subList(Math.max(0, changes.size() - MAX_CHANGE_COUNT), changes.size())).build().toByteString());
-}
+    private static ModelTimeline fromChanges(List<RobotStatusPage.ModelChange> changes) {
+        return new ModelTimeline(encodeChanges(
+                        changes.subList(Math.max(0, changes.size() - MAX_CHANGE_COUNT), changes.size()))
+                .build()
+                .toByteString());
+    }
 
-static StoredModelChanges.Builder encodeChanges(List<RobotStatusPage.ModelChange> changes) {
+    static StoredModelChanges.Builder encodeChanges(List<RobotStatusPage.ModelChange> changes) {
         StoredModelChanges.Builder stored = StoredModelChanges.newBuilder();
         Map<Long, Integer> modelIndexes = new LinkedHashMap<>();
         long previousSeconds = 0;

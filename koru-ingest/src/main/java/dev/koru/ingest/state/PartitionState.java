@@ -1,21 +1,19 @@
 package dev.koru.ingest.state;
 
-import dev.koru.ingest.proto.CohortPeriod;
-import dev.koru.ingest.segment.CohortResolver;
-import java.util.HashSet;
-import java.util.Optional;
-import dev.koru.ingest.proto.UnwrittenSegment;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.gate.count.PartitionCounter;
+import dev.koru.ingest.proto.CohortPeriod;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.PartitionSnapshot;
 import dev.koru.ingest.proto.RobotSnapshot;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.ingest.segment.BlockingWorker;
+import dev.koru.ingest.segment.CohortResolver;
 import dev.koru.ingest.segment.OpenSegment;
 import dev.koru.ingest.segment.SegmentCatalog;
 import dev.koru.protocol.BuiltInMetrics;
@@ -30,8 +28,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -70,10 +70,10 @@ final class PartitionState {
     PartitionConfiguration configuration;
     SegmentCatalog catalog;
     OpenSegment openSegment;
-/** The segments in the snapshot that was read, until the state machine has passed them on. */
-List<UnwrittenSegment> unwrittenSegments;
+    /** The segments in the snapshot that was read, until the state machine has passed them on. */
+    List<UnwrittenSegment> unwrittenSegments;
 
-long clockMillis;
+    long clockMillis;
     long term;
 
     /** The highest level in the log, and at least the lowest that this release writes. */
@@ -106,7 +106,7 @@ long clockMillis;
         catalog = new SegmentCatalog(snapshot.getPeriodsList(), snapshot.getNextSegmentNumber());
         clockMillis = snapshot.getClockMillis();
         term = snapshot.getTerm();
-unwrittenSegments = snapshot.getUnwrittenSegmentsList();
+        unwrittenSegments = snapshot.getUnwrittenSegmentsList();
         arrivalEpochMillis = snapshot.getArrivalEpochMillis();
     }
 
@@ -139,7 +139,7 @@ unwrittenSegments = snapshot.getUnwrittenSegmentsList();
     }
 
     /** {@code pendingWrites} runs when the snapshot is written, and returns the segments that it must contain. */
-SnapshotWriter captureSnapshot(BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites) {
+    SnapshotWriter captureSnapshot(BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites) {
         PartitionSnapshot.Builder builder = PartitionSnapshot.newBuilder()
                 .addAllPeriods(catalog.periods())
                 .setNextSegmentNumber(catalog.nextSegmentNumber())
@@ -154,11 +154,14 @@ SnapshotWriter captureSnapshot(BlockingWorker.Task<List<UnwrittenSegment>> pendi
                 PartitionSnapshot.newBuilder()
                         .setOpenSegment(new OpenSegment().captureRows())
                         .addAllTotals(Collections.nCopies(totals.length, 0L)),
-                header -> {}, List::of);
+                header -> {},
+                List::of);
     }
 
     private SnapshotWriter completeSnapshot(
-            PartitionSnapshot.Builder builder, Consumer<PartitionSnapshot.Builder> totalsWriter, BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites) {
+            PartitionSnapshot.Builder builder,
+            Consumer<PartitionSnapshot.Builder> totalsWriter,
+            BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites) {
         List<RobotSnapshot> robotSnapshots = robots.captureRobots();
         RobotRows rows = robots.rows.copyRows(robotSnapshots.size());
         builder.setFeatureLevel(featureLevel)
@@ -176,7 +179,7 @@ SnapshotWriter captureSnapshot(BlockingWorker.Task<List<UnwrittenSegment>> pendi
             PartitionSnapshot.Builder header =
                     builder.clone().mergeFrom(splitFields.call()).setCounter(counterSnapshot.toByteString());
             keyWriter.andThen(totalsWriter).accept(header);
-header.addAllUnwrittenSegments(pendingWrites.call());
+            header.addAllUnwrittenSegments(pendingWrites.call());
             CodedOutputStream messages = CodedOutputStream.newInstance(output, 64 * 1024);
             messages.writeMessageNoTag(header.build());
             rows.writeTo(messages);
@@ -200,18 +203,18 @@ header.addAllUnwrittenSegments(pendingWrites.call());
         }
         epochMillis = entry.getEpochMillis();
         boolean hadThirdLevel = hasThirdLevel();
-featureLevel = Math.max(featureLevel, entry.getFeatureLevel());
-if (hasThirdLevel() && !hadThirdLevel) {
-robots.getRobotsWithSlots().forEach(this::raiseToThirdLevel);
-}
-}
+        featureLevel = Math.max(featureLevel, entry.getFeatureLevel());
+        if (hasThirdLevel() && !hadThirdLevel) {
+            robots.getRobotsWithSlots().forEach(this::raiseToThirdLevel);
+        }
+    }
 
-private void raiseToThirdLevel(RobotState robot) {
-SiteCounter.assignLastSite(this, robot);
-if (robot.cohortId == RobotState.NO_COHORT && robot.getStatus() == null) {
-// A split has released the robot, and left a copy of its events.
-robotIncidents.clearRobot(robot.slot);
-}
+    private void raiseToThirdLevel(RobotState robot) {
+        SiteCounter.assignLastSite(this, robot);
+        if (robot.cohortId == RobotState.NO_COHORT && robot.getStatus() == null) {
+            // A split has released the robot, and left a copy of its events.
+            robotIncidents.clearRobot(robot.slot);
+        }
     }
 
     /** Returns true if the ids in {@code batch} mean the same as in the configuration. */
@@ -232,22 +235,26 @@ robotIncidents.clearRobot(robot.slot);
     ApplyResult applyConfiguration(PartitionConfiguration change) {
         PartitionConfiguration previous = configuration;
         PartitionConfiguration.Builder merged = change.toBuilder();
-boolean restored = change.getStamp().getGeneration() != previous.getStamp().getGeneration();
-PartitionInventory inventory = change.hasInventory() ? change.getInventory() : previous.getInventory();
-BitSet unchangedIds = restored ? findUnchangedCohortIds(previous.getInventory(), inventory) : new BitSet();
-if (restored) {
-Set<String> robotNames = new HashSet<>(inventory.getRobotNamesList());
-recordFormerPeriods((robot, cohort) -> !unchangedIds.get(cohort.getId()) || !robotNames.contains(robot.name));
-}
+        boolean restored =
+                change.getStamp().getGeneration() != previous.getStamp().getGeneration();
+        PartitionInventory inventory = change.hasInventory() ? change.getInventory() : previous.getInventory();
+        BitSet unchangedIds = restored ? findUnchangedCohortIds(previous.getInventory(), inventory) : new BitSet();
+        if (restored) {
+            Set<String> robotNames = new HashSet<>(inventory.getRobotNamesList());
+            recordFormerPeriods(
+                    (robot, cohort) -> !unchangedIds.get(cohort.getId()) || !robotNames.contains(robot.name));
+        }
         if (change.hasInventory()) {
-List<RobotState> absentRobots = robots.getRobotsWithSlots().stream().filter(robot -> robot.cohortId == RobotState.NO_COHORT).toList();
-indexInventory(change.getInventory());
-absentRobots.forEach(this::recordReturn);
+            List<RobotState> absentRobots = robots.getRobotsWithSlots().stream()
+                    .filter(robot -> robot.cohortId == RobotState.NO_COHORT)
+                    .toList();
+            indexInventory(change.getInventory());
+            absentRobots.forEach(this::recordReturn);
         } else {
             merged.setInventory(previous.getInventory());
         }
         if (restored) {
-retainDepartures(unchangedIds);
+            retainDepartures(unchangedIds);
         }
         configuration = merged.build();
         indexMetrics();
@@ -256,29 +263,38 @@ retainDepartures(unchangedIds);
     }
 
     private void recordReturn(RobotState robot) {
-if (hasThirdLevel() && robot.cohortId != RobotState.NO_COHORT) {
-robots.getRobotForChange(robot.slot).timeline = robot.timeline.withRuns(runs -> runs.addReturn(toEpochSeconds(clockMillis)));
-}
-}
+        if (hasThirdLevel() && robot.cohortId != RobotState.NO_COHORT) {
+            robots.getRobotForChange(robot.slot).timeline =
+                    robot.timeline.withRuns(runs -> runs.addReturn(toEpochSeconds(clockMillis)));
+        }
+    }
 
-/** Keeps, by name, the stays in the cohorts that the inventory is about to lose, because hourly sums group by them. */
-void recordFormerPeriods(BiPredicate<RobotState, PartitionInventory.Cohort> isLost) {
-if (!hasThirdLevel()) {
-return;
-}
-PartitionInventory inventory = configuration.getInventory();
-Map<Integer, PartitionInventory.Cohort> cohorts = inventory.getCohortsList().stream().collect(Collectors.toMap(PartitionInventory.Cohort::getId, cohort -> cohort));
-for (RobotState robot : robots.getIdentifiedRobots()) {
-List<CohortPeriod> periods = CohortResolver.listPeriods(robot.departures, robot.cohortId, epochMillis,
-cohortId -> Optional.ofNullable(cohorts.get(cohortId)).filter(cohort -> isLost.test(robot, cohort)).map(cohort -> CohortResolver.createPeriod(inventory, cohort)));
-if (robot.slot != RobotRows.NO_SLOT && !periods.isEmpty()) {
-robots.getRobotForChange(robot.slot).formerPeriods = Stream.concat(robot.formerPeriods.stream(), periods.stream()).toList();
-}
-}
-}
+    /** Keeps, by name, the stays in the cohorts that the inventory is about to lose, because hourly sums group by them. */
+    void recordFormerPeriods(BiPredicate<RobotState, PartitionInventory.Cohort> isLost) {
+        if (!hasThirdLevel()) {
+            return;
+        }
+        PartitionInventory inventory = configuration.getInventory();
+        Map<Integer, PartitionInventory.Cohort> cohorts = inventory.getCohortsList().stream()
+                .collect(Collectors.toMap(PartitionInventory.Cohort::getId, cohort -> cohort));
+        for (RobotState robot : robots.getIdentifiedRobots()) {
+            List<CohortPeriod> periods = CohortResolver.listPeriods(
+                    robot.departures,
+                    robot.cohortId,
+                    epochMillis,
+                    cohortId -> Optional.ofNullable(cohorts.get(cohortId))
+                            .filter(cohort -> isLost.test(robot, cohort))
+                            .map(cohort -> CohortResolver.createPeriod(inventory, cohort)));
+            if (robot.slot != RobotRows.NO_SLOT && !periods.isEmpty()) {
+                robots.getRobotForChange(robot.slot).formerPeriods = Stream.concat(
+                                robot.formerPeriods.stream(), periods.stream())
+                        .toList();
+            }
+        }
+    }
 
-/** Returns the ids that denote the same cohort before and after a restore. */
-private static BitSet findUnchangedCohortIds(PartitionInventory previous, PartitionInventory next) {
+    /** Returns the ids that denote the same cohort before and after a restore. */
+    private static BitSet findUnchangedCohortIds(PartitionInventory previous, PartitionInventory next) {
         Set<PartitionInventory.Cohort> previousCohorts = Set.copyOf(previous.getCohortsList());
         BitSet unchangedIds = new BitSet();
         for (PartitionInventory.Cohort cohort : next.getCohortsList()) {
@@ -289,10 +305,10 @@ private static BitSet findUnchangedCohortIds(PartitionInventory previous, Partit
                             && previous.getSiteNames(siteId).equals(next.getSiteNames(siteId)));
         }
         return unchangedIds;
-}
+    }
 
-private void retainDepartures(BitSet unchangedIds) {
-Map<Integer, List<CohortDeparture>> departuresBySlot = robots.getIdentifiedRobots().stream()
+    private void retainDepartures(BitSet unchangedIds) {
+        Map<Integer, List<CohortDeparture>> departuresBySlot = robots.getIdentifiedRobots().stream()
                 .filter(robot -> !robot.departures.isEmpty())
                 .collect(Collectors.toMap(robot -> robot.slot, robot -> robot.departures));
         robots.clearDepartures();

@@ -1,21 +1,20 @@
 package dev.koru.ingest.state;
 
-import dev.koru.ingest.segment.BlockingWorker;
-import java.util.List;
-import dev.koru.ingest.segment.SegmentId;
-import dev.koru.ingest.proto.UnwrittenSegment;
 import com.google.protobuf.ByteString;
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.consensus.StateMachine;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.ingest.proto.UnwrittenSegment;
+import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.OpenSegment;
+import dev.koru.ingest.segment.SegmentId;
 import dev.koru.ingest.segment.SegmentSink;
-import java.io.Flushable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Applies the entries of a partition's log. It runs on the partition's event loop, and reads no clock of its own. */
@@ -82,17 +81,17 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
 
     @Override
     public SnapshotWriter captureSnapshot() {
-// The snapshot lets the log discard the entries from which these segments could be rebuilt.
-BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites = segments.capturePendingWrites();
-boolean canHoldSegments = state.hasThirdLevel();
-return state.captureSnapshot(() -> {
-List<UnwrittenSegment> unwritten = pendingWrites.call();
-if (!unwritten.isEmpty() && !canHoldSegments) {
-throw new IOException("report segment " + unwritten.get(0).getNumber() + " cannot be written");
-}
-return unwritten;
-});
-}
+        // The snapshot lets the log discard the entries from which these segments could be rebuilt.
+        BlockingWorker.Task<List<UnwrittenSegment>> pendingWrites = segments.capturePendingWrites();
+        boolean canHoldSegments = state.hasThirdLevel();
+        return state.captureSnapshot(() -> {
+            List<UnwrittenSegment> unwritten = pendingWrites.call();
+            if (!unwritten.isEmpty() && !canHoldSegments) {
+                throw new IOException("report segment " + unwritten.get(0).getNumber() + " cannot be written");
+            }
+            return unwritten;
+        });
+    }
 
     @Override
     public Runnable readSnapshot(LogPosition snapshotPosition, InputStream input) throws IOException {
@@ -100,8 +99,14 @@ return unwritten;
         return () -> {
             state = restored;
             position = snapshotPosition;
-state.unwrittenSegments.forEach(segment -> segments.addSegment(new SegmentId(segment.getNumber(), segment.getGeneration(), segment.getClockHour(), segment.getDirectoryName()), segment.getRows()));
-state.unwrittenSegments = List.of();
+            state.unwrittenSegments.forEach(segment -> segments.addSegment(
+                    new SegmentId(
+                            segment.getNumber(),
+                            segment.getGeneration(),
+                            segment.getClockHour(),
+                            segment.getDirectoryName()),
+                    segment.getRows()));
+            state.unwrittenSegments = List.of();
             segments.setCatalog(state.catalog);
             listener.onStateChanged();
         };

@@ -1,6 +1,5 @@
 package dev.koru.ingest.state;
 
-import java.util.Optional;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
@@ -15,6 +14,7 @@ import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportCounts;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -153,8 +153,7 @@ final class ReportApplier {
         if ((late || filter.hasMetrics())
                 && columns.getInt(row, ReportColumn.SCORABLE) != 0
                 && !robotRows.isScored(slot, bootId, block)
-                && (late
-                        || containsCriticalEvent(row, block))
+                && (late || containsCriticalEvent(row, block))
                 && !state.robots.getRobot(slot).hasUnmatchedSummaries(bootId)) {
             scoreBlock(row, readBlock(row, block.offset()), bootId);
         }
@@ -163,7 +162,7 @@ final class ReportApplier {
     private void scoreBlock(int row, EncodedBlock block, long bootId) {
         RobotState robot = state.robots.getRobotForChange(slots[row]);
         long minEndMillis = findMinEndMillis(row, block, bootId);
-List<RangeSet.Range> ranges =
+        List<RangeSet.Range> ranges =
                 robot.markScored(bootId, new RangeSet.Range(block.firstSequence(), block.getLastSequence()));
         recorder.selectSource(
                 robot.slot,
@@ -171,41 +170,51 @@ List<RangeSet.Range> ranges =
                 batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX)),
                 columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX));
         for (EncodedBlock part : BlockSplitter.splitBlock(block, block.isGap() ? List.of() : ranges, Long.MAX_VALUE)) {
-            new BacklogScorer(recorder, minEndMillis).scoreReports(part, state.clockMillis - getMillisSinceArrival(row));
+            new BacklogScorer(recorder, minEndMillis)
+                    .scoreReports(part, state.clockMillis - getMillisSinceArrival(row));
         }
     }
 
     /**
- * The robot's wall clock dates the reports of an earlier boot, and can put a critical event before its rollout. One that
- * follows every scored report occurred after the boot's last contact.
- */
-private long findMinEndMillis(int row, EncodedBlock block, long bootId) {
-return state.hasThirdLevel() && columns.getInt(row, ReportColumn.EARLIER_BOOT) != 0 && containsCriticalEvent(row, block)
-? state.robots.getRobotForChange(slots[row]).findLastContactBefore(bootId, block.firstSequence()).orElse(Long.MIN_VALUE) : Long.MIN_VALUE;
-}
+     * The robot's wall clock dates the reports of an earlier boot, and can put a critical event before its rollout. One that
+     * follows every scored report occurred after the boot's last contact.
+     */
+    private long findMinEndMillis(int row, EncodedBlock block, long bootId) {
+        return state.hasThirdLevel()
+                        && columns.getInt(row, ReportColumn.EARLIER_BOOT) != 0
+                        && containsCriticalEvent(row, block)
+                ? state.robots
+                        .getRobotForChange(slots[row])
+                        .findLastContactBefore(bootId, block.firstSequence())
+                        .orElse(Long.MIN_VALUE)
+                : Long.MIN_VALUE;
+    }
 
-private boolean containsCriticalEvent(int row, EncodedBlock block) {
-CriticalEventFilter filter = criticalFilters.get(columns.getInt(row, ReportColumn.MODEL_INDEX));
-return filter.hasMetrics() && filter.containsEvent(readBlock(row, block.offset()), metricNames.get(columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX)));
-}
+    private boolean containsCriticalEvent(int row, EncodedBlock block) {
+        CriticalEventFilter filter = criticalFilters.get(columns.getInt(row, ReportColumn.MODEL_INDEX));
+        return filter.hasMetrics()
+                && filter.containsEvent(
+                        readBlock(row, block.offset()),
+                        metricNames.get(columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX)));
+    }
 
-/** Robots that were made from one disk image send the same spooled reports. Those belong to the first that had the boot. */
+    /** Robots that were made from one disk image send the same spooled reports. Those belong to the first that had the boot. */
     private int findOwnerSlot(int row) {
         RobotState sender = state.robots.getRobot(slots[row]);
         long bootId = columns.getLong(row, ReportColumn.BOOT_ID);
         if (columns.getInt(row, ReportColumn.EARLIER_BOOT) == 0) {
-state.robots.reclaimBoot(sender.slot, bootId);
-return sender.slot;
-}
-if (sender.hasBoot(bootId)) {
-return sender.slot;
-}
+            state.robots.reclaimBoot(sender.slot, bootId);
+            return sender.slot;
+        }
+        if (sender.hasBoot(bootId)) {
+            return sender.slot;
+        }
         List<Integer> cohortIds = state.listCohortIds(columns.getInt(row, ReportColumn.SITE_ID));
         Optional<RobotState> knownOwner = state.robots.findBootOwner(bootId, cohortIds);
-if (knownOwner.isEmpty() && state.hasThirdLevel()) {
-state.robots.adoptBoot(sender.slot, bootId);
-}
-RobotState owner = knownOwner.orElse(sender);
+        if (knownOwner.isEmpty() && state.hasThirdLevel()) {
+            state.robots.adoptBoot(sender.slot, bootId);
+        }
+        RobotState owner = knownOwner.orElse(sender);
         state.robots.getRobotForChange(owner.slot).hasOtherSites |= !cohortIds.contains(owner.cohortId);
         return owner.slot;
     }
@@ -235,10 +244,10 @@ RobotState owner = knownOwner.orElse(sender);
     private void storeBlock(int row, EncodedBlock block, BlockTotals totals) {
         boolean late = block.ageMillis() > getMaxTimelyAge(row);
         if (!block.isGap()) {
-recordModel(row, block, totals, late);
-}
-int streamIndex = findStreamIndex(row);
-ReportCounters counters = new ReportCounters();
+            recordModel(row, block, totals, late);
+        }
+        int streamIndex = findStreamIndex(row);
+        ReportCounters counters = new ReportCounters();
         if (block.isGap()) {
             counters.gapReportCount = block.reportCount();
         } else {
@@ -247,33 +256,37 @@ ReportCounters counters = new ReportCounters();
             counters.addTotals(totals);
             sumReadings(row, block);
         }
-        
+
         addCounters(row, counters);
         long gatewayEpochMillis = state.epochMillis - getMillisSinceArrival(row);
         long arrivalEpochMillis = state.hasThirdLevel() ? state.arrivalEpochMillis : gatewayEpochMillis;
         state.openSegment.appendBlock(
-                streamIndex,
-                block.withDelay(arrivalEpochMillis - gatewayEpochMillis),
-                arrivalEpochMillis,
-                late);
+                streamIndex, block.withDelay(arrivalEpochMillis - gatewayEpochMillis), arrivalEpochMillis, late);
     }
 
-/** Statuses date the changes of a connected robot, so a prompt block with the model of the previous one adds nothing. */
-private void recordModel(int row, EncodedBlock block, BlockTotals totals, boolean late) {
-long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
-if (!late && (!state.hasThirdLevel() || (block.ageMillis() <= PartitionState.MAX_DELAY_MILLIS && robotRows.get(slots[row], Field.STREAM_MODEL_ID) == modelId))) {
-return;
-}
-RobotState robot = state.robots.getRobot(slots[row]);
-long lastMillis = state.clockMillis - getMillisSinceArrival(row) - block.ageMillis();
-long firstMillis = lastMillis - totals.spanMillis();
-ModelTimeline corrected = state.hasThirdLevel()
-? robot.timeline.withRuns(runs -> runs.addReports(state.toEpochSeconds(firstMillis), state.toEpochSeconds(lastMillis), modelId, robot.findCohortIdAt(state.toEpochMillis(firstMillis))))
-: robot.timeline.withPastModel(state.toEpochSeconds(firstMillis), modelId);
-if (!corrected.equals(robot.timeline)) {
-state.robots.getRobotForChange(slots[row]).timeline = corrected;
-}
-}
+    /** Statuses date the changes of a connected robot, so a prompt block with the model of the previous one adds nothing. */
+    private void recordModel(int row, EncodedBlock block, BlockTotals totals, boolean late) {
+        long modelId = batch.getModelIds(columns.getInt(row, ReportColumn.MODEL_INDEX));
+        if (!late
+                && (!state.hasThirdLevel()
+                        || (block.ageMillis() <= PartitionState.MAX_DELAY_MILLIS
+                                && robotRows.get(slots[row], Field.STREAM_MODEL_ID) == modelId))) {
+            return;
+        }
+        RobotState robot = state.robots.getRobot(slots[row]);
+        long lastMillis = state.clockMillis - getMillisSinceArrival(row) - block.ageMillis();
+        long firstMillis = lastMillis - totals.spanMillis();
+        ModelTimeline corrected = state.hasThirdLevel()
+                ? robot.timeline.withRuns(runs -> runs.addReports(
+                        state.toEpochSeconds(firstMillis),
+                        state.toEpochSeconds(lastMillis),
+                        modelId,
+                        robot.findCohortIdAt(state.toEpochMillis(firstMillis))))
+                : robot.timeline.withPastModel(state.toEpochSeconds(firstMillis), modelId);
+        if (!corrected.equals(robot.timeline)) {
+            state.robots.getRobotForChange(slots[row]).timeline = corrected;
+        }
+    }
 
     private void sumReadings(int row, EncodedBlock block) {
         int namesIndex = columns.getInt(row, ReportColumn.METRIC_NAMES_INDEX);
@@ -303,7 +316,7 @@ state.robots.getRobotForChange(slots[row]).timeline = corrected;
                 || siteId <= ReportBatchWriter.FIRST_NAMED_SITE_ID
                 || robotRows.get(slot, Field.STREAM_MODEL_ID) != modelId) {
             SiteCounter.selectSite(state, slot, getSiteName(siteId));
-RobotState robot = state.robots.getRobot(slot);
+            RobotState robot = state.robots.getRobot(slot);
             int streamIndex = state.openSegment.addStream(
                     robot.id,
                     new ReportStream(robot.name, getSiteName(siteId), bootId, modelId, metricNames.get(namesIndex)));

@@ -35,21 +35,21 @@ final class ReportCounters {
     }
 
     static ReportCounters fromCounts(ReportCounts counts) {
-ReportCounters counters = new ReportCounters();
-counters.reportCount = counts.getReportCount();
-counters.lateReportCount = counts.getLateReportCount();
-counters.gapReportCount = counts.getGapReportCount();
-counters.duplicateReportCount = counts.getDuplicateReportCount();
-counters.workingMillis = counts.getWorkingMillis();
-counters.stuckCount = counts.getStuckCount();
-counters.safetyStopCount = counts.getSafetyStopCount();
-counters.takeoverCount = counts.getTakeoverCount();
-counters.pickFailureCount = counts.getPickFailureCount();
-counters.pickAttemptCount = counts.getPickAttemptCount();
-return counters;
-}
+        ReportCounters counters = new ReportCounters();
+        counters.reportCount = counts.getReportCount();
+        counters.lateReportCount = counts.getLateReportCount();
+        counters.gapReportCount = counts.getGapReportCount();
+        counters.duplicateReportCount = counts.getDuplicateReportCount();
+        counters.workingMillis = counts.getWorkingMillis();
+        counters.stuckCount = counts.getStuckCount();
+        counters.safetyStopCount = counts.getSafetyStopCount();
+        counters.takeoverCount = counts.getTakeoverCount();
+        counters.pickFailureCount = counts.getPickFailureCount();
+        counters.pickAttemptCount = counts.getPickAttemptCount();
+        return counters;
+    }
 
-void addTotals(BlockTotals totals) {
+    void addTotals(BlockTotals totals) {
         workingMillis += totals.workingMillis();
         stuckCount += totals.stuckCount();
         safetyStopCount += totals.safetyStopCount();

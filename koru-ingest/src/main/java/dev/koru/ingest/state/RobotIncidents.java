@@ -71,12 +71,14 @@ final class RobotIncidents {
     }
 
     void clearRobot(int slot) {
-if (slot * MODEL_COUNT < modelIds.length) {
-countsByMetric.values().forEach(counts -> Arrays.fill(counts, slot * MODEL_COUNT, (slot + 1) * MODEL_COUNT, 0));
-}
-}
+        if (slot * MODEL_COUNT < modelIds.length) {
+            countsByMetric
+                    .values()
+                    .forEach(counts -> Arrays.fill(counts, slot * MODEL_COUNT, (slot + 1) * MODEL_COUNT, 0));
+        }
+    }
 
-int getEventCount(int slot, long modelId, int metricId) {
+    int getEventCount(int slot, long modelId, int metricId) {
         int[] counts = countsByMetric.get(metricId);
         if (counts == null || slot * MODEL_COUNT >= modelIds.length) {
             return 0;

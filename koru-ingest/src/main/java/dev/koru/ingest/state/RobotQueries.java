@@ -1,12 +1,11 @@
 package dev.koru.ingest.state;
 
-import dev.koru.ingest.segment.CohortResolver;
-import dev.koru.protocol.wire.FleetTable;
-import java.util.function.Predicate;
 import dev.koru.ingest.proto.SiteTotals;
+import dev.koru.ingest.segment.CohortResolver;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotConditions;
 import dev.koru.protocol.wire.CohortDeparture;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionTotals;
 import dev.koru.protocol.wire.RobotStatus;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,13 +47,14 @@ public final class RobotQueries {
         return state.robots.hasRobot(robotName);
     }
 
-/** {@code fleet} must be of the configuration's generation, or empty. Any thread may use the result. */
-public CohortResolver captureCohortResolver(FleetTable fleet) {
-Map<String, CohortResolver.Moves> moves = state.robots.getRobotsWithSlots().stream()
-.filter(robot -> !robot.departures.isEmpty() || !robot.formerPeriods.isEmpty())
-.collect(Collectors.toMap(robot -> robot.name, robot -> new CohortResolver.Moves(robot.formerPeriods, robot.departures)));
-return new CohortResolver(state.configuration.getInventory(), fleet, moves);
-}
+    /** {@code fleet} must be of the configuration's generation, or empty. Any thread may use the result. */
+    public CohortResolver captureCohortResolver(FleetTable fleet) {
+        Map<String, CohortResolver.Moves> moves = state.robots.getRobotsWithSlots().stream()
+                .filter(robot -> !robot.departures.isEmpty() || !robot.formerPeriods.isEmpty())
+                .collect(Collectors.toMap(
+                        robot -> robot.name, robot -> new CohortResolver.Moves(robot.formerPeriods, robot.departures)));
+        return new CohortResolver(state.configuration.getInventory(), fleet, moves);
+    }
 
     public PartitionTotals getTotals(TotalsQuery query) {
         HealthReport.checkRange("robot_limit", query.getRobotLimit(), MAX_PAGE_SIZE);
@@ -61,21 +62,33 @@ return new CohortResolver(state.configuration.getInventory(), fleet, moves);
         PartitionTotals.Builder totals = PartitionTotals.newBuilder()
                 .setCounts(ReportCounters.toCounts(state.totals, 0))
                 .addAllMetrics(state.metricTotals.listTotals());
-if (query.getRobotLimit() == 0) {
-return totals.build();
-}
-Set<Integer> robotIds = Set.copyOf(query.getRobotIdsList());
-Predicate<RobotState> isSelected = robot -> robotIds.contains(robot.id) || (query.hasSiteName() ? SiteCounter.hasSite(robot, query.getSiteName()) : robotIds.isEmpty());
-Consumer<RobotState> page = robot -> {
-SiteTotals sum = query.hasSiteName() ? SiteCounter.sumSite(state, robot, query.getSiteName()) : SiteCounter.sumAllSites(state, robot);
-totals.addRobots(robot.describeTotals().setCounts(sum.getCounts()).addAllMetrics(sum.getMetricsList()));
-};
-fillPage(state.robots.getIdentifiedRobots().stream().filter(isSelected).toList(), query.getStartRobotId(), query.getRobotLimit(), page)
-.ifPresentOrElse(totals::setNextRobotId,
-// A restore has removed these robots from the inventory, but their reports remain.
-() -> state.robots.getRobotsWithSlots().stream().filter(robot -> robot.id == RobotState.NO_ID && isSelected.test(robot)).forEach(page));
-return totals.build();
-}
+        if (query.getRobotLimit() == 0) {
+            return totals.build();
+        }
+        Set<Integer> robotIds = Set.copyOf(query.getRobotIdsList());
+        Predicate<RobotState> isSelected = robot -> robotIds.contains(robot.id)
+                || (query.hasSiteName() ? SiteCounter.hasSite(robot, query.getSiteName()) : robotIds.isEmpty());
+        Consumer<RobotState> page = robot -> {
+            SiteTotals sum = query.hasSiteName()
+                    ? SiteCounter.sumSite(state, robot, query.getSiteName())
+                    : SiteCounter.sumAllSites(state, robot);
+            totals.addRobots(robot.describeTotals().setCounts(sum.getCounts()).addAllMetrics(sum.getMetricsList()));
+        };
+        fillPage(
+                        state.robots.getIdentifiedRobots().stream()
+                                .filter(isSelected)
+                                .toList(),
+                        query.getStartRobotId(),
+                        query.getRobotLimit(),
+                        page)
+                .ifPresentOrElse(
+                        totals::setNextRobotId,
+                        // A restore has removed these robots from the inventory, but their reports remain.
+                        () -> state.robots.getRobotsWithSlots().stream()
+                                .filter(robot -> robot.id == RobotState.NO_ID && isSelected.test(robot))
+                                .forEach(page));
+        return totals.build();
+    }
 
     public RobotStatusPage getStatuses(RobotStatusQuery query) {
         HealthReport.checkRange("limit", query.getLimit(), MAX_PAGE_SIZE);
@@ -102,35 +115,41 @@ return totals.build();
 
     public WorstRobots findWorstRobots(WorstRobotsQuery query) {
         HealthReport.checkRange("limit", query.getLimit(), MAX_PAGE_SIZE);
-WorstRobots.Builder worst = WorstRobots.newBuilder();
-Stream<RobotState> robots = query.getRobotIdsCount() > 0 ? selectRobots(query.getRobotIdsList()).stream()
-: query.getCohortIdsList().stream().flatMap(cohortId -> state.robots.getGroups().listRobots(cohortId).stream());
-robots.map(robot -> countEvents(robot, query).setCohortId(robot.cohortId))
+        WorstRobots.Builder worst = WorstRobots.newBuilder();
+        Stream<RobotState> robots = query.getRobotIdsCount() > 0
+                ? selectRobots(query.getRobotIdsList()).stream()
+                : query.getCohortIdsList().stream()
+                        .flatMap(cohortId -> state.robots.getGroups().listRobots(cohortId).stream());
+        robots.map(robot -> countEvents(robot, query).setCohortId(robot.cohortId))
                 .filter(robot -> robot.getEventCount() > 0)
                 .sorted(Comparator.comparingInt(robot -> -robot.getEventCount()))
                 .limit(query.getLimit())
                 .forEach(worst::addRobots);
-if (state.hasThirdLevel() && query.getRobotIdsCount() == 0) {
-addMovedRobots(query, worst);
-}
-return worst.build();
-}
+        if (state.hasThirdLevel() && query.getRobotIdsCount() == 0) {
+            addMovedRobots(query, worst);
+        }
+        return worst.build();
+    }
 
-private void addMovedRobots(WorstRobotsQuery query, WorstRobots.Builder worst) {
-Set<Integer> cohortIds = Set.copyOf(query.getCohortIdsList());
-state.robots.getIdentifiedRobots().stream()
-.filter(robot -> !robot.departures.isEmpty())
-.map(robot -> countEvents(robot, query).setCohortId(robot.departures.stream()
-   .filter(departure -> departure.getEpochMillis() >= query.getStartEpochMillis())
-   .map(CohortDeparture::getCohortId).filter(cohortIds::contains)
-   .reduce(RobotState.NO_COHORT, (earlier, later) -> later)))
-.filter(robot -> robot.getEventCount() > 0)
-.forEach(worst::addMovedRobots);
-}
+    private void addMovedRobots(WorstRobotsQuery query, WorstRobots.Builder worst) {
+        Set<Integer> cohortIds = Set.copyOf(query.getCohortIdsList());
+        state.robots.getIdentifiedRobots().stream()
+                .filter(robot -> !robot.departures.isEmpty())
+                .map(robot -> countEvents(robot, query)
+                        .setCohortId(robot.departures.stream()
+                                .filter(departure -> departure.getEpochMillis() >= query.getStartEpochMillis())
+                                .map(CohortDeparture::getCohortId)
+                                .filter(cohortIds::contains)
+                                .reduce(RobotState.NO_COHORT, (earlier, later) -> later)))
+                .filter(robot -> robot.getEventCount() > 0)
+                .forEach(worst::addMovedRobots);
+    }
 
-private WorstRobots.Robot.Builder countEvents(RobotState robot, WorstRobotsQuery query) {
-return WorstRobots.Robot.newBuilder().setRobotId(robot.id).setEventCount(state.robotIncidents.getEventCount(robot.slot, query.getModelId(), query.getMetricId()));
-}
+    private WorstRobots.Robot.Builder countEvents(RobotState robot, WorstRobotsQuery query) {
+        return WorstRobots.Robot.newBuilder()
+                .setRobotId(robot.id)
+                .setEventCount(state.robotIncidents.getEventCount(robot.slot, query.getModelId(), query.getMetricId()));
+    }
 
     public ObservedModels countObservedModels() {
         ObservedModels.Builder models = ObservedModels.newBuilder();

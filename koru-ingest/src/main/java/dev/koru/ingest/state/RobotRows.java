@@ -92,8 +92,8 @@ final class RobotRows {
 
     /** Resets what refers to the stored reports of a robot: its counters and its stream. */
     void clearStoredReports(int slot) {
-            set(slot, Field.STREAM_NUMBER, 0);
-            Arrays.fill(values, slot * ROW_LENGTH + COUNTERS_OFFSET, (slot + 1) * ROW_LENGTH, 0);
+        set(slot, Field.STREAM_NUMBER, 0);
+        Arrays.fill(values, slot * ROW_LENGTH + COUNTERS_OFFSET, (slot + 1) * ROW_LENGTH, 0);
     }
 
     void reserveRow(int slot) {

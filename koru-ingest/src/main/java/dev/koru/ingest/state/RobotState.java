@@ -1,9 +1,9 @@
 package dev.koru.ingest.state;
 
-import dev.koru.ingest.proto.CohortPeriod;
-import dev.koru.ingest.proto.SiteTotals;
 import dev.koru.ingest.encoding.RangeSet;
+import dev.koru.ingest.proto.CohortPeriod;
 import dev.koru.ingest.proto.RobotSnapshot;
+import dev.koru.ingest.proto.SiteTotals;
 import dev.koru.ingest.state.RobotRows.Field;
 import dev.koru.protocol.wire.CohortDeparture;
 import dev.koru.protocol.wire.PartitionTotals;
@@ -45,8 +45,8 @@ final class RobotState {
 
     private static final int MIN_KEPT_DEPARTURE_COUNT = 16;
 
-/** The scored range of a boot whose summaries have carried no evidence so far. No report has this sequence number. */
-static final RangeSet.Range SIGNAL_RANGE = new RangeSet.Range(0, 0);
+    /** The scored range of a boot whose summaries have carried no evidence so far. No report has this sequence number. */
+    static final RangeSet.Range SIGNAL_RANGE = new RangeSet.Range(0, 0);
 
     final String name;
     int slot = RobotRows.NO_SLOT;
@@ -58,11 +58,13 @@ static final RangeSet.Range SIGNAL_RANGE = new RangeSet.Range(0, 0);
     /** The cohorts of this partition that the robot has left, the oldest first. Immutable. */
     List<CohortDeparture> departures = List.of();
 
-// RobotSnapshot describes these. The lists are immutable.
-@Nullable String countedSiteName;
-List<SiteTotals> earlierSiteTotals = List.of();
-List<CohortPeriod> formerPeriods = List.of();
-List<Long> adoptedBootIds = List.of();
+    // RobotSnapshot describes these. The lists are immutable.
+    @Nullable
+    String countedSiteName;
+
+    List<SiteTotals> earlierSiteTotals = List.of();
+    List<CohortPeriod> formerPeriods = List.of();
+    List<Long> adoptedBootIds = List.of();
 
     private final RobotRows rows;
     private final List<BootState> boots = new ArrayList<>(0);
@@ -81,10 +83,10 @@ List<Long> adoptedBootIds = List.of();
         timeline = new ModelTimeline(snapshot.getModelChanges());
         hasOtherSites = snapshot.getHasOtherSites();
         departures = snapshot.getDeparturesList();
-countedSiteName = snapshot.hasCountedSiteName() ? snapshot.getCountedSiteName() : null;
-earlierSiteTotals = snapshot.getEarlierSiteTotalsList();
-formerPeriods = snapshot.getFormerPeriodsList();
-adoptedBootIds = snapshot.getAdoptedBootIdsList();
+        countedSiteName = snapshot.hasCountedSiteName() ? snapshot.getCountedSiteName() : null;
+        earlierSiteTotals = snapshot.getEarlierSiteTotalsList();
+        formerPeriods = snapshot.getFormerPeriodsList();
+        adoptedBootIds = snapshot.getAdoptedBootIdsList();
         for (RobotSnapshot.Boot bootSnapshot : snapshot.getBootsList()) {
             BootState boot = new BootState(bootSnapshot);
             boots.add(boot);
@@ -128,26 +130,26 @@ adoptedBootIds = snapshot.getAdoptedBootIdsList();
     }
 
     int findCohortIdAt(long epochMillis) {
-return findDepartureAfter(epochMillis).map(CohortDeparture::getCohortId).orElse(cohortId);
-}
+        return findDepartureAfter(epochMillis).map(CohortDeparture::getCohortId).orElse(cohortId);
+    }
 
-/** Moves the stored and the scored ranges of a boot from {@code source}, whose current boot is another one. */
-void takeBoot(RobotState source, long bootId) {
-BootState taken = source.useBoot(bootId);
-BootState boot = useBoot(bootId);
-if (taken == null || boot == null) {
-return;
-}
-taken.storedSequences.getRanges().forEach(range -> addRange(boot, range.first(), range.last()));
-taken.scoredSequences.getRanges().forEach(range -> markScored(bootId, range));
-source.boots.remove(taken);
-source.rangeCount -= taken.storedSequences.getRangeCount();
-if (rows.isTailBoot(source.slot, bootId)) {
-rows.set(source.slot, Field.TAIL_NEXT_SEQUENCE, 0);
-}
-}
+    /** Moves the stored and the scored ranges of a boot from {@code source}, whose current boot is another one. */
+    void takeBoot(RobotState source, long bootId) {
+        BootState taken = source.useBoot(bootId);
+        BootState boot = useBoot(bootId);
+        if (taken == null || boot == null) {
+            return;
+        }
+        taken.storedSequences.getRanges().forEach(range -> addRange(boot, range.first(), range.last()));
+        taken.scoredSequences.getRanges().forEach(range -> markScored(bootId, range));
+        source.boots.remove(taken);
+        source.rangeCount -= taken.storedSequences.getRangeCount();
+        if (rows.isTailBoot(source.slot, bootId)) {
+            rows.set(source.slot, Field.TAIL_NEXT_SEQUENCE, 0);
+        }
+    }
 
-boolean hasBoot(long bootId) {
+    boolean hasBoot(long bootId) {
         return boots.stream().anyMatch(boot -> boot.id == bootId) || archive.findBoot(bootId) >= 0;
     }
 
@@ -207,26 +209,32 @@ boolean hasBoot(long bootId) {
     }
 
     /** Returns the time of a boot's last frame on the log clock, unless a report from {@code sequence} on has been scored. */
-Optional<Long> findLastContactBefore(long bootId, long sequence) {
-saveCurrentBoot();
-return boots.stream()
-.filter(boot -> boot.id == bootId && boot.firstSeenMillis != Long.MAX_VALUE && boot.scoredSequences.getLastOrZero() < sequence)
-.map(boot -> boot.lastSeenMillis).findFirst();
-}
+    Optional<Long> findLastContactBefore(long bootId, long sequence) {
+        saveCurrentBoot();
+        return boots.stream()
+                .filter(boot -> boot.id == bootId
+                        && boot.firstSeenMillis != Long.MAX_VALUE
+                        && boot.scoredSequences.getLastOrZero() < sequence)
+                .map(boot -> boot.lastSeenMillis)
+                .findFirst();
+    }
 
-boolean hasOnlySignals(long bootId) {
-return boots.stream().anyMatch(boot -> boot.id == bootId && boot.scoredSequences.getRangeCount() > 0 && boot.scoredSequences.getLastOrZero() == 0)
- && !(rows.isCurrentBoot(slot, bootId) && rows.get(slot, Field.SCORED_NEXT_SEQUENCE) > 1);
-}
+    boolean hasOnlySignals(long bootId) {
+        return boots.stream()
+                        .anyMatch(boot -> boot.id == bootId
+                                && boot.scoredSequences.getRangeCount() > 0
+                                && boot.scoredSequences.getLastOrZero() == 0)
+                && !(rows.isCurrentBoot(slot, bootId) && rows.get(slot, Field.SCORED_NEXT_SEQUENCE) > 1);
+    }
 
-void clearScoredRanges(long bootId) {
-boots.stream().filter(boot -> boot.id == bootId).forEach(boot -> boot.scoredSequences.clear());
-if (rows.isCurrentBoot(slot, bootId)) {
-rows.set(slot, Field.SCORED_NEXT_SEQUENCE, 0);
-}
-}
+    void clearScoredRanges(long bootId) {
+        boots.stream().filter(boot -> boot.id == bootId).forEach(boot -> boot.scoredSequences.clear());
+        if (rows.isCurrentBoot(slot, bootId)) {
+            rows.set(slot, Field.SCORED_NEXT_SEQUENCE, 0);
+        }
+    }
 
-/** Drops the status and the model changes, which another partition now keeps. Deduplication state remains. */
+    /** Drops the status and the model changes, which another partition now keeps. Deduplication state remains. */
     void forgetPresence() {
         saveCurrentBoot();
         currentBoot = null;
@@ -296,8 +304,9 @@ rows.set(slot, Field.SCORED_NEXT_SEQUENCE, 0);
     }
 
     /** Omits the counts, which {@link SiteCounter} has. */
-PartitionTotals.Robot.Builder describeTotals() {
-PartitionTotals.Robot.Builder totals = PartitionTotals.Robot.newBuilder().setRobotId(id).setRobotName(name);
+    PartitionTotals.Robot.Builder describeTotals() {
+        PartitionTotals.Robot.Builder totals =
+                PartitionTotals.Robot.newBuilder().setRobotId(id).setRobotName(name);
         IntStream.range(0, archive.getBootCount()).forEach(index -> describeRanges(archive.getBoot(index), totals));
         boots.forEach(boot -> describeRanges(boot.toSnapshot(), totals));
         return totals;
@@ -309,10 +318,13 @@ PartitionTotals.Robot.Builder totals = PartitionTotals.Robot.newBuilder().setRob
                 .setArchivedBoots(archive.records())
                 .setModelChanges(timeline.encoded())
                 .setHasOtherSites(hasOtherSites)
-                .addAllDepartures(departures).addAllEarlierSiteTotals(earlierSiteTotals).addAllFormerPeriods(formerPeriods).addAllAdoptedBootIds(adoptedBootIds);
-if (countedSiteName != null) {
-snapshot.setCountedSiteName(countedSiteName);
-}
+                .addAllDepartures(departures)
+                .addAllEarlierSiteTotals(earlierSiteTotals)
+                .addAllFormerPeriods(formerPeriods)
+                .addAllAdoptedBootIds(adoptedBootIds);
+        if (countedSiteName != null) {
+            snapshot.setCountedSiteName(countedSiteName);
+        }
         boots.forEach(boot -> snapshot.addBoots(boot.toSnapshot()));
         return snapshot.build();
     }

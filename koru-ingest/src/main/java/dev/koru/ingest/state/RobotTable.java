@@ -19,7 +19,7 @@ final class RobotTable {
 
     private static final int MAX_ADOPTED_BOOT_COUNT = 8;
 
-final RobotRows rows;
+    final RobotRows rows;
 
     private final Map<String, RobotState> robotsByName = new HashMap<>();
     private final List<RobotState> robotsBySlot = new ArrayList<>();
@@ -31,7 +31,7 @@ final RobotRows rows;
     private List<RobotState> identifiedRobots = List.of();
     private RobotGroups groups = new RobotGroups(List.of());
     private final BitSet slotsWithOtherSites = new BitSet();
-private final Map<Long, RobotState> robotsByAdoptedBoot = new HashMap<>();
+    private final Map<Long, RobotState> robotsByAdoptedBoot = new HashMap<>();
 
     RobotTable(RobotRows rows) {
         this.rows = rows;
@@ -46,7 +46,7 @@ private final Map<Long, RobotState> robotsByAdoptedBoot = new HashMap<>();
         RobotState robot = findOrAddRobot(saved.getName());
         allocateSlot(robot);
         robot.restoreSnapshot(saved);
-robot.adoptedBootIds.forEach(bootId -> robotsByAdoptedBoot.put(bootId, robot));
+        robot.adoptedBootIds.forEach(bootId -> robotsByAdoptedBoot.put(bootId, robot));
         storeSnapshot(robot.slot, saved);
         changedSlots.clear(robot.slot);
     }
@@ -95,17 +95,17 @@ robot.adoptedBootIds.forEach(bootId -> robotsByAdoptedBoot.put(bootId, robot));
     }
 
     /** Resets what refers to the stored reports, which stay with the parent of a split. */
-void clearStoredReports() {
-for (RobotState robot : robotsBySlot) {
-rows.clearStoredReports(robot.slot);
-if (!robot.earlierSiteTotals.isEmpty() || !robot.formerPeriods.isEmpty()) {
-getRobotForChange(robot.slot).earlierSiteTotals = List.of();
-robot.formerPeriods = List.of();
-}
-}
-}
+    void clearStoredReports() {
+        for (RobotState robot : robotsBySlot) {
+            rows.clearStoredReports(robot.slot);
+            if (!robot.earlierSiteTotals.isEmpty() || !robot.formerPeriods.isEmpty()) {
+                getRobotForChange(robot.slot).earlierSiteTotals = List.of();
+                robot.formerPeriods = List.of();
+            }
+        }
+    }
 
-/** Returns a time after which no robot has left a cohort. */
+    /** Returns a time after which no robot has left a cohort. */
     long getLastDepartureEpochMillis() {
         return lastDepartureEpochMillis;
     }
@@ -116,10 +116,10 @@ robot.formerPeriods = List.of();
 
     /** Returns the robot that has {@code bootId}, whose reports come from the site of {@code siteCohortIds}. */
     Optional<RobotState> findBootOwner(long bootId, List<Integer> siteCohortIds) {
-if (robotsByAdoptedBoot.containsKey(bootId)) {
-return Optional.of(robotsByAdoptedBoot.get(bootId));
-}
-refreshSnapshots();
+        if (robotsByAdoptedBoot.containsKey(bootId)) {
+            return Optional.of(robotsByAdoptedBoot.get(bootId));
+        }
+        refreshSnapshots();
         return Stream.concat(
                         siteCohortIds.stream().flatMap(cohortId -> groups.listRobots(cohortId).stream()),
                         slotsWithOtherSites.stream().mapToObj(this::getRobot))
@@ -128,37 +128,39 @@ refreshSnapshots();
     }
 
     /** Records that a robot is the first to send an earlier boot, which may still run on the original of its disk image. */
-void adoptBoot(int slot, long bootId) {
-RobotState robot = getRobotForChange(slot);
-if (robot.adoptedBootIds.size() == MAX_ADOPTED_BOOT_COUNT) {
-forgetAdoption(robot, robot.adoptedBootIds.get(0));
-}
-robot.adoptedBootIds = Stream.concat(robot.adoptedBootIds.stream(), Stream.of(bootId)).toList();
-robotsByAdoptedBoot.put(bootId, robot);
-}
+    void adoptBoot(int slot, long bootId) {
+        RobotState robot = getRobotForChange(slot);
+        if (robot.adoptedBootIds.size() == MAX_ADOPTED_BOOT_COUNT) {
+            forgetAdoption(robot, robot.adoptedBootIds.get(0));
+        }
+        robot.adoptedBootIds =
+                Stream.concat(robot.adoptedBootIds.stream(), Stream.of(bootId)).toList();
+        robotsByAdoptedBoot.put(bootId, robot);
+    }
 
-/** Gives a robot the deduplication state of the boot that it runs, if another robot has adopted that. */
-void reclaimBoot(int slot, long bootId) {
-RobotState adopter = robotsByAdoptedBoot.get(bootId);
-if (adopter != null) {
-forgetAdoption(getRobotForChange(adopter.slot), bootId);
-if (adopter.slot != slot) {
-getRobotForChange(slot).takeBoot(adopter, bootId);
-}
-}
-}
+    /** Gives a robot the deduplication state of the boot that it runs, if another robot has adopted that. */
+    void reclaimBoot(int slot, long bootId) {
+        RobotState adopter = robotsByAdoptedBoot.get(bootId);
+        if (adopter != null) {
+            forgetAdoption(getRobotForChange(adopter.slot), bootId);
+            if (adopter.slot != slot) {
+                getRobotForChange(slot).takeBoot(adopter, bootId);
+            }
+        }
+    }
 
-private void forgetAdoption(RobotState robot, long bootId) {
-robot.adoptedBootIds = robot.adoptedBootIds.stream().filter(id -> id != bootId).toList();
-robotsByAdoptedBoot.remove(bootId);
-}
+    private void forgetAdoption(RobotState robot, long bootId) {
+        robot.adoptedBootIds =
+                robot.adoptedBootIds.stream().filter(id -> id != bootId).toList();
+        robotsByAdoptedBoot.remove(bootId);
+    }
 
-/** Returns every robot that has a slot, with or without an id. */
-List<RobotState> getRobotsWithSlots() {
-return robotsBySlot;
-}
+    /** Returns every robot that has a slot, with or without an id. */
+    List<RobotState> getRobotsWithSlots() {
+        return robotsBySlot;
+    }
 
-/** Returns the slot for a frame of {@code robotId}, or {@link RobotRows#NO_SLOT} for an unknown id. */
+    /** Returns the slot for a frame of {@code robotId}, or {@link RobotRows#NO_SLOT} for an unknown id. */
     int useSlot(int robotId) {
         if (robotId < 0 || robotId >= slotsById.length) {
             return RobotRows.NO_SLOT;

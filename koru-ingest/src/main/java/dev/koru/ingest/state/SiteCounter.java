@@ -1,15 +1,16 @@
 package dev.koru.ingest.state;
 
-import java.util.stream.Collectors;
+import dev.koru.ingest.proto.SiteTotals;
+import dev.koru.protocol.report.MetricKey;
+import dev.koru.protocol.wire.MetricTotal;
+import dev.koru.protocol.wire.ReportCounts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.koru.protocol.report.MetricKey;
-import dev.koru.protocol.wire.MetricTotal;
 import java.util.Objects;
-import dev.koru.protocol.wire.ReportCounts;
-import dev.koru.ingest.proto.SiteTotals;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * Divides a robot's totals by the site of its reports. Its row and its {@link MetricTotals} count for its {@code
  * countedSiteName}. A report from another site moves them to its {@code earlierSiteTotals}.
@@ -28,11 +29,16 @@ final class SiteCounter {
         SiteTotals current = readRow(state, slot).build();
         if (previousName != null && !isEmpty(current)) {
             Map<Boolean, List<SiteTotals>> isPrevious = robot.earlierSiteTotals.stream()
-                    .collect(Collectors.partitioningBy(totals -> totals.getSiteName().equals(previousName)));
-            SiteTotals merged = mergeTotals(Stream.concat(isPrevious.getOrDefault(true, List.of()).stream(), Stream.of(current)).toList())
+                    .collect(Collectors.partitioningBy(
+                            totals -> totals.getSiteName().equals(previousName)));
+            SiteTotals merged = mergeTotals(
+                            Stream.concat(isPrevious.getOrDefault(true, List.of()).stream(), Stream.of(current))
+                                    .toList())
                     .setSiteName(previousName)
                     .build();
-            robot.earlierSiteTotals = Stream.concat(isPrevious.getOrDefault(false, List.of()).stream(), Stream.of(merged)).toList();
+            robot.earlierSiteTotals = Stream.concat(
+                            isPrevious.getOrDefault(false, List.of()).stream(), Stream.of(merged))
+                    .toList();
             state.metricTotals.clearRobot(slot);
         }
         if (previousName != null) {
@@ -52,12 +58,15 @@ final class SiteCounter {
         SiteTotals current = readRow(state, robot.slot).build();
         return robot.earlierSiteTotals.isEmpty()
                 ? current
-                : mergeTotals(Stream.concat(robot.earlierSiteTotals.stream(), Stream.of(current)).toList()).build();
+                : mergeTotals(Stream.concat(robot.earlierSiteTotals.stream(), Stream.of(current))
+                                .toList())
+                        .build();
     }
 
     static boolean hasSite(RobotState robot, String siteName) {
         return siteName.equals(robot.countedSiteName)
-                || robot.earlierSiteTotals.stream().anyMatch(totals -> totals.getSiteName().equals(siteName));
+                || robot.earlierSiteTotals.stream()
+                        .anyMatch(totals -> totals.getSiteName().equals(siteName));
     }
 
     /** Totals whose site is unknown are included, so {@code robot} must be at the site or satisfy {@link #hasSite}. */
@@ -90,14 +99,18 @@ final class SiteCounter {
             for (MetricTotal metric : part.getMetricsList()) {
                 MetricKey key = new MetricKey(metric.getName(), metric.getCounter());
                 MetricTotal earlier = Objects.requireNonNullElse(metrics.remove(key), MetricTotal.getDefaultInstance());
-                metrics.put(key, metric.toBuilder()
-                        .setReadingCount(earlier.getReadingCount() + metric.getReadingCount())
-                        .setSum(earlier.getSum() + metric.getSum())
-                        .build());
+                metrics.put(
+                        key,
+                        metric.toBuilder()
+                                .setReadingCount(earlier.getReadingCount() + metric.getReadingCount())
+                                .setSum(earlier.getSum() + metric.getSum())
+                                .build());
             }
         }
         return SiteTotals.newBuilder()
                 .setCounts(ReportCounters.toCounts(counts, 0))
-                .addAllMetrics(metrics.values().stream().skip(Math.max(0, metrics.size() - MetricTotals.MAX_ROBOT_SERIES_COUNT)).toList());
+                .addAllMetrics(metrics.values().stream()
+                        .skip(Math.max(0, metrics.size() - MetricTotals.MAX_ROBOT_SERIES_COUNT))
+                        .toList());
     }
 }

@@ -1,10 +1,5 @@
 package dev.koru.ingest.state;
 
-import dev.koru.ingest.segment.CohortResolver;
-import dev.koru.ingest.proto.CohortPeriod;
-import java.util.HashMap;
-import java.util.List;
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import dev.koru.cluster.SitePartitions;
 import dev.koru.consensus.SnapshotWriter;
@@ -66,8 +61,10 @@ public final class SplitState {
                 writer.writeTo(output);
                 return Compression.compress(output.toByteString());
             });
-            state.recordFormerPeriods((robot, cohort) -> SitePartitions.getPartitionId(cohort.getAttributes().getSiteId(), countPartitions(split)) == split.getChildId());
-retainSites(state, split.getParentId(), countPartitions(split));
+            state.recordFormerPeriods((robot, cohort) ->
+                    SitePartitions.getPartitionId(cohort.getAttributes().getSiteId(), countPartitions(split))
+                            == split.getChildId());
+            retainSites(state, split.getParentId(), countPartitions(split));
         }
         return ApplyResult.APPLIED;
     }
@@ -149,9 +146,9 @@ retainSites(state, split.getParentId(), countPartitions(split));
             int lastSiteId = (int) state.robots.rows.get(robot.slot, RobotRows.Field.STREAM_SITE_ID);
             if (!isOwnSite.test(siteIdsByCohort.getOrDefault(robot.cohortId, lastSiteId))) {
                 state.robots.releaseRobot(robot);
-if (state.hasThirdLevel()) {
-state.robotIncidents.clearRobot(robot.slot);
-}
+                if (state.hasThirdLevel()) {
+                    state.robotIncidents.clearRobot(robot.slot);
+                }
             }
             inventory.addRobotCohortIds(robot.cohortId);
         }

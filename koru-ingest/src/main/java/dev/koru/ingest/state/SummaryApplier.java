@@ -1,6 +1,5 @@
 package dev.koru.ingest.state;
 
-import java.util.List;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.state.RobotRows.Field;
@@ -12,15 +11,21 @@ import dev.koru.protocol.report.SummaryColumn;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.SummaryBatch;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one summary batch: deduplicates its summaries, passes them to the gate's counter and advances the watermark. */
 final class SummaryApplier {
-    private static final List<SummaryColumn> EVIDENCE_COLUMNS = List.of(SummaryColumn.WORKING_MILLIS, SummaryColumn.TAKEOVER_COUNT, SummaryColumn.STUCK_COUNT, SummaryColumn.SAFETY_STOP_COUNT, SummaryColumn.PICK_FAILURE_COUNT);
+    private static final List<SummaryColumn> EVIDENCE_COLUMNS = List.of(
+            SummaryColumn.WORKING_MILLIS,
+            SummaryColumn.TAKEOVER_COUNT,
+            SummaryColumn.STUCK_COUNT,
+            SummaryColumn.SAFETY_STOP_COUNT,
+            SummaryColumn.PICK_FAILURE_COUNT);
 
-private final PartitionState state;
+    private final PartitionState state;
     private final RobotRows robotRows;
     private final SummaryBatch batch;
     private final ColumnReader<SummaryColumn> columns;
@@ -146,7 +151,7 @@ private final PartitionState state;
             return true;
         }
         state.robots.reclaimBoot(slot, bootId);
-BootState boot = state.robots.getRobotForChange(slot).useBoot(bootId);
+        BootState boot = state.robots.getRobotForChange(slot).useBoot(bootId);
         if (boot != null) {
             boot.summarySequence = applySummary(row, boot.summarySequence);
         }
@@ -160,17 +165,21 @@ BootState boot = state.robots.getRobotForChange(slot).useBoot(bootId);
             return null;
         }
         long bootId = columns.getLong(row, SummaryColumn.BOOT_ID);
-state.robots.reclaimBoot(robot.slot, bootId);
-BootState boot = robot.useBoot(bootId);
+        state.robots.reclaimBoot(robot.slot, bootId);
+        BootState boot = robot.useBoot(bootId);
         if (boot == null) {
             return null;
         }
         if (change.hasStatus()
                 && (boot.status == null || change.getStatus().getSequence() >= boot.status.getSequence())) {
             boot.status = change.getStatus();
-if (state.hasThirdLevel()) {
-robot.timeline = robot.timeline.withRuns(runs -> runs.addStatus(state.toEpochSeconds(getArrivalMillis(row)), state.toEpochSeconds(state.clockMillis), change.getStatus().getRunningModelId(), robot.cohortId));
-}
+            if (state.hasThirdLevel()) {
+                robot.timeline = robot.timeline.withRuns(runs -> runs.addStatus(
+                        state.toEpochSeconds(getArrivalMillis(row)),
+                        state.toEpochSeconds(state.clockMillis),
+                        change.getStatus().getRunningModelId(),
+                        robot.cohortId));
+            }
         }
         if (isLatestFrame) {
             robot.setCurrentBoot(boot, state.clockMillis);
@@ -229,16 +238,19 @@ robot.timeline = robot.timeline.withRuns(runs -> runs.addStatus(state.toEpochSec
     }
 
     /** A summary without reports is a signal, or is from the first release. Only the latter makes hasUnmatchedSummaries true. */
-private void recordUnmatchedSummary(int row, long bootId, boolean isFirstOfBoot) {
-boolean hasEvidence = EVIDENCE_COLUMNS.stream().anyMatch(column -> columns.getInt(row, column) != 0);
-if ((getCounterFlags(row) & PartitionCounter.UNCLEAN_RESTART) != 0 || (state.hasThirdLevel() && isFirstOfBoot && !hasEvidence)) {
-state.robots.getRobotForChange(slots[row]).markScored(bootId, RobotState.SIGNAL_RANGE);
-} else if (state.hasThirdLevel() && hasEvidence && state.robots.getRobot(slots[row]).hasOnlySignals(bootId)) {
-state.robots.getRobotForChange(slots[row]).clearScoredRanges(bootId);
-}
-}
+    private void recordUnmatchedSummary(int row, long bootId, boolean isFirstOfBoot) {
+        boolean hasEvidence = EVIDENCE_COLUMNS.stream().anyMatch(column -> columns.getInt(row, column) != 0);
+        if ((getCounterFlags(row) & PartitionCounter.UNCLEAN_RESTART) != 0
+                || (state.hasThirdLevel() && isFirstOfBoot && !hasEvidence)) {
+            state.robots.getRobotForChange(slots[row]).markScored(bootId, RobotState.SIGNAL_RANGE);
+        } else if (state.hasThirdLevel()
+                && hasEvidence
+                && state.robots.getRobot(slots[row]).hasOnlySignals(bootId)) {
+            state.robots.getRobotForChange(slots[row]).clearScoredRanges(bootId);
+        }
+    }
 
-private void scoreSummary(int row, long endMillis) {
+    private void scoreSummary(int row, long endMillis) {
         recorder.addSummary(
                 endMillis,
                 columns.getInt(row, SummaryColumn.INTERVAL_MILLIS),

@@ -1,10 +1,9 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.ingest.proto.UnwrittenSegment;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.LocalDisk;
@@ -88,7 +87,9 @@ class SegmentStoreTest {
         SegmentId id = sealSegment(0);
         runSeconds(2, () -> store.runMaintenance(expired -> expired));
         assertThat(store.getStorageProblem()).contains("cannot be written");
-        assertThat(store.capturePendingWrites().call()).extracting(UnwrittenSegment::getRows).containsExactly(ROWS);
+        assertThat(store.capturePendingWrites().call())
+                .extracting(UnwrittenSegment::getRows)
+                .containsExactly(ROWS);
         assertThat(simulation.awaitResult(store.readSegment(id), Duration.ofSeconds(1)))
                 .isPresent();
 

@@ -1,6 +1,5 @@
 package dev.koru.ingest.state;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.gate.count.CohortCounts;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Raw reports whose summaries are lost or arrive later. */
@@ -127,31 +127,39 @@ class BacklogScorerTest {
     }
 
     @ParameterizedTest
-@CsvSource({"true, false, 0, 1", "false, true, 0, 1", "false, false, 0, 1", "false, false, 1000, 0"})
-void scoresEarlierBootUnlessASummaryWithoutReportsHadEvidence(boolean stopped, boolean crashed, int laterWorkingMillis, int expectedCount) {
-    SummaryRow.Builder signal = TestFleet.createSummaryFrame(CANARY, 1, 0);
-    signal.getSummariesBuilder(0).clearIntervalMillis().clearWorkingMillis().setStopped(stopped).setCrashed(crashed);
-    SummaryRow.Builder later = TestFleet.createSummaryFrame(CANARY, 2, 0);
-    later.getSummariesBuilder(0).setWorkingMillis(laterWorkingMillis);
-    partition.applySummaries(1, signal, later, TestFleet.createSummaryFrame(CANARY, 1, 0).setBootId(9));
+    @CsvSource({"true, false, 0, 1", "false, true, 0, 1", "false, false, 0, 1", "false, false, 1000, 0"})
+    void scoresEarlierBootUnlessASummaryWithoutReportsHadEvidence(
+            boolean stopped, boolean crashed, int laterWorkingMillis, int expectedCount) {
+        SummaryRow.Builder signal = TestFleet.createSummaryFrame(CANARY, 1, 0);
+        signal.getSummariesBuilder(0)
+                .clearIntervalMillis()
+                .clearWorkingMillis()
+                .setStopped(stopped)
+                .setCrashed(crashed);
+        SummaryRow.Builder later = TestFleet.createSummaryFrame(CANARY, 2, 0);
+        later.getSummariesBuilder(0).setWorkingMillis(laterWorkingMillis);
+        partition.applySummaries(
+                1, signal, later, TestFleet.createSummaryFrame(CANARY, 1, 0).setBootId(9));
 
-    partition.applyReports(createBlock(1, List.of(createReport(0, 1)), 0).setBootId(9));
+        partition.applyReports(createBlock(1, List.of(createReport(0, 1)), 0).setBootId(9));
 
-    assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(expectedCount);
-}
+        assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(expectedCount);
+    }
 
-@Test
-void criticalEventOfAnEarlierBootIsNotDatedBeforeItsLastContact() {
-    partition.clockMillis = 7_200_000;
-    partition.applySummaries(1, createSummary(1, List.of(createReport(0, 0))));
-    partition.clockMillis += 120_000;
+    @Test
+    void criticalEventOfAnEarlierBootIsNotDatedBeforeItsLastContact() {
+        partition.clockMillis = 7_200_000;
+        partition.applySummaries(1, createSummary(1, List.of(createReport(0, 0))));
+        partition.clockMillis += 120_000;
 
-    partition.applyReports(createBlock(2, List.of(createReport(0, 1)), 3_600_000).setBootId(9));
+        partition.applyReports(
+                createBlock(2, List.of(createReport(0, 1)), 3_600_000).setBootId(9));
 
-    assertThat(partition.stateMachine.getQueries().createCountUpdate(0).toString()).contains("last_event_millis: 7200000");
-}
+        assertThat(partition.stateMachine.getQueries().createCountUpdate(0).toString())
+                .contains("last_event_millis: 7200000");
+    }
 
-@Test
+    @Test
     void countsNamedCompletionsAndAttemptsWithTheirWorkingTime() {
         List<HealthReport> reports = Collections.nCopies(
                 22,

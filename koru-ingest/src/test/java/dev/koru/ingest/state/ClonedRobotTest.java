@@ -1,14 +1,16 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.BuiltInMetrics;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.koru.ingest.ReportRow;
-import dev.koru.protocol.wire.StoredReport;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.wire.StoredReport;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Robot 1 was made from a disk image of robot 0, which was running and had not connected since its start. */
 class ClonedRobotTest {
     private final TestPartition partition = new TestPartition();
@@ -25,7 +27,8 @@ class ClonedRobotTest {
                 partition.applySummaries(1, summary);
             } else {
                 int robotId = steps.charAt(index) == 'c' ? 1 : 0;
-                ReportRow.Builder frame = TestFleet.createReportFrame(robotId, nextSequences[robotId], 3).setBootId(TestFleet.BOOT_ID + robotId);
+                ReportRow.Builder frame = TestFleet.createReportFrame(robotId, nextSequences[robotId], 3)
+                        .setBootId(TestFleet.BOOT_ID + robotId);
                 frame.getBlockBuilder().setScorable(true).setAgeMillis(11_000);
                 partition.applyReports(frame);
                 nextSequences[robotId] += 3;
@@ -33,7 +36,14 @@ class ClonedRobotTest {
             partition.restartFromSnapshot();
         }
 
-        assertThat(partition.readReports()).extracting(StoredReport::getSequence).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L);
-        assertThat(partition.readGateCounts().getCohort(0).getModel(TestFleet.KNOWN_GOOD_ID).getTotalCount(BuiltInMetrics.TAKEOVER)).isEqualTo(6);
+        assertThat(partition.readReports())
+                .extracting(StoredReport::getSequence)
+                .containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L);
+        assertThat(partition
+                        .readGateCounts()
+                        .getCohort(0)
+                        .getModel(TestFleet.KNOWN_GOOD_ID)
+                        .getTotalCount(BuiltInMetrics.TAKEOVER))
+                .isEqualTo(6);
     }
 }

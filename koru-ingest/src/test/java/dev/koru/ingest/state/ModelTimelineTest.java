@@ -1,24 +1,25 @@
 package dev.koru.ingest.state;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import dev.koru.protocol.wire.IncidentPosting;
-import java.util.List;
-import dev.koru.ingest.proto.PartitionEntry;
-import java.util.Random;
-import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.RepetitionInfo;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
 import dev.koru.ingest.ReportRow;
+import dev.koru.ingest.SummaryRow;
+import dev.koru.ingest.TestFleet;
+import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.StoredReport;
-import dev.koru.ingest.SummaryRow;
-import org.junit.jupiter.api.Test;
-import dev.koru.ingest.TestFleet;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.assertj.core.groups.Tuple;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
 
 /** The timeline of robot 0, whose clock starts at second 1,000. */
 class ModelTimelineTest {
@@ -83,7 +84,11 @@ class ModelTimelineTest {
     @Test
     void postedIncidentHasTheModelThatAllPartitionsKnow() throws IOException {
         IncidentPosting.Builder posting = IncidentPosting.newBuilder();
-        posting.addIncidentsBuilder().setRobotName("robot-0").setMetricName("takeover").setEpochMillis(1_000_000).setFallbackModelId(CANDIDATE);
+        posting.addIncidentsBuilder()
+                .setRobotName("robot-0")
+                .setMetricName("takeover")
+                .setEpochMillis(1_000_000)
+                .setFallbackModelId(CANDIDATE);
         partition.applyEntry(PartitionEntry.newBuilder().setIncidentPosting(posting));
 
         assertThat(partition.readReports()).extracting(StoredReport::getModelId).containsExactly(CANDIDATE);
@@ -98,7 +103,9 @@ class ModelTimelineTest {
         long modelId = GOOD;
         int second = 1;
         for (int blockIndex = 0; blockIndex < 12; blockIndex++) {
-            long blockModelId = random.nextBoolean() ? modelId : List.of(GOOD, CANDIDATE, 7L).get(random.nextInt(3));
+            long blockModelId = random.nextBoolean()
+                    ? modelId
+                    : List.of(GOOD, CANDIDATE, 7L).get(random.nextInt(3));
             int firstSecond = second;
             int lastSecond = firstSecond + random.nextInt(7, 30);
             deliveries.add(() -> sendReports(blockModelId, firstSecond, lastSecond));
@@ -132,9 +139,13 @@ class ModelTimelineTest {
 
     private void sendStatus(long modelId, int waitMillis) {
         statusSequence++;
-        partition.applySummaries(1, TestFleet.createSummaryFrame(0, statusSequence, 0)
-                .setWaitMillis(waitMillis)
-                .setStatus(RobotStatus.newBuilder().setSequence(statusSequence).setRunningModelId(modelId)));
+        partition.applySummaries(
+                1,
+                TestFleet.createSummaryFrame(0, statusSequence, 0)
+                        .setWaitMillis(waitMillis)
+                        .setStatus(RobotStatus.newBuilder()
+                                .setSequence(statusSequence)
+                                .setRunningModelId(modelId)));
     }
 
     /** Sends one report for each second. Its sequence number is that second. */
@@ -145,7 +156,11 @@ class ModelTimelineTest {
     }
 
     private List<Tuple> listChanges() {
-        RobotStatusQuery query = RobotStatusQuery.newBuilder().addRobotIds(0).setLimit(1).setIncludeModelChanges(true).build();
+        RobotStatusQuery query = RobotStatusQuery.newBuilder()
+                .addRobotIds(0)
+                .setLimit(1)
+                .setIncludeModelChanges(true)
+                .build();
         return partition.getRobots().getStatuses(query).getRobots(0).getModelChangesList().stream()
                 .map(change -> tuple(change.getEpochSeconds() - 1000, change.getModelId()))
                 .toList();

@@ -1,26 +1,26 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.wire.FleetTable;
-import dev.koru.ingest.segment.SegmentSummer;
-import dev.koru.protocol.wire.StoredReportPage;
-import dev.koru.protocol.wire.WorstRobots;
-import dev.koru.protocol.wire.WorstRobotsQuery;
-import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.koru.gate.count.ModelCounts;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.ingest.segment.SegmentSummer;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.wire.Batch;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.IncidentContext;
 import dev.koru.protocol.wire.IncidentKeyQuery;
 import dev.koru.protocol.wire.IncidentPosting;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.StoredReportPage;
 import dev.koru.protocol.wire.Summary;
+import dev.koru.protocol.wire.WorstRobots;
+import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,32 +156,43 @@ class MovedRobotTest {
     }
 
     @ParameterizedTest
-@CsvSource({"1000000, 7", "2000000, -1"})
-void eventsOfAMovedRobotAreListedWithTheCohortThatItLeftDuringTheRollout(long startEpochMillis, int expectedCohortId) {
-    sendThreeTakeovers(false, 0);
-    partition.moveRobot(ROBOT_ID, RobotState.NO_COHORT);
+    @CsvSource({"1000000, 7", "2000000, -1"})
+    void eventsOfAMovedRobotAreListedWithTheCohortThatItLeftDuringTheRollout(
+            long startEpochMillis, int expectedCohortId) {
+        sendThreeTakeovers(false, 0);
+        partition.moveRobot(ROBOT_ID, RobotState.NO_COHORT);
 
-    WorstRobots worst = partition.getRobots().findWorstRobots(WorstRobotsQuery.newBuilder().setModelId(TestFleet.CANDIDATE_ID).setMetricId(BuiltInMetrics.TAKEOVER)
-        .addCohortIds(TestFleet.CANARY_COHORT_ID).setStartEpochMillis(startEpochMillis).setLimit(1).build());
+        WorstRobots worst = partition
+                .getRobots()
+                .findWorstRobots(WorstRobotsQuery.newBuilder()
+                        .setModelId(TestFleet.CANDIDATE_ID)
+                        .setMetricId(BuiltInMetrics.TAKEOVER)
+                        .addCohortIds(TestFleet.CANARY_COHORT_ID)
+                        .setStartEpochMillis(startEpochMillis)
+                        .setLimit(1)
+                        .build());
 
-    assertThat(worst.getMovedRobotsList()).extracting(WorstRobots.Robot::getEventCount, WorstRobots.Robot::getCohortId).containsExactly(tuple(3, expectedCohortId));
-}
+        assertThat(worst.getMovedRobotsList())
+                .extracting(WorstRobots.Robot::getEventCount, WorstRobots.Robot::getCohortId)
+                .containsExactly(tuple(3, expectedCohortId));
+    }
 
-@Test
-void reportsKeepACohortThatARestoreHasReassigned() throws IOException {
-    int lastRobotId = TestFleet.ROBOT_COUNT - 1;
-    partition.applyReports(TestFleet.createReportFrame(lastRobotId, 1, 1));
-    partition.clockMillis += 1000;
-    partition.configure(2, "tote");
-    partition.restartFromSnapshot();
+    @Test
+    void reportsKeepACohortThatARestoreHasReassigned() throws IOException {
+        int lastRobotId = TestFleet.ROBOT_COUNT - 1;
+        partition.applyReports(TestFleet.createReportFrame(lastRobotId, 1, 1));
+        partition.clockMillis += 1000;
+        partition.configure(2, "tote");
+        partition.restartFromSnapshot();
 
-    SegmentSummer summer = new SegmentSummer(partition.getRobots().captureCohortResolver(FleetTable.getDefaultInstance()));
-    partition.readReports().forEach(summer::addReport);
+        SegmentSummer summer =
+                new SegmentSummer(partition.getRobots().captureCohortResolver(FleetTable.getDefaultInstance()));
+        partition.readReports().forEach(summer::addReport);
 
-    assertThat(summer.listSums()).extracting(StoredReportPage.Sum::getTask).containsExactly("pick");
-}
+        assertThat(summer.listSums()).extracting(StoredReportPage.Sum::getTask).containsExactly("pick");
+    }
 
-private void sendThreeTakeovers(boolean rerouted, int ageMillis) {
+    private void sendThreeTakeovers(boolean rerouted, int ageMillis) {
         Summary summary = TestFleet.createSummaryFrame(ROBOT_ID, 2, 3)
                 .getSummariesBuilder(0)
                 .setModelId(TestFleet.CANDIDATE_ID)

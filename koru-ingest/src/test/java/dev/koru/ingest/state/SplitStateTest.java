@@ -1,12 +1,5 @@
 package dev.koru.ingest.state;
 
-import dev.koru.protocol.BuiltInMetrics;
-import dev.koru.protocol.FeatureLevels;
-import dev.koru.protocol.wire.FleetTable;
-import java.util.List;
-import dev.koru.ingest.segment.SegmentSummer;
-import dev.koru.protocol.wire.WorstRobots;
-import dev.koru.protocol.wire.WorstRobotsQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +8,10 @@ import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.ingest.segment.SegmentSummer;
+import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.HandoffChunk;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionSplit;
@@ -22,7 +19,10 @@ import dev.koru.protocol.wire.ReportCounts;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.TotalsQuery;
+import dev.koru.protocol.wire.WorstRobots;
+import dev.koru.protocol.wire.WorstRobotsQuery;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,38 +106,59 @@ class SplitStateTest {
     }
 
     @Test
-void onlyTheChildKeepsTheEventsOfItsRobots() {
-    sendChunk(1, 0, handoff.size());
-    WorstRobotsQuery query = WorstRobotsQuery.newBuilder().setModelId(TestFleet.KNOWN_GOOD_ID).setMetricId(BuiltInMetrics.TAKEOVER).addRobotIds(0).addRobotIds(10).setLimit(2).build();
+    void onlyTheChildKeepsTheEventsOfItsRobots() {
+        sendChunk(1, 0, handoff.size());
+        WorstRobotsQuery query = WorstRobotsQuery.newBuilder()
+                .setModelId(TestFleet.KNOWN_GOOD_ID)
+                .setMetricId(BuiltInMetrics.TAKEOVER)
+                .addRobotIds(0)
+                .addRobotIds(10)
+                .setLimit(2)
+                .build();
 
-    assertThat(parent.getRobots().findWorstRobots(query).getRobotsList()).extracting(WorstRobots.Robot::getRobotId).containsExactly(0);
-    assertThat(child.getRobots().findWorstRobots(query).getRobotsList()).extracting(WorstRobots.Robot::getRobotId).containsExactly(10);
-}
+        assertThat(parent.getRobots().findWorstRobots(query).getRobotsList())
+                .extracting(WorstRobots.Robot::getRobotId)
+                .containsExactly(0);
+        assertThat(child.getRobots().findWorstRobots(query).getRobotsList())
+                .extracting(WorstRobots.Robot::getRobotId)
+                .containsExactly(10);
+    }
 
-@Test
-void parentKeepsTheCohortsOfItsReports() throws IOException {
-    assertThat(sumReports(parent, FleetTable.getDefaultInstance())).containsExactly("site-0/r0/pick", "site-1/r0/pick");
-}
+    @Test
+    void parentKeepsTheCohortsOfItsReports() throws IOException {
+        assertThat(sumReports(parent, FleetTable.getDefaultInstance()))
+                .containsExactly("site-0/r0/pick", "site-1/r0/pick");
+    }
 
-@Test
-void fleetSuppliesWhatASplitAtLevel2HasDropped() throws IOException {
-    TestPartition older = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
-    older.applyReports(TestFleet.createReportFrame(15, 1, 5));
-    older.applySummaries(1, createSummary(15, 1));
-    older.applyEntry(PartitionEntry.newBuilder().setSplit(SPLIT));
-    older.featureLevel = FeatureLevels.THIRD;
+    @Test
+    void fleetSuppliesWhatASplitAtLevel2HasDropped() throws IOException {
+        TestPartition older = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
+        older.applyReports(TestFleet.createReportFrame(15, 1, 5));
+        older.applySummaries(1, createSummary(15, 1));
+        older.applyEntry(PartitionEntry.newBuilder().setSplit(SPLIT));
+        older.featureLevel = FeatureLevels.THIRD;
 
-    assertThat(sumReports(older, TestFleet.createFleet())).containsExactly("site-1/r1/pick");
-    assertThat(older.getRobots().findWorstRobots(WorstRobotsQuery.newBuilder().setModelId(TestFleet.KNOWN_GOOD_ID).setMetricId(BuiltInMetrics.TAKEOVER).addRobotIds(15).setLimit(1).build()).getRobotsList()).isEmpty();
-}
+        assertThat(sumReports(older, TestFleet.createFleet())).containsExactly("site-1/r1/pick");
+        assertThat(older.getRobots()
+                        .findWorstRobots(WorstRobotsQuery.newBuilder()
+                                .setModelId(TestFleet.KNOWN_GOOD_ID)
+                                .setMetricId(BuiltInMetrics.TAKEOVER)
+                                .addRobotIds(15)
+                                .setLimit(1)
+                                .build())
+                        .getRobotsList())
+                .isEmpty();
+    }
 
-private static List<String> sumReports(TestPartition partition, FleetTable fleet) throws IOException {
-    SegmentSummer summer = new SegmentSummer(partition.getRobots().captureCohortResolver(fleet));
-    partition.readReports().forEach(summer::addReport);
-    return summer.listSums().stream().map(sum -> String.join("/", sum.getSiteName(), sum.getHardwareRevision(), sum.getTask())).toList();
-}
+    private static List<String> sumReports(TestPartition partition, FleetTable fleet) throws IOException {
+        SegmentSummer summer = new SegmentSummer(partition.getRobots().captureCohortResolver(fleet));
+        partition.readReports().forEach(summer::addReport);
+        return summer.listSums().stream()
+                .map(sum -> String.join("/", sum.getSiteName(), sum.getHardwareRevision(), sum.getTask()))
+                .toList();
+    }
 
-private ApplyResult sendChunk(long term, int offset, int endOffset) {
+    private ApplyResult sendChunk(long term, int offset, int endOffset) {
         return child.applyEntry(PartitionEntry.newBuilder()
                 .setHandoffChunk(HandoffChunk.newBuilder()
                         .setSplit(SPLIT)

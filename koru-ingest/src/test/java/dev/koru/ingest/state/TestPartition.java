@@ -1,7 +1,5 @@
 package dev.koru.ingest.state;
 
-import dev.koru.ingest.segment.BlockingWorker;
-import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.consensus.LogPosition;
 import dev.koru.consensus.SnapshotWriter;
 import dev.koru.gate.count.FleetCounts;
@@ -13,6 +11,8 @@ import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.proto.PartitionInventory;
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.ingest.proto.UnwrittenSegment;
+import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.ingest.segment.ReportFilter;
 import dev.koru.ingest.segment.SegmentCatalog;
 import dev.koru.ingest.segment.SegmentEncoder;
@@ -27,7 +27,6 @@ import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.TotalsQuery;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.Flushable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -173,6 +172,6 @@ final class TestPartition implements SegmentSink {
 
     @Override
     public BlockingWorker.Task<List<UnwrittenSegment>> capturePendingWrites() {
-return List::of;
+        return List::of;
     }
 }
