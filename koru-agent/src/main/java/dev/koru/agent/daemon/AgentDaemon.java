@@ -64,7 +64,8 @@ public final class AgentDaemon implements Closeable {
         eventLoop = new BootTimeEventLoop(environment.createEventLoop("agent"));
         RobotNetwork network = new RobotNetwork(environment, credentials);
         prepareDataDirectory(environment.getDisk(), credentials.identity().getName());
-        DiskStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("storage"));
+        DiskStorage storage = new DiskStorage(
+                environment, eventLoop, environment.createWorker("storage"), BootTimeEventLoop.readClockId());
         AddressBook addresses =
                 new AddressBook(config, eventLoop, environment.createWorker("addresses"), AddressBook::resolveHost);
         addresses.useStorage(storage);

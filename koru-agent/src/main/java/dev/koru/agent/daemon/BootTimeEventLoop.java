@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +43,11 @@ final class BootTimeEventLoop implements EventLoop {
         // The delegate's timers stop during a suspend.
         delegate.scheduleRepeating(
                 SUSPEND_CHECK_PERIOD, () -> List.copyOf(timers).forEach(Timer::runIfDue));
+    }
+
+    /** Returns the kernel's boot id, which changes exactly when this clock starts anew. */
+    static String readClockId() throws IOException {
+        return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
     }
 
     EventLoop getDelegate() {

@@ -26,6 +26,7 @@ public final class DiskStorage implements AgentStorage {
 
     private final Environment environment;
     private final EventLoop eventLoop;
+    private final String clockId;
     private final RecordWriter<MessageLite> stateWriter;
     private final RecordWriter<SpoolRecord> spoolWriter;
     private final RecordFile addressFile;
@@ -35,8 +36,19 @@ public final class DiskStorage implements AgentStorage {
     private boolean spoolCompacted;
     private long spoolBytes;
 
-    /** Reads the files in the environment's data directory on the calling thread. Writes run on {@code worker}. */
+    /** Creates the storage of an agent whose clock starts anew with each run. */
     public DiskStorage(Environment environment, EventLoop eventLoop, Executor worker) throws IOException {
+        this(environment, eventLoop, worker, "");
+    }
+
+    /**
+     * Reads the files in the environment's data directory on the calling thread. Writes run on {@code worker}.
+     *
+     * @param clockId equal in all runs that share the clock of {@code eventLoop}. Only other runs' reports are dated by the wall clock
+     */
+    public DiskStorage(Environment environment, EventLoop eventLoop, Executor worker, String clockId)
+            throws IOException {
+        this.clockId = clockId;
         this.environment = environment;
         this.eventLoop = eventLoop;
 
@@ -48,7 +60,9 @@ public final class DiskStorage implements AgentStorage {
         addressWriter = new RecordWriter<>(addressFile, eventLoop, worker);
         initialState = readState(stateFile);
         long epochOffsetMillis = getEpochOffsetMillis();
-        for (SpoolBlock block : spoolFile.readBlocks()) {
+        for (SpoolBlock block : spoolFile.readBlocks(record -> !clockId.isEmpty() && clockId.equals(record.getClockId())
+                ? record.getEndClockMillis() + epochOffsetMillis
+                : record.getEndEpochMillis())) {
             initialBlocks.add(
                     block.withEndMillis(Math.min(eventLoop.getTimeMillis(), block.endMillis() - epochOffsetMillis)));
         }
@@ -120,7 +134,13 @@ public final class DiskStorage implements AgentStorage {
     }
 
     private SpoolRecord toRecord(SpoolBlock block) {
-        return block.toRecord(getEpochOffsetMillis());
+        SpoolRecord record = block.toRecord(getEpochOffsetMillis());
+        return clockId.isEmpty()
+                ? record
+                : record.toBuilder()
+                        .setClockId(clockId)
+                        .setEndClockMillis(block.endMillis())
+                        .build();
     }
 
     private long getEpochOffsetMillis() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,14 +32,17 @@ final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
         indexFile = new RecordFile(disk, INDEX_FILE_NAME);
     }
 
-    /** Returns a gap for each lost range, and then the readable blocks. The cluster ignores a gap whose reports it has. */
-    List<SpoolBlock> readBlocks() throws IOException {
+    /** Returns a gap for each lost range, and then the readable blocks. The cluster ignores a gap whose reports it has.
+     *
+     * @param endTimes returns the end of a record on the present wall clock
+     */
+    List<SpoolBlock> readBlocks(ToLongFunction<SpoolRecord> endTimes) throws IOException {
         RecordFile.Content content = recordFile.readRecords().orElse(RecordFile.Content.EMPTY);
-        List<SpoolBlock> blocks = parseBlocks(content);
+        List<SpoolBlock> blocks = parseBlocks(content, endTimes);
         Map<Long, List<SpoolBlock>> blocksByBoot = blocks.stream()
                 .sorted(Comparator.comparingLong(SpoolBlock::firstSequence))
                 .collect(Collectors.groupingBy(SpoolBlock::bootId));
-        List<SpoolBlock> ranges = parseBlocks(indexFile.readRecords().orElse(RecordFile.Content.EMPTY));
+        List<SpoolBlock> ranges = parseBlocks(indexFile.readRecords().orElse(RecordFile.Content.EMPTY), endTimes);
         if (ranges.isEmpty() && content.skippedBytes() > 0) {
             // The first release wrote no index. Any report before the last one of a boot may be lost.
             blocksByBoot.values().stream()
@@ -108,10 +112,12 @@ final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
         return ranges.stream().map(range -> range.toRecord(0)).toList();
     }
 
-    private static List<SpoolBlock> parseBlocks(RecordFile.Content content) throws IOException {
+    private static List<SpoolBlock> parseBlocks(RecordFile.Content content, ToLongFunction<SpoolRecord> endTimes)
+            throws IOException {
         List<SpoolBlock> blocks = new ArrayList<>();
         for (ByteString payload : content.records()) {
-            blocks.add(SpoolBlock.fromRecord(SpoolRecord.parseFrom(payload)));
+            SpoolRecord record = SpoolRecord.parseFrom(payload);
+            blocks.add(SpoolBlock.fromRecord(record).withEndMillis(endTimes.applyAsLong(record)));
         }
         return blocks;
     }

@@ -1,0 +1,49 @@
+package dev.koru.agent.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.EventLoop;
+import dev.koru.testkit.SimulatedMachine;
+import dev.koru.testkit.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SpoolClockTest {
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedMachine machine = simulation.addMachine("robot");
+
+    /** The test's event loop stands for a clock that outlives the agent. */
+    @ParameterizedTest
+    @CsvSource({"boot-1, 3600, 60", "boot-1, -3600, 60", "boot-2, 3600, 3660"})
+    void datesReportsByTheWallClockOnlyAfterAReboot(String clockId, long stepSeconds, long expectedAgeSeconds)
+            throws IOException {
+        Environment environment = machine.start();
+        EventLoop eventLoop = environment.createEventLoop("agent");
+        SpoolBlock block = new SpoolBlock(
+                1,
+                1,
+                1,
+                SpoolBlock.Site.UNKNOWN,
+                2,
+                eventLoop.getTimeMillis(),
+                1000,
+                ByteString.copyFromUtf8("report"),
+                ByteString.EMPTY);
+        new DiskStorage(environment, eventLoop, environment.createWorker("first"), "boot-1")
+                .replaceBlocks(List.of(block), () -> {});
+        simulation.runFor(Duration.ofSeconds(60));
+        machine.setWallClockOffset(Duration.ofSeconds(stepSeconds));
+
+        List<SpoolBlock> blocks =
+                new DiskStorage(environment, eventLoop, environment.createWorker("second"), clockId).loadBlocks();
+
+        assertThat(blocks)
+                .extracting(loaded -> Math.round((eventLoop.getTimeMillis() - loaded.endMillis()) / 1000.0))
+                .containsExactly(expectedAgeSeconds);
+    }
+}
