@@ -3,6 +3,7 @@ package dev.koru.controller.api;
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.gate.GatePlans;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
@@ -34,6 +35,10 @@ final class RolloutPlanner {
         model = Models.getUsableModel(state, spec.model());
         Validation.require(table.getCohortsCount() > 0, "the inventory is empty; run 'koru fleet import' first");
 
+        StageSpec lastStage = spec.stages().get(spec.stages().size() - 1);
+        Validation.require(
+                lastStage.maxFleetRateRatio() == null && lastStage.maxClassRateRatio() == null,
+                "the last stage has no controls, so it cannot test max_fleet_rate_ratio or max_class_rate_ratio; state the limit in an earlier stage");
         spec.freezeWindows().forEach(window -> Cohorts.checkSites(table, window.sites()));
         targets = Cohorts.selectCohorts(state.getInventory(), spec.selector());
         for (int cohortId = 0; cohortId < table.getCohortsCount(); cohortId++) {

@@ -1,16 +1,32 @@
 package dev.koru.controller.gate;
 
+import com.google.protobuf.ByteString;
+import dev.koru.controller.proto.GateClockRecord;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.gate.StoredFormat;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gates' time, in milliseconds since the Unix epoch. While a rollout is monitored it advances with the monotonic clock
  * and is corrected only by the times of saved steps, so no wall clock can end a watch or suspend a test. Not thread-safe.
+ *
+ * <p>A step proves only that its time has passed, because a replica may apply it late. The clock is <em>anchored</em> once it
+ * has timed a step itself, or two steps have arrived as far apart as they were made. Until then, the wall clock supplies the
+ * time since the last step.
  */
 final class GateClock {
+    /** The leader saves a step at least this often, so that only an outage exceeds {@link #MAX_INITIAL_LEAD_MILLIS}. */
+    static final long MAX_STEP_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
+
+    private static final String RECORD_KEY = "clock";
+
     private static final long MAX_LAG_MILLIS = 2000;
 
     /** A replica normally applies a step within this time. */
@@ -19,10 +35,22 @@ final class GateClock {
     /** After a restart, the wall clock may account for this much time since the last step. */
     private static final long MAX_INITIAL_LEAD_MILLIS = Duration.ofHours(1).toMillis();
 
+    /** A longer outage is taken for a wrong wall clock. */
+    private static final long MAX_OUTAGE_MILLIS = Duration.ofDays(7).toMillis();
+
+    /** The steps of a catch-up arrive closer together than this. */
+    private static final long MIN_ANCHOR_INTERVAL_MILLIS = 20_000;
+
+    /** A step's time, and the monotonic time at which this replica applied it. */
+    private record Arrival(long savedMillis, long localMillis) {}
+
     private final Environment environment;
     private final EventLoop eventLoop;
     private long offsetMillis;
-    private long lastSavedMillis = -1;
+    private long skippedMillis;
+    private long lastSavedMillis;
+    private boolean anchored;
+    private @Nullable Arrival reference;
 
     GateClock(Environment environment, EventLoop eventLoop) {
         this.environment = environment;
@@ -34,18 +62,49 @@ final class GateClock {
         return eventLoop.getTimeMillis() + offsetMillis;
     }
 
-    /**
-     * Corrects the clock if it is out of bounds, and returns the correction.
-     *
-     * @param savedMillis the time of the latest step of any monitored rollout, or 0 to follow the wall clock
-     */
-    long synchronizeTime(long savedMillis) {
-        long maxLeadMillis = getMaxLeadMillis(savedMillis);
+    /** Returns the total length of the outages that the clock has skipped. */
+    long getSkippedMillis() {
+        return skippedMillis;
+    }
+
+    /** Corrects the clock by the latest step of the monitored {@code rollouts}, or by the wall clock if there is none, and returns the correction. */
+    long synchronizeTime(List<RolloutRecord> rollouts) {
+        RolloutRecord latest = rollouts.stream()
+                .max(Comparator.comparingLong(RolloutRecord::getGateTimeMillis))
+                .orElseGet(RolloutRecord::getDefaultInstance);
+        long savedMillis = latest.getGateTimeMillis();
+        boolean changed = savedMillis != lastSavedMillis;
         lastSavedMillis = savedMillis;
-        long leadMillis = savedMillis == 0 ? -getWallLeadMillis() : getTimeMillis() - savedMillis;
-        long correctionMillis = leadMillis < -MAX_LAG_MILLIS || leadMillis > maxLeadMillis ? -leadMillis : 0;
-        offsetMillis += correctionMillis;
-        return correctionMillis;
+        if (savedMillis == 0) {
+            anchored = false;
+            reference = null;
+            skippedMillis = 0;
+            return correctTime(environment.getWallTime().toEpochMilli(), MAX_LAG_MILLIS);
+        }
+        return changed
+                ? correctTime(
+                        estimateTime(
+                                savedMillis,
+                                StoredFormat.parseMessage(
+                                        "gate clock",
+                                        GateClockRecord.parser(),
+                                        latest.getGateRecordsOrDefault(RECORD_KEY, ByteString.EMPTY))),
+                        MAX_LEAD_MILLIS)
+                : 0;
+    }
+
+    /** Returns {@code step} with the record from which other replicas set their clocks. */
+    GateStep addRecord(GateStep step) {
+        anchored = true;
+        return step.toBuilder()
+                .putRecords(
+                        RECORD_KEY,
+                        GateClockRecord.newBuilder()
+                                .setWallLeadMillis(getWallLeadMillis())
+                                .setSkippedMillis(skippedMillis)
+                                .build()
+                                .toByteString())
+                .build();
     }
 
     /** Returns {@code step} with the times of its evidence on the wall clock, for operators. */
@@ -81,14 +140,40 @@ final class GateClock {
         return converted.build();
     }
 
-    private long getMaxLeadMillis(long savedMillis) {
-        if (savedMillis == 0) {
-            return MAX_LAG_MILLIS;
+    private long estimateTime(long savedMillis, GateClockRecord saved) {
+        skippedMillis = saved.getSkippedMillis();
+        if (recordArrival(savedMillis)) {
+            anchored = true;
+            return savedMillis;
         }
-        if (lastSavedMillis < 0) {
-            return MAX_INITIAL_LEAD_MILLIS;
+        if (anchored) {
+            return Math.max(getTimeMillis(), savedMillis);
         }
-        return savedMillis > lastSavedMillis ? MAX_LEAD_MILLIS : Long.MAX_VALUE;
+        long elapsedMillis = environment.getWallTime().toEpochMilli() - saved.getWallLeadMillis() - savedMillis;
+        if (elapsedMillis <= MAX_INITIAL_LEAD_MILLIS) {
+            return savedMillis + Math.max(0, elapsedMillis);
+        }
+        skippedMillis += elapsedMillis <= MAX_OUTAGE_MILLIS ? elapsedMillis : 0;
+        return savedMillis;
+    }
+
+    /** Returns whether the step has arrived without delay. */
+    private boolean recordArrival(long savedMillis) {
+        Arrival previous = reference;
+        Arrival arrival = new Arrival(savedMillis, eventLoop.getTimeMillis());
+        long intervalMillis = previous == null ? 0 : arrival.localMillis - previous.localMillis;
+        boolean steady =
+                previous != null && Math.abs(savedMillis - previous.savedMillis - intervalMillis) <= MAX_LAG_MILLIS;
+        boolean timely = steady && intervalMillis >= MIN_ANCHOR_INTERVAL_MILLIS;
+        reference = steady && !timely ? previous : arrival;
+        return timely;
+    }
+
+    private long correctTime(long targetMillis, long maxLeadMillis) {
+        long leadMillis = getTimeMillis() - targetMillis;
+        long correctionMillis = leadMillis < -MAX_LAG_MILLIS || leadMillis > maxLeadMillis ? -leadMillis : 0;
+        offsetMillis += correctionMillis;
+        return correctionMillis;
     }
 
     long getWallLeadMillis() {

@@ -11,12 +11,44 @@ import dev.koru.protocol.wire.GateStep;
 
 /** Creates the commands whose actor is the gate. */
 final class GateCommands {
+    private static final String UNDECIDED_REASON =
+            "A probe ended without a verdict, so its cohorts stay on the old model.";
+
     private GateCommands() {}
 
     static Command.Builder createDecision(RolloutRecord rollout, String action, String reason) {
         return Commands.createCommand(Decision.GATE_ACTOR)
                 .setOperation(Commands.createOperation(action, rollout.getName(), reason))
                 .setReason(reason);
+    }
+
+    /** Returns the command of {@code step}. The audit log gets the start of a stage or swap, and the start and end of a probe. */
+    static Command.Builder describeStep(RolloutRecord rollout, GateStep step) {
+        String stage = "Stage " + (rollout.getStageIndex() + 1);
+        if (step.hasAdvance() && step.getAdvance().getStageIndex() == rollout.getStageIndex()) {
+            return createDecision(
+                    rollout,
+                    "rollout.draw",
+                    stage + " drew new canaries, because the others have left the rollout or do not work.");
+        }
+        if (step.hasAdvance() || step.getPromote()) {
+            return createDecision(rollout, "rollout.advance", stage + " passed the gate.");
+        }
+        Command.Builder command = Commands.createCommand(Decision.GATE_ACTOR);
+        if (step.getRollbacksList().stream().anyMatch(GateStep.Rollback::getUndecided)) {
+            command.setOperation(Commands.createOperation("rollout.exclude", rollout.getName(), UNDECIDED_REASON));
+        } else {
+            step.getNoticesList().stream()
+                    .filter(notice -> notice.getKind() != GateStep.Notice.Kind.KIND_ALARM)
+                    .findFirst()
+                    .ifPresent(notice -> command.setOperation(Commands.createOperation(
+                            notice.getKind() == GateStep.Notice.Kind.KIND_SWAP_STARTED
+                                    ? "rollout.swap"
+                                    : "rollout.probe",
+                            rollout.getName(),
+                            notice.getMessage())));
+        }
+        return command;
     }
 
     static Command createRollback(ControllerState state, RolloutRecord rollout, GateStep.Rollback rollback) {
@@ -29,9 +61,7 @@ final class GateCommands {
     }
 
     static String describeRollback(ControllerState state, GateStep.Rollback rollback) {
-        return (rollback.getUndecided()
-                        ? "A probe ended without a verdict, so its cohorts stay on the old model. "
-                        : "")
+        return (rollback.getUndecided() ? UNDECIDED_REASON + " " : "")
                 + EvidenceText.summarizeEvidence(
                         new EvidenceDescriber(state.getInventory().getTable())
                                 .describeEvidence(rollback.getEvidence()));

@@ -17,6 +17,7 @@ import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.HistoryQuery;
 import dev.koru.protocol.wire.IngestRequest;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -55,6 +56,7 @@ public final class GatePlans {
                                         .toList())
                 .setWarmUpMillis(spec.warmUpSeconds() * 1000)
                 .setShadow(spec.shadow())
+                .setFirstAssignment(isFirstAssignment(state, modelDigest))
                 .setProbesOff(!spec.probes())
                 .setWatchMillis(spec.watchSeconds() * 1000)
                 .setSwitchLimit(spec.maxSwitches());
@@ -68,16 +70,24 @@ public final class GatePlans {
                         .setMetric(Metrics.getDefinition(state, event.metric()))
                         .setCount(event.count())));
         try {
-            return Planner.createPlan(
-                    gateSpec.build(),
-                    targets.stream()
-                            .mapToObj(id -> describeCohort(state.getInventory(), id))
-                            .toList(),
-                    history,
-                    seed);
+            return Planner.createPlan(gateSpec.build(), describeCohorts(state, targets), history, seed);
         } catch (IllegalArgumentException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()));
         }
+    }
+
+    static List<GateCohort> describeCohorts(ControllerState state, BitSet cohortIds) {
+        return cohortIds.stream()
+                .mapToObj(id -> describeCohort(state.getInventory(), id))
+                .toList();
+    }
+
+    private static boolean isFirstAssignment(ControllerState state, String digest) {
+        return state.getRolloutsList().stream()
+                        .noneMatch(rollout -> rollout.getModel().getDigest().equals(digest))
+                && state.getLineages().getLineagesList().stream()
+                        .flatMap(lineage -> lineage.getPromotionsList().stream())
+                        .noneMatch(promotion -> promotion.getDigest().equals(digest));
     }
 
     private static GateCohort describeCohort(Inventory inventory, int cohortId) {

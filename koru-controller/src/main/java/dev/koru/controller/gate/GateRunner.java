@@ -96,7 +96,7 @@ public final class GateRunner {
                     adoptState(state);
                     try (RolloutGate gate = new RolloutGate(inputs, state, rollout)) {
                         return StartRollout.newBuilder()
-                                .setFirstStep(gate.drawFirstStage())
+                                .setFirstStep(inputs.clock().addRecord(gate.drawFirstStage()))
                                 .setRollout(rollout.toBuilder()
                                         .setGateTimeMillis(inputs.clock().getTimeMillis()));
                     }
@@ -163,11 +163,8 @@ public final class GateRunner {
     }
 
     private void synchronizeClock(List<RolloutRecord> rollouts) {
-        long correctionMillis = inputs.clock()
-                .synchronizeTime(rollouts.stream()
-                        .mapToLong(RolloutRecord::getGateTimeMillis)
-                        .max()
-                        .orElse(0));
+        long correctionMillis = inputs.clock().synchronizeTime(rollouts);
+        inputs.counts().setSkippedMillis(inputs.clock().getSkippedMillis());
         if (correctionMillis != 0) {
             inputs.counts().shiftClock(correctionMillis);
             drivers.values().forEach(RolloutDriver::close);

@@ -9,6 +9,7 @@ import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.StepRollout;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Rollouts;
+import dev.koru.gate.rollout.WatchExtension;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.HashSet;
@@ -35,6 +36,8 @@ final class RolloutDriver implements AutoCloseable {
     /** The gate makes no step for this long after it has prepared one for an operator, which would become outdated. */
     private static final long OPERATOR_STEP_TIMEOUT_MILLIS = 1000;
 
+    private static final long CLOCK_STEP_RETRY_MILLIS = 10_000;
+
     private static final Duration FAILURE_PAGE_PERIOD = Duration.ofHours(1);
 
     private final GateInputs inputs;
@@ -47,6 +50,7 @@ final class RolloutDriver implements AutoCloseable {
     private long operatorStepCount = -1;
     private long operatorStepDeadlineMillis;
     private long nextFailurePageMillis;
+    private long nextClockStepMillis;
     private boolean closed;
 
     RolloutDriver(GateInputs inputs, RolloutGate gate) {
@@ -78,7 +82,7 @@ final class RolloutDriver implements AutoCloseable {
                             nowMillis, gate.getConditions(), inputs.random().nextLong()))
                     .orElseGet(() -> createFailurePage(nowMillis))
                     .map(inputs.clock()::toWallTime)
-                    .ifPresent(this::saveStep);
+                    .ifPresentOrElse(this::saveStep, () -> saveRoutineStep(nowMillis));
             saveTimeoutNotice();
             return;
         }
@@ -133,27 +137,47 @@ final class RolloutDriver implements AutoCloseable {
         step.getRollbacksList()
                 .forEach(rollback ->
                         stepCommand.addRollbackReasons(GateCommands.describeRollback(gate.getState(), rollback)));
-        Command.Builder command = Commands.createCommand(Decision.GATE_ACTOR);
         if (step.hasAdvance() || step.getPromote()) {
-            command = GateCommands.createDecision(
-                    gate.getRollout(),
-                    "rollout.advance",
-                    "Stage " + (gate.getRollout().getStageIndex() + 1) + " passed the gate.");
             stepCommand.setExpectedRevision(gate.getRollout().getRevision());
         }
-        pendingStep = replica.propose(command.setStepRollout(stepCommand).build())
-                .handle((state, failure) -> {
-                    if (failure != null) {
-                        LOG.info(
-                                "A step of rollout {} may not be saved: {}",
-                                gate.getRollout().getName(),
-                                failure.getMessage());
-                    }
-                    if (!closed) {
-                        gate.finishStep();
-                    }
-                    return true;
-                });
+        proposeStep(GateCommands.describeStep(gate.getRollout(), step)
+                .setStepRollout(stepCommand)
+                .build());
+    }
+
+    /** Extends the watch to the cohorts that have copied the promotion, or else saves the clock when that is due. */
+    private void saveRoutineStep(long nowMillis) {
+        RolloutRecord rollout = gate.getRollout();
+        Optional<WatchExtension> extension = gate.extendWatch();
+        if (extension.isPresent()) {
+            proposeStep(Commands.createCommand(Decision.GATE_ACTOR)
+                    .setStepRollout(createStepCommand(extension.get().step())
+                            .setGatePlan(extension.get().plan().toByteString())
+                            .addAllJoinedCohortIds(extension.get().cohortIds()))
+                    .build());
+        } else if (!rollout.getGatePlan().isEmpty()
+                && nowMillis - rollout.getGateTimeMillis() >= GateClock.MAX_STEP_INTERVAL_MILLIS
+                && nowMillis >= nextClockStepMillis) {
+            nextClockStepMillis = nowMillis + CLOCK_STEP_RETRY_MILLIS;
+            saveStep(GateStep.newBuilder()
+                    .setExpectedStepCount(rollout.getGateStepCount())
+                    .build());
+        }
+    }
+
+    private void proposeStep(Command command) {
+        pendingStep = replica.propose(command).handle((state, failure) -> {
+            if (failure != null) {
+                LOG.info(
+                        "A step of rollout {} may not be saved: {}",
+                        gate.getRollout().getName(),
+                        failure.getMessage());
+            }
+            if (!closed) {
+                gate.finishStep();
+            }
+            return true;
+        });
     }
 
     private void sendOrders(GateStep step) {
@@ -197,7 +221,7 @@ final class RolloutDriver implements AutoCloseable {
     private StepRollout.Builder createStepCommand(GateStep step) {
         return StepRollout.newBuilder()
                 .setRolloutId(gate.getRollout().getId())
-                .setStep(step)
+                .setStep(inputs.clock().addRecord(step))
                 .setGateTimeMillis(inputs.clock().getTimeMillis());
     }
 }

@@ -1,18 +1,23 @@
 package dev.koru.controller.gate;
 
+import com.google.protobuf.ByteString;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
+import dev.koru.controller.state.WatchCopies;
 import dev.koru.gate.StoredFormat;
+import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.gate.rollout.Conditions;
 import dev.koru.gate.rollout.Gate;
 import dev.koru.gate.rollout.SavedRollout;
+import dev.koru.gate.rollout.WatchExtension;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.GateStep;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -39,6 +44,8 @@ final class RolloutGate implements AutoCloseable {
     private @Nullable SavedRollout restored;
     private @Nullable RuntimeException failure;
     private long rebuildMillis;
+    private ByteString plan = ByteString.EMPTY;
+    private boolean copiesChecked;
 
     RolloutGate(GateInputs inputs, ControllerState state, RolloutRecord rollout) {
         this.inputs = inputs;
@@ -70,10 +77,27 @@ final class RolloutGate implements AutoCloseable {
     void setSavedState(ControllerState newState, RolloutRecord newRollout) {
         state = newState;
         rollout = newRollout;
+        copiesChecked = false;
+    }
+
+    /** Returns what adds the cohorts that have copied the watched promotion, if there are any. It looks once per state. */
+    Optional<WatchExtension> extendWatch() {
+        if (copiesChecked
+                || gate == null
+                || !Rollouts.isWatched(rollout)
+                || !FeatureLevels.hasThirdLevel(state.getSettings())) {
+            return Optional.empty();
+        }
+        copiesChecked = true;
+        List<GateCohort> copies = GatePlans.describeCohorts(state, WatchCopies.findCopies(state, rollout));
+        return copies.isEmpty() ? Optional.empty() : callGate(open -> open.extendWatch(copies));
     }
 
     /** Passes the saved state to the gate if it has changed. */
     void restoreChanges() {
+        if (!plan.equals(rollout.getGatePlan())) {
+            close();
+        }
         SavedRollout saved = SavedRollouts.describeRollout(state, rollout);
         if (!saved.equals(restored)) {
             callGate(open -> restoreGate(open, saved));
@@ -83,6 +107,7 @@ final class RolloutGate implements AutoCloseable {
     /** Passes the saved state to the gate, which discards its last step unless that was saved. */
     void finishStep() {
         restored = null;
+        copiesChecked = false;
         restoreChanges();
     }
 
@@ -144,6 +169,7 @@ final class RolloutGate implements AutoCloseable {
     }
 
     private Gate createGate() {
+        plan = rollout.getGatePlan();
         Gate created = new Gate(
                 StoredFormat.parseMessage("gate plan", GatePlan.parser(), rollout.getGatePlan()),
                 inputs.counts(),

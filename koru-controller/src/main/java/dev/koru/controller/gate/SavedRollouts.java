@@ -22,6 +22,8 @@ public final class SavedRollouts {
                 rolledBack,
                 Cohorts.subtract(
                         Rollouts.getTargetCohorts(rollout),
-                        Cohorts.unite(rolledBack, Rollouts.getMonitoredCohorts(state, rollout))));
+                        Cohorts.unite(rolledBack, Rollouts.getMonitoredCohorts(state, rollout))),
+                state.getInventory().getCohortRobotCountsList(),
+                Cohorts.subtract(Rollouts.getTargetCohorts(rollout), Rollouts.getCohortsWithArms(rollout)));
     }
 }

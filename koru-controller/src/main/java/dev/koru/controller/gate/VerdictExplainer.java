@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Explains the current verdict of one rollout's gate. Not thread-safe. */
 final class VerdictExplainer {
@@ -60,12 +61,16 @@ final class VerdictExplainer {
 
     private Explanation createExplanation(long nowMillis, boolean withEvidence) {
         RolloutRecord rollout = gate.getRollout();
-        List<String> reasons =
-                new ArrayList<>(gate.callGate(open -> open.listHolds(nowMillis, gate.getConditions()).stream()
-                                .map(this::describeHold)
-                                .toList())
+        Optional<List<GateHold>> holds = gate.callGate(open -> open.listHolds(nowMillis, gate.getConditions()));
+        List<String> reasons = new ArrayList<>(
+                holds.map(listed -> listed.stream().map(this::describeHold).toList())
                         .orElse(List.of("The gate is loading its plan.")));
-        Explanation.Verdict verdict = reasons.isEmpty() ? Explanation.Verdict.ADVANCE : Explanation.Verdict.HOLD;
+        // Like an approval, a freeze window is no verdict on the model, and has an option of its own.
+        Explanation.Verdict verdict =
+                holds.filter(listed -> listed.stream().allMatch(hold -> hold.getKind() == GateHold.Kind.KIND_FREEZE))
+                                .isPresent()
+                        ? Explanation.Verdict.ADVANCE
+                        : Explanation.Verdict.HOLD;
         if (gate.callGate(Gate::hasShadowRollback).orElse(false)) {
             verdict = Explanation.Verdict.ROLL_BACK;
             reasons.add(0, "The gate would have rolled back. Run: koru rollout history " + rollout.getName());
@@ -109,7 +114,7 @@ final class VerdictExplainer {
                                 + Cohorts.describeSet(
                                         gate.getState().getInventory(), Cohorts.toSet(hold.getCohortIdsList()))
                                 + ".")
-                + (hold.getKind() == GateHold.Kind.KIND_COHORT_ROLLED_BACK
+                + (hold.getKind() == GateHold.Kind.KIND_COHORT_ROLLED_BACK && hold.getCohortIdsCount() > 0
                         ? " To continue, run: koru rollout acknowledge "
                                 + gate.getRollout().getName()
                         : "");

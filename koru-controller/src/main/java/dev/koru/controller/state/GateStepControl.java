@@ -39,6 +39,9 @@ final class GateStepControl {
             if (command.hasGatePlan()) {
                 rollout.setGatePlan(command.getGatePlan());
             }
+            if (command.getJoinedCohortIdsCount() > 0) {
+                WatchCopies.addCopies(rollout, command.getJoinedCohortIdsList());
+            }
             applyAssignments(transaction, index, rollout, step);
             RolloutReconciler.reconcileRollouts(transaction);
         }

@@ -8,6 +8,7 @@ import dev.koru.controller.state.DesiredStates;
 import dev.koru.gate.count.CountedCohort;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.history.FleetHistory;
+import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ConfirmationRequest;
@@ -118,6 +119,16 @@ public final class EdgeNode implements ControllerClient.Listener {
 
     public void setObservedModels(ObservedModels models) {
         observedModels = models;
+    }
+
+    /** Reports a crash that a robot of {@code cohortId} had on "v2", {@code ageMillis} ago. */
+    public void reportLateCrash(int cohortId, long ageMillis) {
+        counter.addStaleEvents(
+                cohortId,
+                BuiltInMetrics.CRASH,
+                1000 * secondCount - ageMillis,
+                ModelDigests.toModelId(ControllerCluster.getDigest("v2")),
+                1);
     }
 
     public void setPublishing(boolean enabled) {

@@ -3,7 +3,6 @@ package dev.koru.gate.count;
 import dev.koru.gate.proto.CountUpdate;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The cumulative counts of one cohort. A getter without a model sums over all models. */
@@ -15,6 +14,9 @@ public final class CohortCounts {
     private static final double PRIOR_WORKING_SECONDS = 7200;
 
     private static final int MAX_MODEL_COUNT = 6;
+
+    /** A summary holds the events of at least this time, as one incident. */
+    private static final long MIN_WEIGHED_DEBOUNCE_MILLIS = 1000;
 
     /** Bounds the time that one row can take. A cohort's filters pass far fewer events between two updates. */
     private static final int MAX_ANNOUNCED_EVENT_COUNT = 10_000;
@@ -30,7 +32,7 @@ public final class CohortCounts {
     private ModelCounts[] models = new ModelCounts[0];
 
     private Subscription[] subscriptions = new Subscription[0];
-    private @Nullable IntUnaryOperator affectedRobotCounter;
+    private @Nullable RobotCounter robotCounter;
     private boolean known;
     private long evictionVersion;
 
@@ -116,13 +118,38 @@ public final class CohortCounts {
 
     /** Returns how many robots had an event in the 15 minutes before the latest event. */
     public int countAffectedRobots(int metricId) {
-        if (affectedRobotCounter != null) {
-            return affectedRobotCounter.applyAsInt(metricId);
+        if (robotCounter != null) {
+            return robotCounter.countAffectedRobots(metricId, fleet.getTimeMillis());
         }
         return Arrays.stream(models)
                 .max(Comparator.comparingLong(model -> model.getLastEventMillis(metricId)))
                 .orElse(fleet.emptyModel)
                 .getPublishedAffectedCount(metricId);
+    }
+
+    /**
+     * Returns how many robots on {@code modelId} <em>flood</em>: their events follow each other so closely that the debounce
+     * drops nearly all. That takes over 20 times the cohort's mean rate.
+     */
+    public int countFloodingRobots(int metricId, long modelId) {
+        if (robotCounter != null) {
+            return robotCounter.countFloodingRobots(metricId, modelId, fleet.getTimeMillis());
+        }
+        return getModel(modelId).getPublishedFloodingCount(metricId);
+    }
+
+    /** Returns the same over all models. */
+    public int countFloodingRobots(int metricId) {
+        return Arrays.stream(models)
+                .mapToInt(model -> countFloodingRobots(metricId, model.modelId))
+                .sum();
+    }
+
+    /** Returns how many events one {@link IncidentKind#RECOUNT} stands for: those that the debounce has room for in its minute, less one. */
+    public double getRecountWeight(int metricId) {
+        return (double) TrackedRobot.RECOUNT_MILLIS
+                        / (double) Math.max(MIN_WEIGHED_DEBOUNCE_MILLIS, getDebounceMillis(metricId))
+                - 1;
     }
 
     /** Sends each later change to {@code listener}, with {@code index} as the cohort. */
@@ -138,8 +165,8 @@ public final class CohortCounts {
     }
 
     /** Declares that the cohort's robots are counted in this process. */
-    void attachRobots(IntUnaryOperator newAffectedRobotCounter) {
-        affectedRobotCounter = newAffectedRobotCounter;
+    void attachRobots(RobotCounter newRobotCounter) {
+        robotCounter = newRobotCounter;
         known = true;
         evictionVersion = fleet.recordChange(id);
     }
@@ -203,13 +230,16 @@ public final class CohortCounts {
         }
     }
 
-    CountUpdate.Cohort createRow(long sinceVersion) {
+    CountUpdate.Cohort createRow(long sinceVersion, boolean withFloods) {
         boolean complete = evictionVersion > sinceVersion;
         CountUpdate.Cohort.Builder row =
                 CountUpdate.Cohort.newBuilder().setCohortId(id).setListsAllModels(complete);
         for (ModelCounts model : models) {
             if (complete || model.version > sinceVersion) {
-                row.addModels(model.createRow(sinceVersion, this::countAffectedRobots));
+                row.addModels(model.createRow(
+                        sinceVersion,
+                        this::countAffectedRobots,
+                        metricId -> withFloods ? countFloodingRobots(metricId, model.modelId) : 0));
             }
         }
         sums.writeRow(row);
@@ -282,9 +312,7 @@ public final class CohortCounts {
     }
 
     private ModelCounts addModel(long modelId) {
-        if (affectedRobotCounter != null
-                && models.length >= MAX_MODEL_COUNT
-                && modelId != ModelCounts.RETIRED_MODEL_ID) {
+        if (robotCounter != null && models.length >= MAX_MODEL_COUNT && modelId != ModelCounts.RETIRED_MODEL_ID) {
             Arrays.stream(models).filter(ModelCounts::isEvictable).findFirst().ifPresent(this::evictModel);
         }
         ModelCounts model = new ModelCounts(fleet, id, modelId);

@@ -2,6 +2,7 @@ package dev.koru.gate.count;
 
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.CohortDay;
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.gate.proto.CounterSnapshot;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.CriticalMetric;
@@ -40,6 +41,8 @@ public final class EventCounter {
     private final Map<Integer, TrackedCohort> cohorts = new TreeMap<>();
     private final Set<TrackedRobot> crashedRobots = new LinkedHashSet<>();
     private final PostedIncidentQueue postedIncidents = new PostedIncidentQueue();
+    private final PostedIncidentSchedule postingSchedule = new PostedIncidentSchedule();
+    private boolean sharesPostingDelay = true;
     private @Nullable TrackedRobot[] robotsById = new TrackedRobot[0];
 
     /** Negative for an id that is not in use. */
@@ -100,6 +103,7 @@ public final class EventCounter {
         }
         if (nowMillis / 1000 > previousMillis / 1000) {
             postedIncidents.releaseIncidents(nowMillis, this::countPostedIncident);
+            postingSchedule.releaseIncidents(nowMillis, this::countPostedIncident);
         }
         if (nowMillis / 10_000 > previousMillis / 10_000) {
             crashedRobots.removeIf(robot -> robot.expireCrashes(nowMillis));
@@ -160,16 +164,32 @@ public final class EventCounter {
             addStaleEvents(cohortId, metricId, pastMillis, modelId, count);
         } else if (cohort != null && count > 0) {
             cohort.counts.addIncident(metricId, modelId, IncidentKind.DROPPED, count, pastMillis);
-            postedIncidents.addIncident(
-                    CounterSnapshot.PostedIncident.newBuilder()
-                            .setCohortId(cohortId)
-                            .setRobotId(robotId)
-                            .setMetricId(metricId)
-                            .setModelId(modelId)
-                            .setOccurredMillis(pastMillis)
-                            .build(),
-                    counts.getTimeMillis());
+            CounterSnapshot.PostedIncident incident = CounterSnapshot.PostedIncident.newBuilder()
+                    .setCohortId(cohortId)
+                    .setRobotId(robotId)
+                    .setMetricId(metricId)
+                    .setModelId(modelId)
+                    .setOccurredMillis(pastMillis)
+                    .build();
+            if (sharesPostingDelay) {
+                postedIncidents.addIncident(incident, counts.getTimeMillis());
+            } else {
+                postingSchedule.addIncident(incident, counts.getTimeMillis());
+            }
         }
+    }
+
+    void setSharedPostingDelay(boolean shared) {
+        sharesPostingDelay = shared;
+    }
+
+    CountUpdate createUpdate(long sinceVersion) {
+        CountUpdate.Builder update = counts.createUpdate(sinceVersion, true);
+        long oldestMillis = Math.min(postedIncidents.getOldestMillis(), postingSchedule.getOldestMillis());
+        if (oldestMillis < Long.MAX_VALUE) {
+            update.setOldestQueuedMillis(oldestMillis);
+        }
+        return update.build();
     }
 
     /** Counts events as critical events, and in no statistical test. */
@@ -299,6 +319,9 @@ public final class EventCounter {
     private void countEvents(
             TrackedRobot robot, int metricId, long modelId, long occurredMillis, long rawCount, boolean timely) {
         IncidentKind kind = robot.debounceEvent(metricId, occurredMillis);
+        if (kind != IncidentKind.REPEAT) {
+            robot.addBurstEvent(metricId, occurredMillis, counts.getTimeMillis());
+        }
         if (kind == IncidentKind.REPEAT && robot.cohort.acceptDistinctEvent(robot, metricId)) {
             kind = timely ? IncidentKind.TIMELY : IncidentKind.UNTIMED;
         }
@@ -306,9 +329,10 @@ public final class EventCounter {
     }
 
     CounterSnapshot.Builder saveState() {
-        CounterSnapshot.Builder state = CounterSnapshot.newBuilder().setCounts(counts.createUpdate(0));
+        CounterSnapshot.Builder state = CounterSnapshot.newBuilder().setCounts(counts.createUpdate(0, false));
         cohorts.values().forEach(cohort -> state.addCohorts(cohort.saveState()));
         postedIncidents.saveState(state);
+        postingSchedule.saveState(state);
         counts.criticalMetrics.saveState(state);
         return state;
     }
@@ -329,6 +353,7 @@ public final class EventCounter {
             cohort.robots.stream().filter(TrackedRobot::hasRecentCrash).forEach(crashedRobots::add);
         }
         postedIncidents.restoreState(state);
+        postingSchedule.restoreState(state);
         counts.criticalMetrics.restoreState(state);
     }
 
@@ -370,6 +395,7 @@ public final class EventCounter {
             // The robot has left the cohort, and taken the state of its debounce filter with it.
             robot = new TrackedRobot(incident.getRobotId(), cohort);
             postedIncidents.removeBurst(incident);
+            postingSchedule.removeBurst(incident);
         }
         countEvents(robot, incident.getMetricId(), incident.getModelId(), incident.getOccurredMillis(), 0, false);
     }

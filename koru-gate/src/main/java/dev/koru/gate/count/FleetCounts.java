@@ -29,6 +29,7 @@ public final class FleetCounts {
 
     private final Map<Integer, PartitionStream> partitions = new HashMap<>();
     private long timeMillis;
+    private long skippedMillis;
 
     public FleetCounts() {
         this(true);
@@ -75,6 +76,15 @@ public final class FleetCounts {
                 .anyMatch(partition -> partition.hasCohort(cohortId) && partition.isUnpromoted(modelId));
     }
 
+    /** Returns when the oldest posted incident occurred that a partition has yet to filter; {@link Long#MAX_VALUE} if none has any. */
+    public long getOldestQueuedMillis() {
+        long oldestMillis = Long.MAX_VALUE;
+        for (PartitionStream partition : partitions.values()) {
+            oldestMillis = Math.min(oldestMillis, partition.getOldestQueuedMillis());
+        }
+        return oldestMillis;
+    }
+
     /** Returns the counts of a cohort, as a view that stays current. */
     public CohortCounts getCohort(int cohortId) {
         if (cohortId >= cohortsById.length) {
@@ -110,6 +120,15 @@ public final class FleetCounts {
         streamCohorts().forEach(cohort -> cohort.shiftClock(shiftMillis));
     }
 
+    /** Returns the total time that has passed without the clock, in outages. An event's age includes it. */
+    public long getSkippedMillis() {
+        return skippedMillis;
+    }
+
+    public void setSkippedMillis(long newSkippedMillis) {
+        skippedMillis = newSkippedMillis;
+    }
+
     public long getTimeMillis() {
         return timeMillis;
     }
@@ -127,17 +146,18 @@ public final class FleetCounts {
         }
     }
 
-    CountUpdate createUpdate(long sinceVersion) {
+    /** Snapshots are written without {@code withFloods}. */
+    CountUpdate.Builder createUpdate(long sinceVersion, boolean withFloods) {
         CountUpdate.Builder update = CountUpdate.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setTimeMillis(timeMillis)
                 .addAllUnpromotedModelIds(criticalMetrics.listUnpromotedModelIds());
         for (int id = 0; version > sinceVersion && id < versionsById.length; id++) {
             if (versionsById[id] > sinceVersion) {
-                update.addCohorts(getCohort(id).createRow(sinceVersion));
+                update.addCohorts(getCohort(id).createRow(sinceVersion, withFloods));
             }
         }
-        return update.build();
+        return update;
     }
 
     /** Returns false for a row that its partition sent before a split. It would lower the counts, and repeat their events. */

@@ -7,7 +7,7 @@ import dev.koru.gate.proto.CountUpdate;
  * nothing and attempts. Each has a cumulative total, and a recent one that decays with a time constant of 5 minutes.
  */
 public final class MetricSums {
-    private static final double RECENT_MILLIS = 300_000;
+    public static final double RECENT_MILLIS = 300_000;
     private static final double CURRENT_MILLIS = 120_000;
     private static final int NUMERATOR = 0;
     private static final int DENOMINATOR = 1;

@@ -19,7 +19,9 @@ public final class ModelCounts {
     private static final int AFFECTED_ROBOT_COUNT = 6;
     private static final int VERSION = 7;
     private static final int STALE_COUNT = 8;
-    private static final int FIELD_COUNT = 9;
+    private static final int FLOODING_ROBOT_COUNT = 9;
+    private static final int FLOOD_END_MILLIS = 10;
+    private static final int FIELD_COUNT = 11;
 
     private static final double MAX_UNANNOUNCED_CHANGE = 0.15;
 
@@ -104,6 +106,13 @@ public final class ModelCounts {
         return (int) getValue(metricId, AFFECTED_ROBOT_COUNT);
     }
 
+    /** A partition publishes the count only with events, so it expires when they stop. */
+    int getPublishedFloodingCount(int metricId) {
+        return fleet.getTimeMillis() <= getValue(metricId, FLOOD_END_MILLIS)
+                ? (int) getValue(metricId, FLOODING_ROBOT_COUNT)
+                : 0;
+    }
+
     void addIncident(int metricId, IncidentKind kind, long rawCount, long occurredMillis) {
         int offset = beginEvents(metricId, occurredMillis);
         if (kind != IncidentKind.DROPPED) {
@@ -184,7 +193,8 @@ public final class ModelCounts {
         version = fleet.recordChange(cohortId);
     }
 
-    CountUpdate.Model createRow(long sinceVersion, IntUnaryOperator affectedRobotCounter) {
+    CountUpdate.Model createRow(
+            long sinceVersion, IntUnaryOperator affectedRobotCounter, IntUnaryOperator floodingRobotCounter) {
         CountUpdate.Model.Builder row = CountUpdate.Model.newBuilder()
                 .setModelId(modelId)
                 .setWorkingSeconds(getWorkingSeconds())
@@ -199,7 +209,8 @@ public final class ModelCounts {
                         .setRawCount(getRawCount(metricId))
                         .setStaleCount(getStaleCount(metricId))
                         .setLastEventMillis(getLastEventMillis(metricId))
-                        .setAffectedRobotCount(affectedRobotCounter.applyAsInt(metricId));
+                        .setAffectedRobotCount(affectedRobotCounter.applyAsInt(metricId))
+                        .setFloodingRobotCount(floodingRobotCounter.applyAsInt(metricId));
                 for (IncidentKind kind : IncidentKind.STORED) {
                     incidents.addKindCounts(getCount(metricId, kind));
                 }
@@ -234,6 +245,8 @@ public final class ModelCounts {
         values[offset + STALE_COUNT] = row.getStaleCount();
         values[offset + LAST_EVENT_MILLIS] = row.getLastEventMillis() + clockOffsetMillis;
         values[offset + AFFECTED_ROBOT_COUNT] = row.getAffectedRobotCount();
+        values[offset + FLOODING_ROBOT_COUNT] = row.getFloodingRobotCount();
+        values[offset + FLOOD_END_MILLIS] = fleet.getTimeMillis() + TrackedRobot.DEBOUNCE_MILLIS;
         values[offset + VERSION] = version;
         if (row.getRetainedTimeCount() > 0) {
             reserveEventTimes(row.getMetricId()).applyRow(row, clockOffsetMillis, version);
@@ -246,6 +259,7 @@ public final class ModelCounts {
         updatedMillis += shiftMillis;
         for (int index = LAST_EVENT_MILLIS; index < values.length; index += FIELD_COUNT) {
             values[index] += shiftMillis;
+            values[index + FLOOD_END_MILLIS - LAST_EVENT_MILLIS] += shiftMillis;
         }
         eventTimes.values().forEach(times -> times.shiftClock(shiftMillis));
     }

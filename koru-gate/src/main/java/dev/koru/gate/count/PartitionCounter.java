@@ -206,6 +206,11 @@ public final class PartitionCounter {
         }
     }
 
+    /** Sets whether the incidents that are posted next have one delay, as below feature level 3. They have by default, and after a restore. */
+    public void setSharedPostingDelay(boolean shared) {
+        events.setSharedPostingDelay(shared);
+    }
+
     /** See {@link EventCounter#postIncident}. */
     public void addIncident(int robotId, int metricId, long occurredMillis, long modelId, long count) {
         events.postIncident(robotId, metricId, occurredMillis, modelId, count);
@@ -251,7 +256,7 @@ public final class PartitionCounter {
 
     /** Returns what changed since {@link #getVersion} returned {@code sinceVersion}; everything if that is 0. */
     public CountUpdate createUpdate(long sinceVersion) {
-        return counts.createUpdate(sinceVersion);
+        return events.createUpdate(sinceVersion);
     }
 
     /** Loads the state that {@link #addSummary} reads into the CPU cache. The result has no meaning. */

@@ -3,6 +3,7 @@ package dev.koru.gate.count;
 import dev.koru.gate.proto.CountUpdate;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** What a receiver knows of one partition from its updates. {@code nowMillis} is always on the receiver's clock. */
@@ -20,6 +21,7 @@ final class PartitionStream {
     private long arrivalMillis;
     private long moveMillis;
     private long burstMillis;
+    private OptionalLong queueAgeMillis = OptionalLong.empty();
 
     boolean isStale(CountUpdate update, long nowMillis) {
         return computeIntervalMillis(update) < 0 && nowMillis - arrivalMillis < STALE_DATA_TIMEOUT_MILLIS;
@@ -33,6 +35,9 @@ final class PartitionStream {
         logMillis = update.getTimeMillis();
         arrivalMillis = nowMillis;
         unpromotedModelIds = update.getUnpromotedModelIdsList();
+        queueAgeMillis = update.hasOldestQueuedMillis()
+                ? OptionalLong.of(logMillis - update.getOldestQueuedMillis())
+                : OptionalLong.empty();
         long backlogMillis = burstMillis > MAX_BURST_MILLIS ? burstMillis : 0;
         burstMillis -= backlogMillis;
         return (double) backlogMillis / 1000;
@@ -62,6 +67,10 @@ final class PartitionStream {
             moveMillis = nowMillis;
         }
         cohortIds.clear(cohortId);
+    }
+
+    long getOldestQueuedMillis() {
+        return queueAgeMillis.isPresent() ? arrivalMillis - queueAgeMillis.getAsLong() : Long.MAX_VALUE;
     }
 
     boolean isUnpromoted(long modelId) {

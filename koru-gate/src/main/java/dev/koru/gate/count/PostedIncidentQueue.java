@@ -7,16 +7,15 @@ import java.util.function.Consumer;
 
 /**
  * Restores the spacing of incidents that a server posts in batches. Each is released a fixed delay after it occurred. The
- * delay is the largest age seen lately, so a batch looks like neither a burst nor a pause.
- */
+ * delay is the largest age seen lately, so a batch looks like neither a burst nor a pause. {@link PostedIncidentSchedule} replaces it from feature level 3. */
 final class PostedIncidentQueue {
     /** An older incident is stale, and must not be added. */
     static final long MAX_DELAY_MILLIS = 1_800_000;
 
     /** Beyond this size, the oldest incidents are released early. */
-    private static final int MAX_SIZE = 100_000;
+    static final int MAX_SIZE = 100_000;
 
-    private static final Comparator<CounterSnapshot.PostedIncident> ORDER = Comparator.comparingLong(
+    static final Comparator<CounterSnapshot.PostedIncident> ORDER = Comparator.comparingLong(
                     CounterSnapshot.PostedIncident::getOccurredMillis)
             .thenComparingInt(CounterSnapshot.PostedIncident::getRobotId)
             .thenComparingInt(CounterSnapshot.PostedIncident::getMetricId)
@@ -46,9 +45,17 @@ final class PostedIncidentQueue {
 
     /** Removes the incidents that the debounce filter would merge with {@code first}. */
     void removeBurst(CounterSnapshot.PostedIncident first) {
-        incidents.removeIf(incident -> incident.getRobotId() == first.getRobotId()
+        incidents.removeIf(incident -> isInBurst(incident, first));
+    }
+
+    static boolean isInBurst(CounterSnapshot.PostedIncident incident, CounterSnapshot.PostedIncident first) {
+        return incident.getRobotId() == first.getRobotId()
                 && incident.getMetricId() == first.getMetricId()
-                && incident.getOccurredMillis() - first.getOccurredMillis() < TrackedRobot.DEBOUNCE_MILLIS);
+                && incident.getOccurredMillis() - first.getOccurredMillis() < TrackedRobot.DEBOUNCE_MILLIS;
+    }
+
+    long getOldestMillis() {
+        return incidents.isEmpty() ? Long.MAX_VALUE : incidents.element().getOccurredMillis();
     }
 
     void saveState(CounterSnapshot.Builder state) {

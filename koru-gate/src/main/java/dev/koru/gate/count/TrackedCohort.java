@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** The robots of one cohort, the filters that span them, and its history. */
-final class TrackedCohort {
+final class TrackedCohort implements RobotCounter {
     private static final int MAX_DISTINCT_DEPTH = DistinctFilter.MAX_DEPTH;
     private static final double MAX_VALUE_OVER_MEDIAN = 4;
     private static final double MEDIAN_STEP = 1.002;
@@ -27,7 +27,7 @@ final class TrackedCohort {
         this.id = id;
         counts = fleet.getCohort(id);
         history = new DayRecorder(counts);
-        counts.attachRobots(metricId -> countAffectedRobots(metricId, fleet.getTimeMillis()));
+        counts.attachRobots(this);
         counts.getRecentTotals().reset(fleet.getTimeMillis());
     }
 
@@ -104,7 +104,17 @@ final class TrackedCohort {
         history.restoreState(state);
     }
 
-    private int countAffectedRobots(int metricId, long nowMillis) {
+    @Override
+    public int countFloodingRobots(int metricId, long modelId, long nowMillis) {
+        int count = 0;
+        for (TrackedRobot robot : robots) {
+            count += robot.getModelId() == modelId && robot.isFlooding(metricId, nowMillis) ? 1 : 0;
+        }
+        return count;
+    }
+
+    @Override
+    public int countAffectedRobots(int metricId, long nowMillis) {
         int count = 0;
         for (TrackedRobot robot : robots) {
             count += robot.isAffected(metricId, nowMillis) ? 1 : 0;

@@ -13,7 +13,13 @@ final class TrackedRobot {
     static final long RECENT_MILLIS = 900_000;
 
     static final long DEBOUNCE_MILLIS = 30_000;
-    private static final long RECOUNT_MILLIS = 60_000;
+    static final long RECOUNT_MILLIS = 60_000;
+
+    // Each event inside a burst adds the debounce time to a leaky bucket. Its levels are in units of that time.
+    private static final int FLOOD_BUCKET_LEVEL = 2;
+    private static final int MAX_BUCKET_LEVEL = 5;
+
+    private static final long[] NO_TIMES = {};
 
     /** Ordinals are part of the snapshot format. */
     enum Activity {
@@ -40,6 +46,12 @@ final class TrackedRobot {
 
     /** By metric id, the times of the last event and of the last one that was not dropped. */
     private long[] eventMillis = new long[0];
+
+    /**
+     * By metric id, the time at which the bucket is empty, and the arrival time until which the robot floods. No count
+     * depends on them and a flood restores them within seconds, so snapshots omit them.
+     */
+    private long[] floodMillis = NO_TIMES;
 
     TrackedRobot(int id, TrackedCohort cohort) {
         this.id = id;
@@ -129,6 +141,23 @@ final class TrackedRobot {
         return startsBurst ? IncidentKind.REPEAT : IncidentKind.RECOUNT;
     }
 
+    /** Records an event that continues a burst, and arrived at {@code nowMillis}. */
+    void addBurstEvent(int metricId, long occurredMillis, long nowMillis) {
+        int index = 2 * metricId;
+        floodMillis = growTimes(floodMillis, metricId);
+        long debounceMillis = cohort.counts.getDebounceMillis(metricId);
+        long levelMillis = Math.min(
+                MAX_BUCKET_LEVEL * debounceMillis, Math.max(0, floodMillis[index] - occurredMillis) + debounceMillis);
+        floodMillis[index] = occurredMillis + levelMillis;
+        if (levelMillis > FLOOD_BUCKET_LEVEL * debounceMillis) {
+            floodMillis[index + 1] = nowMillis + debounceMillis + PartitionCounter.MAX_JITTER_MILLIS;
+        }
+    }
+
+    boolean isFlooding(int metricId, long nowMillis) {
+        return 2 * metricId < floodMillis.length && nowMillis <= floodMillis[2 * metricId + 1];
+    }
+
     long prefetchEvents() {
         return eventMillis[eventMillis.length - 1] + lastCrashMillis;
     }
@@ -176,11 +205,19 @@ final class TrackedRobot {
     }
 
     private int reserveMetric(int metricId) {
-        int length = eventMillis.length;
-        if (2 * metricId >= length) {
-            eventMillis = Arrays.copyOf(eventMillis, 2 * metricId + 2);
-            Arrays.fill(eventMillis, length, eventMillis.length, NEVER);
+        if (2 * metricId >= eventMillis.length) {
+            eventMillis = growTimes(eventMillis, metricId);
         }
         return 2 * metricId;
+    }
+
+    /** Returns {@code times}, or a copy that has the two entries of {@code metricId}. */
+    private static long[] growTimes(long[] times, int metricId) {
+        if (2 * metricId < times.length) {
+            return times;
+        }
+        long[] grown = Arrays.copyOf(times, 2 * metricId + 2);
+        Arrays.fill(grown, times.length, grown.length, NEVER);
+        return grown;
     }
 }

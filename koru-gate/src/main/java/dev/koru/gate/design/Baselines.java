@@ -28,9 +28,13 @@ public final class Baselines {
     private double[][] totals;
 
     public Baselines(Layout layout) {
+        this(layout, layout.getPlan().getHistory());
+    }
+
+    Baselines(Layout layout, NumberTable history) {
         this.layout = layout;
         rates = new double[layout.getIncidentMetricCount()][layout.getCohortCount()];
-        totals = NumberTables.decodeColumns(layout.getPlan().getHistory());
+        totals = NumberTables.decodeColumns(history);
         fitRates();
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a plan implies for a good model, for {@code rollout plan}. The gate sets each stage's length and limits again when
@@ -63,11 +64,35 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
         List<Test> uncertified = Arrays.stream(layout.listPooledScopes())
                 .boxed()
                 .flatMap(scope -> IntStream.range(0, layout.getIncidentMetricCount())
-                        .filter(metric -> !layout.isAvailability(metric))
+                        .filter(metric -> !layout.isAvailability(metric) && !isAwaited(layout, baselines, metric))
                         .mapToObj(metric -> describeTest(layout, scope, metric)))
                 .filter(test -> !certified.contains(test))
                 .toList();
-        return new Forecast(stages, uncertified, listNotes(plan, stages));
+        return new Forecast(
+                stages,
+                uncertified,
+                Stream.concat(listNotes(plan, stages).stream(), describeAwaitedLimits(layout, baselines))
+                        .toList());
+    }
+
+    /** Returns whether a stage will set the limits of {@code metric} once it has events. */
+    private static boolean isAwaited(Layout layout, Baselines baselines, int metric) {
+        return IntStream.range(0, layout.getSpec().getStagesCount())
+                .mapToObj(index -> new StageSchedule(layout, index))
+                .anyMatch(schedule -> schedule.streamCertifiedMetrics().anyMatch(certified -> certified == metric)
+                        && !schedule.hasEvents(baselines, layout.getFleetScope(), metric));
+    }
+
+    private static Stream<String> describeAwaitedLimits(Layout layout, Baselines baselines) {
+        String names = IntStream.range(0, layout.getIncidentMetricCount())
+                .filter(metric -> isAwaited(layout, baselines, metric))
+                .mapToObj(metric -> layout.getMetric(metric).getName())
+                .collect(Collectors.joining(", "));
+        return names.isEmpty()
+                ? Stream.empty()
+                : Stream.of(
+                        "The history has no event of " + names
+                                + ". A metric gets its limits with its first event, and a stage that states a limit waits until one has.");
     }
 
     private static Stage forecastStage(Layout layout, Baselines baselines, double[] workingCounts, int index) {
@@ -76,11 +101,12 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
         schedule.listLimits(baselines, workingCounts)
                 .forEach(limit ->
                         limits.add(new Limit(describeTest(layout, limit.scope(), limit.metric()), limit.ratio())));
-        long millis = Math.max(
-                schedule.getSoakMillis(),
-                schedule.computePeriodMillis(baselines, workingCounts)
-                        * (limits.isEmpty() ? 1 : StageSchedule.HORIZON_PERIOD_COUNT));
-        for (int metric : schedule.isNarrow() ? layout.listDenseMetrics() : new int[0]) {
+        long millis = layout.getSpec().getWarmUpMillis()
+                + Math.max(
+                        schedule.getSoakMillis(),
+                        schedule.computePeriodMillis(baselines, workingCounts)
+                                * (limits.isEmpty() ? 1 : StageSchedule.HORIZON_PERIOD_COUNT));
+        for (int metric : schedule.isNarrow() && schedule.addsCanaries() ? layout.listDenseMetrics() : new int[0]) {
             limits.add(new Limit(
                     describeTest(layout, layout.getFleetScope(), metric),
                     Tolerances.getLimitRatio(layout.getMetric(metric), index == 0)));

@@ -22,6 +22,15 @@ public final class NumberTables {
                 .toArray(double[][]::new);
     }
 
+    /** Returns {@code table} with rows of zeros up to {@code rowCount}. */
+    public static NumberTable padRows(NumberTable table, int rowCount) {
+        return encodeColumns(
+                Arrays.stream(decodeColumns(table))
+                        .map(values -> Arrays.copyOf(values, rowCount))
+                        .toArray(double[][]::new),
+                rowCount);
+    }
+
     private static NumberTable.Column encodeColumn(double[] values) {
         boolean zero = true;
         boolean integral = true;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Creates a rollout's plan. A pure function that may run on any thread. */
 public final class Planner {
@@ -56,12 +57,34 @@ public final class Planner {
                         layout, history, layout.getMetric(metric).getId()))
                 .flatMap(TrimmedHistory::streamColumns)
                 .toArray(double[][]::new);
+        Baselines closedDayBaselines = fitClosedDays(layout, history);
+        layout.streamCohorts()
+                .forEach(cohort ->
+                        plan.getCohortsBuilder(cohort).setClosedDayRate((float) closedDayBaselines.getRate(0, cohort)));
         return plan.setHistory(NumberTables.encodeColumns(columns, cohorts.size()))
                 .setHistoryDayCount(cohorts.stream()
                         .mapToInt(cohort -> history.getDays(cohort.id()).size())
                         .max()
                         .orElse(0))
                 .build();
+    }
+
+    /** Returns {@code plan} with {@code cohorts} at the end, so that the others keep their indexes. They have no history. */
+    public static GatePlan appendCohorts(GatePlan plan, List<GateCohort> cohorts) {
+        GatePlan.Builder extended = plan.toBuilder();
+        cohorts.forEach(cohort -> extended.addCohorts(describeCohort(plan.getSpec(), cohort, List.of())));
+        return extended.setHistory(NumberTables.padRows(plan.getHistory(), extended.getCohortsCount()))
+                .build();
+    }
+
+    /** Returns baselines whose first metric rests on the days that no report changes any more. */
+    private static Baselines fitClosedDays(Layout layout, FleetHistory history) {
+        double[][] columns = Stream.concat(
+                        new TrimmedHistory(layout, history.omitCurrentDay(), layout.getMetricId(0)).streamColumns(),
+                        Stream.generate(() -> new double[0])
+                                .limit((long) Baselines.COLUMN_COUNT * (layout.getIncidentMetricCount() - 1)))
+                .toArray(double[][]::new);
+        return new Baselines(layout, NumberTables.encodeColumns(columns, layout.getCohortCount()));
     }
 
     private static GatePlan.Cohort describeCohort(GateSpec spec, GateCohort cohort, List<CohortDay> days) {

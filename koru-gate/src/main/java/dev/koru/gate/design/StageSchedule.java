@@ -82,13 +82,37 @@ public final class StageSchedule {
         return !isLast() && getCanaryCount() <= MAX_FEW_CANARY_COUNT;
     }
 
-    /** Pilot sites that fill a stage leave no draw, and a swap would move the candidate to other sites. */
+    /** Returns whether pilot sites fill the stage. It has no draw, and a swap would move the candidate to other sites. */
+    public boolean isFilledByPilots() {
+        return !isLast() && pilotCohortCount >= getCanaryCount();
+    }
+
+    public boolean isPilot(int cohort) {
+        return pilotCohortCount > 0
+                && stage.getPilotSiteIdsList()
+                        .contains(layout.getPlan().getCohorts(cohort).getSiteId());
+    }
+
+    public boolean hasStatedLimit() {
+        return stage.hasFleetLimit() || stage.hasClassLimit();
+    }
+
     public boolean isCertifying() {
         return !isLast()
-                && (stage.hasFleetLimit()
-                        || stage.hasClassLimit()
-                        || (stageIndex == layout.getSpec().getStagesCount() - 2
-                                && pilotCohortCount < getCanaryCount()));
+                && (hasStatedLimit() || (stageIndex == layout.getSpec().getStagesCount() - 2 && !isFilledByPilots()));
+    }
+
+    /** Returns the incident metrics to which the stage's limits apply once they have events. */
+    public IntStream streamCertifiedMetrics() {
+        return IntStream.range(0, isCertifying() ? layout.getIncidentMetricCount() : 0)
+                .filter(metric -> !layout.isAvailability(metric));
+    }
+
+    /** Returns whether the stage gives the candidate to further cohorts. */
+    public boolean addsCanaries() {
+        return stageIndex == 0
+                || pilotCohortCount > 0
+                || getCanaryCount() > new StageSchedule(layout, stageIndex - 1).getCanaryCount();
     }
 
     public boolean isLargeFleet() {
@@ -154,7 +178,10 @@ public final class StageSchedule {
         double horizonSeconds = computeHorizonSeconds(baselines, workingCounts);
         for (int scope : isCertifying() ? layout.listPooledScopes() : new int[0]) {
             for (int metric = 0; metric < layout.getIncidentMetricCount(); metric++) {
-                if (layout.isAvailability(metric) || !hasEvents(baselines, scope, metric)) {
+                if (layout.isAvailability(metric)
+                        || !hasEvents(baselines, scope, metric)
+                        || (isFilledByPilots()
+                                && Arrays.stream(layout.getMembers(scope)).noneMatch(this::isPilot))) {
                     continue;
                 }
                 double eventCount = countEffectiveEvents(baselines, workingCounts, scope, metric, horizonSeconds);
@@ -168,7 +195,7 @@ public final class StageSchedule {
         return limits;
     }
 
-    boolean hasEvents(Baselines baselines, int scope, int metric) {
+    public boolean hasEvents(Baselines baselines, int scope, int metric) {
         return Arrays.stream(layout.getMembers(scope)).anyMatch(cohort -> baselines.getEventCount(metric, cohort) > 0);
     }
 

@@ -82,21 +82,38 @@ public final class Draw {
                 shuffleWithinSites(layout, candidates, random), cutBlocks(candidates.length, 3), false, 3, random);
     }
 
-    /** Draws one control at each site. A site's only candidate shares a block with the next site. */
-    public static Draw drawHoldback(Layout layout, int[] candidates, RandomGenerator random) {
+    /** Draws exactly {@code canaryCount} of {@code candidates}, of which at least one must remain, in blocks of neighbors. */
+    public static Draw drawCount(Layout layout, int[] candidates, int canaryCount, RandomGenerator random) {
+        int blockCount = Math.min(canaryCount, candidates.length - canaryCount);
         int[] cohorts = shuffleWithinSites(layout, candidates, random);
-        IntStream.Builder blockSizes = IntStream.builder();
-        int start = 0;
-        for (int end = 1; end <= cohorts.length; end++) {
-            if (end == cohorts.length
-                    || (end - start > 1
-                            && end < cohorts.length - 1
-                            && layout.getSite(cohorts[end]) != layout.getSite(cohorts[end - 1]))) {
-                blockSizes.add(end - start);
-                start = end;
+        boolean inverted = canaryCount > blockCount;
+        double blockSize = (double) cohorts.length / blockCount;
+        return blockSize <= MAX_PAIRED_BLOCK_SIZE
+                ? drawBlocks(SiteBlocks.cutPairs(layout, cohorts, blockCount), inverted, random)
+                : drawSlots(cohorts, cutBlocks(cohorts.length, blockSize), inverted, PAIR_SIZE, random);
+    }
+
+    /**
+     * Draws one control at each site; empty if no cohort is left to become a canary. A site's only candidate stays a
+     * control. If that leaves fewer than {@code canaryCount} canaries, those that are not {@code besideCanary} form pairs.
+     */
+    public static Optional<Draw> drawHoldback(
+            Layout layout, int[] candidates, int canaryCount, IntPredicate besideCanary, RandomGenerator random) {
+        List<List<Integer>> blocks = new ArrayList<>();
+        List<Integer> singles = new ArrayList<>();
+        int missingCount = canaryCount;
+        for (List<Integer> site : SiteBlocks.groupBySite(layout, shuffleWithinSites(layout, candidates, random))) {
+            if (site.size() > 1) {
+                blocks.add(site);
+                missingCount -= site.size() - 1;
+            } else if (!besideCanary.test(site.get(0))) {
+                singles.addAll(site);
             }
         }
-        return drawSlots(cohorts, blockSizes.build().toArray(), true, PAIR_SIZE, random);
+        for (int pair = 0; pair < Math.min(missingCount, singles.size() / PAIR_SIZE); pair++) {
+            blocks.add(singles.subList(PAIR_SIZE * pair, PAIR_SIZE * (pair + 1)));
+        }
+        return blocks.isEmpty() ? Optional.empty() : Optional.of(drawBlocks(blocks, true, random));
     }
 
     /**
@@ -313,6 +330,15 @@ public final class Draw {
 
     private int getBlockSize(int block) {
         return blockStarts[block + 1] - blockStarts[block];
+    }
+
+    private static Draw drawBlocks(List<List<Integer>> blocks, boolean inverted, RandomGenerator random) {
+        return drawSlots(
+                toArray(blocks.stream().flatMap(List::stream).toList()),
+                blocks.stream().mapToInt(List::size).toArray(),
+                inverted,
+                PAIR_SIZE,
+                random);
     }
 
     private static Draw drawSlots(

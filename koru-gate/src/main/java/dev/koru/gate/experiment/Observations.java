@@ -9,6 +9,7 @@ import dev.koru.gate.count.RecentTotals;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import java.util.Arrays;
+import java.util.List;
 
 /** The current counts of a rollout's cohorts, by the indexes of its {@link Layout}. */
 public final class Observations {
@@ -31,6 +32,7 @@ public final class Observations {
     private final int[] sumOffsets;
     private final long candidateModelId;
     private final DenseBaselines[] denseBaselines;
+    private List<Integer> robotCounts = List.of();
 
     public Observations(Layout layout, FleetCounts counts) {
         this.layout = layout;
@@ -53,6 +55,29 @@ public final class Observations {
 
     public long getTimeMillis() {
         return counts.getTimeMillis();
+    }
+
+    /** See {@link FleetCounts#getSkippedMillis}. */
+    public long getSkippedMillis() {
+        return counts.getSkippedMillis();
+    }
+
+    /** See {@link FleetCounts#getOldestQueuedMillis}. */
+    public long getOldestQueuedMillis() {
+        return counts.getOldestQueuedMillis();
+    }
+
+    /** Sets the robots that the inventory has now, by cohort id. A cohort past the end keeps those of the plan. */
+    public void setRobotCounts(List<Integer> newRobotCounts) {
+        robotCounts = newRobotCounts;
+    }
+
+    /** Returns the cohort's robots in the plan, or in the inventory if robots have left since. */
+    public int getRobotCount(int cohort) {
+        int cohortId = layout.getCohortId(cohort);
+        return cohortId < robotCounts.size()
+                ? Math.min(layout.getRobotCount(cohort), robotCounts.get(cohortId))
+                : layout.getRobotCount(cohort);
     }
 
     public CohortCounts getCohort(int cohort) {
@@ -86,9 +111,11 @@ public final class Observations {
         double recentCount = recent.getWorkingSeconds() < 600
                 ? getWorkingCount(cohort)
                 : recent.getMeanWorkingCount(getTimeMillis());
+        int robotCount = getRobotCount(cohort);
+        double remainingShare = (double) robotCount / Math.max(1, layout.getRobotCount(cohort));
         return Math.min(
-                layout.getRobotCount(cohort),
-                Math.max(layout.getPlan().getCohorts(cohort).getUsualWorkingCount(), recentCount));
+                robotCount,
+                Math.max(remainingShare * layout.getPlan().getCohorts(cohort).getUsualWorkingCount(), recentCount));
     }
 
     /** Returns whether more than half of the usual number of robots work. */

@@ -51,12 +51,27 @@ public final class Period {
             columns[WORKING_COUNT][row] = observations.getWorkingCount(cohort);
             for (int metric = 0; metric < layout.getMetricCount(); metric++) {
                 int metricId = layout.getMetricId(metric);
-                getColumn(metric, RECENT_DENOMINATOR)[row] = (float) sums.getRecentDenominator(metricId);
-                getColumn(metric, RATE)[row] = (float)
-                        (layout.isDense(metric)
-                                ? observations.getDenseBaselines(metric).getRecentValue(cohort)
-                                        * sums.getRecentDenominator(metricId)
-                                : rates.getRate(metric, cohort));
+                double denominator = sums.getRecentDenominator(metricId);
+                double rate = layout.isDense(metric)
+                        ? observations.getDenseBaselines(metric).getRecentValue(cohort) * denominator
+                        : rates.getRate(metric, cohort);
+                if (denominator == 0 && layout.isDense(metric) && sums.getDenominator(metricId) > 0) {
+                    // A controller that started while the cohort was idle has its totals, but no recent sums.
+                    denominator = sums.getDenominator(metricId)
+                            * Math.min(
+                                    1,
+                                    MetricSums.RECENT_MILLIS
+                                            / 1000
+                                            * layout.getRobotCount(cohort)
+                                            / Math.max(
+                                                    1,
+                                                    observations
+                                                            .getCohort(cohort)
+                                                            .getWorkingSeconds()));
+                    rate = observations.getDenseBaselines(metric).getUsualValue(cohort) * denominator;
+                }
+                getColumn(metric, RECENT_DENOMINATOR)[row] = (float) denominator;
+                getColumn(metric, RATE)[row] = (float) rate;
                 if (!layout.isDense(metric)) {
                     getColumn(metric, BASELINE_EVENT_COUNT)[row] = baselines.getEventCount(metric, cohort);
                     getColumn(metric, DEBOUNCED_PERCENT)[row] =

@@ -91,6 +91,14 @@ public final class FleetHistory {
         return message.build().toByteArray();
     }
 
+    /** Returns the history without the days of age 0. */
+    public FleetHistory omitCurrentDay() {
+        Map<Integer, List<CohortDay>> closedDays = new TreeMap<>(daysByCohort);
+        closedDays.replaceAll((cohortId, days) ->
+                days.stream().filter(day -> day.getAgeDays() > 0).toList());
+        return new FleetHistory(closedDays);
+    }
+
     public int getCohortCount() {
         return daysByCohort.size();
     }

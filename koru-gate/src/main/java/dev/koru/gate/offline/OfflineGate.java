@@ -87,6 +87,7 @@ public final class OfflineGate {
         if (summaries == null) {
             checkNoEntry();
             summaries = new PartitionCounter();
+            summaries.setSharedPostingDelay(false);
             summaries.advanceWatermark(counts.getTimeMillis());
             summaries.configure(countedCohorts, metrics);
             summaries.importHistory(importedHistory);

@@ -19,6 +19,9 @@ record Alarm(
         double expectedCount,
         @Nullable Experiment experiment,
         String note) {
+    private static final String FLOOD_NOTE =
+            "Many robots have events without a pause, and the debounce drops nearly all of them.";
+
     static Alarm ofRule(Evidence.Rule rule, int scope, int metric, String note) {
         return new Alarm(rule, scope, metric, 1, 1, null, note);
     }
@@ -29,6 +32,15 @@ record Alarm(
 
     static Alarm ofSuspicion(int scope, int metric, double observedCount, double expectedCount) {
         return new Alarm(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, "");
+    }
+
+    /** Returns a suspicion whose rule has consulted the controls already. */
+    static Alarm ofFlood(int scope, int metric, double observedCount, double expectedCount) {
+        return new Alarm(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, FLOOD_NOTE);
+    }
+
+    boolean isFlood() {
+        return note.equals(FLOOD_NOTE);
     }
 
     boolean isSuspicion() {

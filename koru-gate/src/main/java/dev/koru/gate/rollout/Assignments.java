@@ -234,6 +234,13 @@ final class Assignments {
             } else if (switched || reloadedRecords.get(cohort / COHORTS_PER_RECORD)) {
                 listener.accept(cohort);
             }
+            if (state.isEligible()
+                    && state.savedArm != Arm.NONE
+                    && saved.armlessCohortIds().get(cohortId)) {
+                // The next step assigns the arm again.
+                state.savedArm = Arm.NONE;
+                changedCohorts.set(cohort);
+            }
         }
     }
 

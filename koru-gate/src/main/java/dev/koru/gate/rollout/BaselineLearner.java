@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** Adds the old model's counts during a rollout to the baselines, so that a fleet without history acquires some. */
 final class BaselineLearner {
-    private static final String KEY = "baselines";
+    static final String KEY = "baselines";
     private static final int SUFFICIENT_DAY_COUNT = 2;
     private static final long FIRST_INTERVAL_MILLIS = 15_000;
     private static final long MAX_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();

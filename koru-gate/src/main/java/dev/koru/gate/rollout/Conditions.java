@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.design.Layout;
 import java.util.Set;
 
 /**
@@ -18,6 +19,11 @@ public record Conditions(
         boolean rollbackUnacknowledged,
         Set<Integer> frozenSiteIds) {
     static final long MAX_DATA_AGE_MILLIS = 5000;
+
+    boolean isFrozen(Layout layout, int cohort) {
+        return !frozenSiteIds.isEmpty()
+                && frozenSiteIds.contains(layout.getPlan().getCohorts(cohort).getSiteId());
+    }
 
     boolean isDataFresh() {
         return dataAgeMillis <= MAX_DATA_AGE_MILLIS;

@@ -2,6 +2,7 @@ package dev.koru.gate.rollout;
 
 import dev.koru.gate.proto.CriticalEventsRecord;
 import dev.koru.gate.proto.GateSpec;
+import dev.koru.gate.proto.StageRecord;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.Scope;
 import java.util.BitSet;
@@ -102,15 +103,32 @@ final class CriticalEvents {
         return next == null ? record : next.build();
     }
 
-    /** Counts by model outlive a rollout, so a retry finds those of the earlier attempt. */
     private long countUnreadEvents(int cohort) {
-        StageState stage = context.stage;
+        StageRecord stage = context.stage.getRecord();
         return context.observations
                 .getCandidate(cohort)
                 .countEventsBetween(
                         spec.getMetric().getId(),
                         record.getReadCountsOrDefault(cohort, 0),
-                        stage.getIndex() >= 0 ? stage.getRecord().getRolloutStartMillis() : Long.MAX_VALUE,
-                        stage.isPromoted() ? stage.getRecord().getPromotionMillis() : Long.MAX_VALUE);
+                        getStartMillis(),
+                        stage.hasPromotionMillis()
+                                ? subtractOutages(stage.getPromotionMillis(), stage.getPromotionSkippedMillis())
+                                : Long.MAX_VALUE);
+    }
+
+    /** Counts by model outlive a rollout, so a retry finds those of the earlier attempt. Otherwise no clock needs to be trusted. */
+    private long getStartMillis() {
+        StageRecord stage = context.stage.getRecord();
+        if (!stage.hasStageIndex()) {
+            return Long.MAX_VALUE;
+        }
+        return context.layout.getSpec().getFirstAssignment()
+                ? Long.MIN_VALUE
+                : subtractOutages(stage.getRolloutStartMillis(), stage.getStartSkippedMillis());
+    }
+
+    /** An event's age includes the outages that the clock has skipped since {@code timeMillis}, so that time must include them too. */
+    private long subtractOutages(long timeMillis, long skippedMillis) {
+        return timeMillis - Math.max(0, context.observations.getSkippedMillis() - skippedMillis);
     }
 }

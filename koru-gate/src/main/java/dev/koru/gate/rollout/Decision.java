@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of the leader: its inputs, and the step that the rules assemble. */
 final class Decision {
-    private static final String NOTICES_KEY = "notices";
+    static final String NOTICES_KEY = "notices";
     private static final String SHADOW_MESSAGE = "The gate would roll this back, but the rollout is in shadow mode.";
     private static final long PAGE_INTERVAL_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -68,10 +68,7 @@ final class Decision {
     }
 
     boolean isFrozen(int cohort) {
-        return !conditions.frozenSiteIds().isEmpty()
-                && conditions
-                        .frozenSiteIds()
-                        .contains(context.layout.getPlan().getCohorts(cohort).getSiteId());
+        return conditions.isFrozen(context.layout, cohort);
     }
 
     /** Returns whether a probe or swap may assign either model to {@code cohort} now. */

@@ -9,11 +9,14 @@ import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.RankSample;
+import dev.koru.gate.experiment.UnrankedValues;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.MetricDefinition;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
@@ -31,6 +34,12 @@ final class DenseLooks {
     private static final double LOOK_GROWTH = 1.5;
     private static final int LOOK_COUNT = 15;
     private static final long PROBE_CHECK_INTERVAL_MILLIS = 2000;
+
+    /** After the last look, the limits of canaries that have yet to work are tested at this interval. */
+    private static final long LATE_LOOK_INTERVAL_MILLIS = 60_000;
+
+    /** The canaries' time counts in full if this share of their usual robots work. */
+    private static final double MIN_WORKING_SHARE = 0.5;
 
     /** A robot that already reports the candidate may need this long to resume its work. */
     static final double SWITCH_PAUSE_SECONDS = 12;
@@ -58,10 +67,18 @@ final class DenseLooks {
 
     private final RolloutContext context;
     private final Set<Integer> passedMetrics = new TreeSet<>();
+
+    /** The metrics that were beyond their limits at the last look, on canaries that have no positive baseline. */
+    private final BitSet suspectedMetrics = new BitSet();
+
     private @Nullable Origin lookedOrigin;
     private int lookCount;
     private boolean canaryProbed;
     private long nextProbeCheckMillis;
+    private long lastLookMillis;
+
+    /** The result of {@link #computeWorkedMillis} at the last look. */
+    private long workedMillis;
 
     DenseLooks(RolloutContext context) {
         this.context = context;
@@ -73,7 +90,9 @@ final class DenseLooks {
         if (!Objects.equals(origin, lookedOrigin)) {
             lookedOrigin = origin;
             lookCount = 0;
+            workedMillis = 0;
             passedMetrics.clear();
+            suspectedMetrics.clear();
             canaryProbed = false;
         }
         if (origin != null
@@ -84,9 +103,15 @@ final class DenseLooks {
             canaryProbed =
                     experiment.getPeriod().getDraw().streamCanaryCohorts().anyMatch(context.assignments::isProbed);
         }
-        if (origin == null || !isLookDue(origin)) {
+        if (origin == null) {
             return;
         }
+        boolean late = !isLookDue(origin);
+        if (late && !isLateLookDue()) {
+            return;
+        }
+        lastLookMillis = context.getTimeMillis();
+        workedMillis = computeWorkedMillis(experiment.getPeriod(), origin);
         while (isLookDue(origin)) {
             lookCount++;
         }
@@ -100,8 +125,28 @@ final class DenseLooks {
                 RankSample sample = new RankSample(
                         experiment.getPeriod(), origin, metric, cohort -> !context.assignments.isExcluded(cohort));
                 RandomGenerator random = context.createLookRandom(origin.getTimeMillis() + lookCount, 0, metric);
-                testHarm(experiment, sample, metric, computePauseFactor(origin, metric), random);
+                // The looks have spent the error budget.
+                if (!late) {
+                    testHarm(experiment, sample, metric, computePauseFactor(origin, metric), random);
+                }
                 testLimit(experiment, sample, metric, origin, random);
+            }
+            OptionalDouble ratio = UnrankedValues.findExcessRatio(
+                    experiment.getPeriod(),
+                    origin,
+                    metric,
+                    Tolerances.getLimitRatio(context.layout.getMetric(metric), context.stage.getIndex() == 0),
+                    cohort -> !context.assignments.isExcluded(cohort));
+            suspectedMetrics.set(metric, ratio.isPresent());
+            if (ratio.isPresent()) {
+                context.alarms.raiseAlarm(new Alarm(
+                        Evidence.Rule.RULE_DETECTOR,
+                        context.layout.getFleetScope(),
+                        metric,
+                        ratio.getAsDouble(),
+                        1,
+                        experiment,
+                        ""));
             }
         }
     }
@@ -121,13 +166,20 @@ final class DenseLooks {
 
     /** Returns the metrics for which the stage still waits. */
     IntStream streamPendingMetrics() {
-        return Arrays.stream(context.layout.listDenseMetrics())
-                .filter(metric -> hasLooks()
-                        && !context.stage
-                                .getRecord()
-                                .getPassedDenseMetricsList()
-                                .contains(metric)
-                        && context.stage.getExperiment().getPeriod().hasCanaryBaseline(metric));
+        return Arrays.stream(context.layout.listDenseMetrics()).filter(metric -> hasLooks() && isPending(metric));
+    }
+
+    /** A probe holds the stage in place of a suspected metric. */
+    private boolean isPending(int metric) {
+        if (suspectedMetrics.get(metric) && !context.canSwitchBack()) {
+            return true;
+        }
+        if (context.stage.getExperiment().getPeriod().hasCanaryBaseline(metric)) {
+            return !context.stage.getRecord().getPassedDenseMetricsList().contains(metric);
+        }
+        // Whether the canaries send a value that they never sent before is known once a look has seen them work.
+        return (double) workedMillis < FIRST_LOOK_MILLIS
+                && context.layout.getMetric(metric).getKind() == MetricDefinition.Kind.KIND_VALUES;
     }
 
     /** Returns the working share, relative to the usual one, of a robot that only paused after its switch; 1 for other metrics. */
@@ -172,6 +224,29 @@ final class DenseLooks {
                 && context.stage.getExperiment().isDrawn();
     }
 
+    private boolean isLateLookDue() {
+        return lookCount == LOOK_COUNT
+                && context.getTimeMillis() - lastLookMillis >= LATE_LOOK_INTERVAL_MILLIS
+                && streamPendingMetrics().findAny().isPresent();
+    }
+
+    /** Returns the time since {@code origin}, without that in which the canaries were idle. */
+    private long computeWorkedMillis(Period period, Origin origin) {
+        Draw draw = period.getDraw();
+        double seconds = IntStream.range(0, draw.getDrawnCount())
+                .filter(draw::isCanary)
+                .mapToDouble(origin::getWorkingSeconds)
+                .sum();
+        double robotCount = draw.streamCanaryCohorts()
+                .mapToDouble(cohort -> Math.max(
+                        context.observations.getUsualWorkingCount(cohort),
+                        context.observations.getWorkingCount(cohort)))
+                .sum();
+        return Math.min(
+                context.getTimeMillis() - origin.getTimeMillis(),
+                Math.round(1000 * seconds / Math.max(1, MIN_WORKING_SHARE * robotCount)));
+    }
+
     private boolean isLookDue(Origin origin) {
         return lookCount < LOOK_COUNT
                 && (double) (context.getTimeMillis() - origin.getTimeMillis())
@@ -180,7 +255,9 @@ final class DenseLooks {
 
     private void testHarm(
             Experiment experiment, RankSample sample, int metric, double pauseFactor, RandomGenerator random) {
-        if (!canJudge(sample) || hasLostControls(experiment.getPeriod().getDraw())) {
+        if (!canJudge(sample)
+                || context.stage.getRecord().getUndrawn()
+                || hasLostControls(experiment.getPeriod().getDraw())) {
             return;
         }
         // Each switch of a probe can add a pause, and pauseFactor allows for one.
@@ -231,7 +308,9 @@ final class DenseLooks {
 
     private void testLimit(
             Experiment experiment, RankSample sample, int metric, Origin origin, RandomGenerator random) {
-        long elapsedMillis = context.getTimeMillis() - origin.getTimeMillis();
+        long elapsedMillis = context.layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE
+                ? context.getTimeMillis() - origin.getTimeMillis()
+                : workedMillis;
         int fleet = context.layout.getFleetScope();
         MetricDefinition definition = context.layout.getMetric(metric);
         boolean timedOut = elapsedMillis
@@ -255,7 +334,8 @@ final class DenseLooks {
         boolean withinLimit = Tolerances.getHarmSign(definition) * (ratio - limit) < 0;
         int canaryCount = sample.countCohorts(true);
         boolean passed = passedMetrics.contains(metric);
-        boolean certifiable = canaryCount >= MIN_CERTIFIED_CANARY_COUNT;
+        boolean certifiable = canaryCount >= MIN_CERTIFIED_CANARY_COUNT
+                && !context.stage.getRecord().getUndrawn();
         boolean certified = passed
                 || (certifiable
                         ? experiment.getPeriod().getDraw().computeUpperTail(sample.computeScores(limit, -1, random))

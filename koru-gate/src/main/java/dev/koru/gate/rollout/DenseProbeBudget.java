@@ -13,7 +13,7 @@ import java.util.List;
  * sudden change needs for a probe, mostly in metrics of its kind. {@link DenseLevelDetector} is exempt.
  */
 final class DenseProbeBudget {
-    private static final String KEY = "dense-clears";
+    static final String KEY = "dense-clears";
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
     private static final long RETENTION_MILLIS = 3 * DAY_MILLIS;
 

@@ -138,6 +138,12 @@ final class Experiment {
         }
     }
 
+    /** Returns whether counting cannot start, because posted incidents of the previous arms are still to be released. */
+    boolean awaitsEarlierIncidents() {
+        return findOrigin() == null
+                && observations.getOldestQueuedMillis() < getPeriod().getDrawMillis();
+    }
+
     /**
      * Starts to count incidents {@code washoutMillis} after {@code switchedShare} of each arm's robots run its model.
      *

@@ -1,7 +1,7 @@
 package dev.koru.gate.rollout;
 
 import dev.koru.gate.count.FleetCounts;
-import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.proto.GatePlan;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
@@ -93,6 +93,7 @@ public final class Gate implements AutoCloseable {
     public void restore(SavedRollout newSaved, long nowMillis) {
         counts.advanceTime(nowMillis);
         saved = newSaved;
+        context.observations.setRobotCounts(saved.robotCounts());
         stepPending = false;
         Set<String> changedKeys = context.records.replaceRecords(saved.records());
         ended = Decision.readNotices(context.records).getEnded();
@@ -184,6 +185,11 @@ public final class Gate implements AutoCloseable {
         return rollbacks;
     }
 
+    /** Returns what adds {@code cohorts}, which have the promoted model, to the watch. This gate does not change. */
+    public WatchExtension extendWatch(List<GateCohort> cohorts) {
+        return WatchExtension.fromCohorts(context.layout, saved, cohorts);
+    }
+
     /** Returns whether shadow mode has prevented a rollback. */
     public boolean hasShadowRollback() {
         return Decision.readNotices(context.records).getShadowRollback();
@@ -194,7 +200,7 @@ public final class Gate implements AutoCloseable {
         counts.advanceTime(nowMillis);
         return saved.promoted()
                 ? List.of()
-                : new Holds(context).listHolds(conditions, monitors, probes, suspicionFilter);
+                : new Holds(context).listHolds(conditions, monitors, probes, suspicionFilter, stages);
     }
 
     public Explanation explain(long nowMillis, Conditions conditions) {
@@ -293,15 +299,12 @@ public final class Gate implements AutoCloseable {
     }
 
     private boolean mayLeaveStage(Decision decision) {
-        // A draw at night would leave out most of the fleet. After a day, the fleet has shrunk instead.
+
         return stage.getRecord().getScored()
                 && stage.getElapsedMillis() >= stage.getSchedule().getSoakMillis()
                 && decision.getConditions().advanceAllowed()
                 && !decision.hasRollback()
-                && !context.layout.getSpec().getShadow()
-                && stages.isClearOfFreezes(decision)
-                && (context.observations.isFleetWorking()
-                        || stage.getElapsedMillis() - stage.getRecord().getPeriodMillis() > FleetHistory.DAY_MILLIS);
+                && !context.layout.getSpec().getShadow();
     }
 
     private void leaveStage(Decision decision) {
@@ -327,6 +330,11 @@ public final class Gate implements AutoCloseable {
             decision.reportAlarm(
                     Alarm.ofSuspicion(fleet, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
                     "Most cohorts on the candidate have been silent for 10 minutes, and no controls show whether it is the cause.");
+        }
+        if (!stage.isPromoted() && !stages.allowsRedraw() && new Holds(context).hasLostAllCanaries()) {
+            decision.reportAlarm(
+                    Alarm.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),
+                    "All canaries have left the rollout, and the gate draws no others in shadow mode or in a pilot stage. Advance with an override, or roll back.");
         }
         if (!stage.isPromoted()
                 && !stage.isSwapping()

@@ -1,10 +1,13 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.count.RecentTotals;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.TreeSet;
@@ -46,8 +49,19 @@ final class GrossHarmRule {
 
         int windowCount;
 
+        // The scope's counted events and working time before the event log began, and the events that the baselines
+        // predict for it.
+        double earlierCount;
+        double earlierSeconds;
+        double earlierExpectedCount;
+
         boolean isClose() {
             return cusum.getScore() >= CLOSE_SCORE;
+        }
+
+        void setLevel(double count, double expectedCount) {
+            level = Math.max(1, (count + Baselines.PRIOR_EVENT_COUNT) / (expectedCount + Baselines.PRIOR_EVENT_COUNT));
+            updateDrainRate();
         }
 
         void updateDrainRate() {
@@ -63,6 +77,8 @@ final class GrossHarmRule {
     private final float[] cohortRates;
     private final Set<Integer> alarms = new TreeSet<>(Comparator.reverseOrder());
     private long windowStartMillis;
+    private final BitSet readCohorts = new BitSet();
+    private boolean windowFinished;
 
     GrossHarmRule(RolloutContext context) {
         this.context = context;
@@ -74,6 +90,33 @@ final class GrossHarmRule {
                 .toArray(Detector[]::new);
         cohortRates = new float[layout.getCohortCount() * metricCount];
         windowStartMillis = context.getTimeMillis();
+        layout.streamCohorts().forEach(this::addEarlierTotals);
+    }
+
+    /** Starts the levels from what {@code cohort} had before this gate saw it. Does nothing until it is published, or a second time. */
+    void addEarlierTotals(int cohort) {
+        CohortCounts counts = context.observations.getCohort(cohort);
+        if (windowFinished || readCohorts.get(cohort) || !counts.isKnown()) {
+            return;
+        }
+        readCohorts.set(cohort);
+        RecentTotals recent = counts.getRecentTotals();
+        // A controller that has just started has only the cumulative counts.
+        boolean hasRecent = recent.getWorkingSeconds()
+                >= PRECEDING_SECONDS * Math.max(1, context.observations.getWorkingCount(cohort));
+        double seconds = hasRecent ? recent.getWorkingSeconds() : counts.getWorkingSeconds();
+        int[] scopes = layout.getScopes(cohort);
+        for (int metric = 0; metric < metricCount; metric++) {
+            int metricId = layout.getMetricId(metric);
+            double count = hasRecent ? recent.getEventCount(metricId) : (double) counts.getEventCount(metricId);
+            for (int position = Layout.FIRST_POOLED_POSITION; position < scopes.length; position++) {
+                Detector detector = detectors[getIndex(scopes[position], metric)];
+                detector.earlierCount += count;
+                detector.earlierSeconds += seconds;
+                detector.earlierExpectedCount += context.baselines.getRate(metric, cohort) * seconds;
+                detector.setLevel(detector.earlierCount, detector.earlierExpectedCount);
+            }
+        }
     }
 
     /** Adds a counted event, on any model, to the levels. */
@@ -166,6 +209,7 @@ final class GrossHarmRule {
     }
 
     void finishWindow() {
+        windowFinished = true;
         WorkLog.Interval window = context.workLog.getInterval(windowStartMillis);
         windowStartMillis = context.getTimeMillis();
         double[] expectedCounts = new double[detectors.length];
@@ -181,12 +225,8 @@ final class GrossHarmRule {
         }
         for (int index = 0; index < detectors.length; index++) {
             Detector detector = detectors[index];
-            detector.level = Math.max(
-                    1,
-                    (detector.windowCount + Baselines.PRIOR_EVENT_COUNT)
-                            / (expectedCounts[index] + Baselines.PRIOR_EVENT_COUNT));
+            detector.setLevel(detector.windowCount, expectedCounts[index]);
             detector.windowCount = 0;
-            detector.updateDrainRate();
             // A rise that takes this long is not sudden, and may be an error in a rare metric's baseline.
             if (detector.cusum.getDurationSeconds() * 1000 > 2 * Detectors.WINDOW_MILLIS) {
                 detector.backlog.resetScore();
@@ -209,7 +249,21 @@ final class GrossHarmRule {
                         timeMillis < runStartMillis && (flags & EventLog.TIMELY) != 0 && layout.isMember(cohort, scope)
                                 ? 1
                                 : 0);
-        return count[0] - Math.sqrt(count[0])
+        // The time before the log began was not quiet, but had the earlier rate.
+        double missingSeconds = Math.max(
+                0,
+                Math.min(
+                        PRECEDING_SECONDS,
+                        PRECEDING_SECONDS
+                                - (double) (runStartMillis - context.eventLog.getCompleteSinceMillis(metric)) / 1000));
+        double precedingCount = count[0]
+                + missingSeconds
+                        * detector.earlierCount
+                        / Math.max(1, detector.earlierSeconds)
+                        * Arrays.stream(layout.getMembers(scope))
+                                .map(context.observations::getWorkingCount)
+                                .sum();
+        return precedingCount - Math.sqrt(precedingCount)
                 <= MAX_PRECEDING_RISE * detector.level * PRECEDING_SECONDS * sumUsualRates(scope, metric);
     }
 

@@ -4,9 +4,9 @@ import dev.koru.gate.count.MetricSums;
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
-import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Observations;
 import dev.koru.gate.experiment.Origin;
+import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateHold.Kind;
@@ -49,7 +49,8 @@ final class Holds {
     }
 
     /** Returns the conditions that are not met, most serious first. */
-    List<GateHold> listHolds(Conditions conditions, Monitors monitors, Probes probes, SuspicionFilter suspicionFilter) {
+    List<GateHold> listHolds(
+            Conditions conditions, Monitors monitors, Probes probes, SuspicionFilter suspicionFilter, Stages stages) {
         if (conditions.rollbackUnacknowledged()) {
             addHold(
                     Kind.KIND_COHORT_ROLLED_BACK,
@@ -83,6 +84,7 @@ final class Holds {
                 Stream.of(
                                 monitors.cohortRule.listWarnings().stream().mapToInt(CohortRule.Warning::cohort),
                                 new RateWarnings(context, monitors.rateRule).streamCanaries(),
+                                monitors.floodRule.streamFloodedCanaries(),
                                 suspicionFilter.streamDeferredCanaries())
                         .flatMapToInt(canaries -> canaries)
                         .distinct()
@@ -95,6 +97,10 @@ final class Holds {
         checkCandidateRuns();
         checkEvidence(monitors.denseLooks);
         checkSoak();
+        checkCountedTime(monitors.warmUpClock);
+        if (holds.isEmpty()) {
+            checkNextDraw(conditions, stages);
+        }
         holds.sort(Comparator.comparing(GateHold::getKind));
         return holds;
     }
@@ -114,6 +120,14 @@ final class Holds {
                 && sumCanaries(cohort ->
                                 context.observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT))
                         == 0;
+    }
+
+    /** Returns whether other rollouts or a change of their old model have taken all canaries. */
+    boolean hasLostAllCanaries() {
+        return layout.streamCohorts()
+                .filter(context.assignments::isCanary)
+                .allMatch(cohort ->
+                        context.assignments.isExcluded(cohort) && !context.assignments.isRevertedByGate(cohort));
     }
 
     /**
@@ -138,36 +152,43 @@ final class Holds {
     private void checkMetricsArrive() {
         Experiment experiment = stage.getExperiment();
         Origin origin = experiment.findOrigin();
-        for (int metric = 0; metric < layout.getMetricCount() && origin != null; metric++) {
-            if (experiment
-                                    .getPeriod()
-                                    .computeDenominatorRatio(metric, origin, MIN_EXPECTED_ARRIVAL_COUNT)
-                                    .orElse(1)
-                            < MIN_ARRIVAL_SHARE
-                    || hasStopped(
-                            experiment.getPeriod().getDraw(),
-                            layout.getMetric(metric).getId())) {
+        for (int metric = 0; metric < layout.getMetricCount(); metric++) {
+            if ((origin != null
+                            && experiment
+                                            .getPeriod()
+                                            .computeDenominatorRatio(metric, origin, MIN_EXPECTED_ARRIVAL_COUNT)
+                                            .orElse(1)
+                                    < MIN_ARRIVAL_SHARE)
+                    || hasStopped(layout.getMetricId(metric))) {
                 addHold(
                         Kind.KIND_METRIC_MISSING,
                         "The canaries have stopped reporting "
                                 + layout.getMetric(metric).getName() + ", and their controls have not",
-                        experiment.getPeriod().getDraw().streamCanaryCohorts());
+                        streamComparedCohorts().filter(context.assignments::isOnCandidate));
             }
         }
     }
 
     /** Returns whether most working canaries that had the metric have sent none for minutes, unlike most controls. */
-    private boolean hasStopped(Draw draw, int metricId) {
+    private boolean hasStopped(int metricId) {
         int[] surplusCounts = new int[2];
-        for (int row = 0; row < draw.getDrawnCount(); row++) {
-            int cohort = draw.getCohorts()[row];
-            MetricSums sums = context.observations.getCohort(cohort).getSums();
+        streamComparedCohorts().forEach(cohort -> {
+            MetricSums sums = context.observations.getSums(cohort);
             if (sums.getRecentDenominator(metricId) >= MIN_EXPECTED_ARRIVAL_COUNT
                     && context.observations.getWorkingCount(cohort) > 0) {
-                surplusCounts[draw.isCanary(row) ? 1 : 0] += sums.isCurrent(metricId, context.getTimeMillis()) ? 1 : -1;
+                surplusCounts[context.assignments.isOnCandidate(cohort) ? 1 : 0] +=
+                        sums.isCurrent(metricId, context.getTimeMillis()) ? 1 : -1;
             }
-        }
+        });
         return surplusCounts[0] > 0 && surplusCounts[1] < 0;
+    }
+
+    /** Returns the cohorts of the stage's period, or all if it has none. */
+    private IntStream streamComparedCohorts() {
+        Experiment experiment = stage.getExperiment();
+        return experiment.isDrawn()
+                ? Arrays.stream(experiment.getPeriod().getDraw().getCohorts())
+                : context.streamEligible(layout.getFleetScope());
     }
 
     private void checkCandidateRuns() {
@@ -178,7 +199,7 @@ final class Holds {
                 sumCanaries(cohort -> observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING)
                         + observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT));
         double usualCount = stage.getSchedule().isLast()
-                ? stage.getRecord().getWorkingShare() * sumCanaries(layout::getRobotCount)
+                ? stage.getRecord().getWorkingShare() * sumCanaries(observations::getRobotCount)
                 : 0;
         double requiredCount = Math.ceil(Math.max(
                 presentCount * (stage.getSchedule().isLast() ? MIN_CANDIDATE_SHARE : MIN_WORK_SHARE),
@@ -194,13 +215,18 @@ final class Holds {
                     layout.streamCohorts()
                             .filter(cohort -> context.assignments.isOnCandidate(cohort)
                                     && 2 * observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING)
-                                            < layout.getRobotCount(cohort)));
+                                            < observations.getRobotCount(cohort)));
         }
     }
 
     private void checkEvidence(DenseLooks denseLooks) {
         List<BetRecord> pending = stage.listPendingCertifications();
-        if (!pending.isEmpty()) {
+        if (stage.awaitsFirstEvent()) {
+            addHold(
+                    Kind.KIND_INSUFFICIENT_EVIDENCE,
+                    "The stated limit cannot be tested yet, because no robot has had an incident",
+                    IntStream.empty());
+        } else if (!pending.isEmpty()) {
             BetRecord slowest = Collections.min(pending, Comparator.comparingDouble(BetRecord::getProgress));
             Scope scope = layout.describeScope(slowest.getScope());
             addHold(
@@ -255,6 +281,40 @@ final class Holds {
         }
     }
 
+    /** The tests must have seen the stage's planned length outside warm-ups, with the incidents that were posted for it. */
+    private void checkCountedTime(WarmUpClock warmUpClock) {
+        long excusedMillis = warmUpClock.getExcusedMillis();
+        long endMillis = stage.getRecord().getStartMillis() + excusedMillis + getPlannedMillis();
+        if (excusedMillis > 0 && context.getTimeMillis() < endMillis) {
+            addHold(
+                    Kind.KIND_WARM_UP,
+                    "The canaries must run for another " + formatWait(endMillis - context.getTimeMillis())
+                            + " outside their warm-up",
+                    IntStream.empty());
+        }
+        if (context.getTimeMillis() >= endMillis && context.observations.getOldestQueuedMillis() < endMillis) {
+            addHold(
+                    Kind.KIND_QUEUED_INCIDENTS,
+                    "The tests have yet to count incidents that were posted late",
+                    IntStream.empty());
+        }
+    }
+
+    private void checkNextDraw(Conditions conditions, Stages stages) {
+        // A draw at night would leave out most of the fleet. After a day, the fleet has shrunk instead.
+        long remainingMillis = stage.getRecord().getPeriodMillis() + FleetHistory.DAY_MILLIS - stage.getElapsedMillis();
+        if (remainingMillis >= 0 && !context.observations.isFleetWorking()) {
+            addHold(
+                    Kind.KIND_IDLE_FLEET,
+                    "At most half of the usual robots work. The gate waits for more, for up to "
+                            + formatWait(remainingMillis),
+                    IntStream.empty());
+        }
+        if (!stages.isClearOfFreezes(conditions)) {
+            addHold(Kind.KIND_FREEZE, "The next stage needs cohorts that are in a freeze window", IntStream.empty());
+        }
+    }
+
     private void addWorkHold() {
         Assignments assignments = context.assignments;
         int[] revertedCanaries = layout.streamCohorts()
@@ -266,6 +326,13 @@ final class Holds {
                     Kind.KIND_LOW_WORKING_TIME,
                     "No canary remains, because the gate has reverted them to the old model; review its evidence, then override or roll back",
                     revertedCanaries);
+            return;
+        }
+        if (hasLostAllCanaries()) {
+            addHold(
+                    Kind.KIND_LOW_WORKING_TIME,
+                    "No canary remains, because they have left the rollout",
+                    IntStream.empty());
             return;
         }
         addHold(
@@ -282,15 +349,20 @@ final class Holds {
     }
 
     private double computeRequiredSeconds() {
-        long plannedMillis = stage.getSchedule().isCertifying()
-                ? stage.getSchedule().getSoakMillis()
-                : stage.getRecord().getPeriodMillis();
+
         double robotCount = layout.streamCohorts()
                 .filter(cohort -> context.assignments.isCanary(cohort) && context.assignments.isEligible(cohort))
-                .map(layout::getRobotCount)
+                .map(context.observations::getRobotCount)
                 .sum();
         return Math.max(
-                1, MIN_WORK_SHARE * stage.getRecord().getWorkingShare() * robotCount * (double) plannedMillis / 1000);
+                1,
+                MIN_WORK_SHARE * stage.getRecord().getWorkingShare() * robotCount * (double) getPlannedMillis() / 1000);
+    }
+
+    private long getPlannedMillis() {
+        return stage.getSchedule().isCertifying()
+                ? stage.getSchedule().getSoakMillis()
+                : stage.getRecord().getPeriodMillis();
     }
 
     private double sumCandidateSeconds() {

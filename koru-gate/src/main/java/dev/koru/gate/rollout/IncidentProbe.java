@@ -183,7 +183,22 @@ final class IncidentProbe extends Probe {
                             && decision.canRedraw(cohort))
                     .forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         }
+        revertFrozenCohorts(decision);
         super.startPeriod(decision);
+    }
+
+    /** A draw also omits frozen cohorts, so those that the last one gave the candidate would keep it until the freeze ends. */
+    private void revertFrozenCohorts(Decision decision) {
+        int[] cohorts = streamSample()
+                .filter(cohort -> decision.isFrozen(cohort) && context.assignments.isOnCandidate(cohort))
+                .toArray();
+        if (Math.max(state.getSuspectedRatio(), estimateRatio()) >= Probes.FREEZE_OVERRIDING_RATIO) {
+            Arrays.stream(cohorts).forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
+        } else if (cohorts.length > 0) {
+            decision.reportAlarm(
+                    Alarm.ofSuspicion(state.getScope(), state.getMetric(), state.getSuspectedRatio(), 1),
+                    "The metric got worse, and a freeze window keeps some cohorts of its probe on the candidate.");
+        }
     }
 
     @Override
@@ -215,6 +230,9 @@ final class IncidentProbe extends Probe {
 
     @Override
     boolean awaitPeriodEnd() {
+        if (experiment.awaitsEarlierIncidents()) {
+            return false;
+        }
         if (context.layout.isAvailability(state.getMetric())) {
             // Crashes and silence often come with the switch itself.
             experiment.awaitOrigin(0, 0, true);
@@ -366,6 +384,8 @@ final class IncidentProbe extends Probe {
                                     (double) MAX_OFFSET_LIFETIME_MILLIS,
                                     (double) (probesSoon ? MIN_LONG_WASHOUT_MILLIS : OFFSET_LIFETIME_MILLIS)
                                             * getBackoff())))
+                    .setFlooded(state.getRecountCount()
+                            > SATURATED_RECOUNT_SHARE * state.getObservedCounts(state.getMetric()))
                     .setClearCount(offset.getClearCount() + 1);
         }
         context.offsets.setOffset(state.getScope(), offset.build());
@@ -439,14 +459,22 @@ final class IncidentProbe extends Probe {
     }
 
     private double countRecounts(Origin origin, int metric, int row) {
-        return usesRecounts && metric == state.getMetric() ? origin.getIncrease(Field.RECOUNTED, metric, row) : 0;
+        return usesRecounts && metric == state.getMetric()
+                ? origin.getIncrease(Field.RECOUNTED, metric, row) * getRecountWeight(row)
+                : 0;
+    }
+
+    private double getRecountWeight(int row) {
+        return context.observations
+                .getCohort(experiment.getPeriod().getDraw().getCohorts()[row])
+                .getRecountWeight(context.layout.getMetricId(state.getMetric()));
     }
 
     /** Returns whether, over both arms, so many bursts never pause that the debounce makes a high rate look low. */
     private boolean isSaturated(Origin origin) {
         int metric = state.getMetric();
         return IntStream.range(0, experiment.getPeriod().getDraw().getDrawnCount())
-                        .mapToDouble(row -> origin.getIncrease(Field.RECOUNTED, metric, row)
+                        .mapToDouble(row -> origin.getIncrease(Field.RECOUNTED, metric, row) * getRecountWeight(row)
                                 - SATURATED_RECOUNT_SHARE * origin.getIncrease(Field.DEBOUNCED, metric, row))
                         .sum()
                 > 0;

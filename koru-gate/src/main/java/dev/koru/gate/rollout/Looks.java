@@ -63,7 +63,9 @@ final class Looks {
         for (int stageIndex = 0; stageIndex < draws.length; stageIndex++) {
             Origin origin = context.stage.getDraws().get(stageIndex).findOrigin();
             DrawLooks draw = draws[stageIndex];
-            if (origin == null) {
+            if (origin == null
+                    || (stageIndex == context.stage.getIndex()
+                            && context.stage.getRecord().getUndrawn())) {
                 draws[stageIndex] = null;
             } else if (draw == null || !draw.isCurrent(origin)) {
                 draws[stageIndex] = new DrawLooks(context, stageIndex, origin);

@@ -2,6 +2,7 @@ package dev.koru.gate.rollout;
 
 import dev.koru.gate.count.CountListener;
 import dev.koru.gate.count.IncidentKind;
+import dev.koru.protocol.BuiltInMetrics;
 import java.util.List;
 
 /** Feeds the counts to every rule that raises alarms. They change no durable state, so they run on every replica. */
@@ -12,6 +13,8 @@ final class Monitors implements CountListener {
     final CohortRule cohortRule;
     final RateRule rateRule;
     final SilenceRule silenceRule;
+    final FloodRule floodRule;
+    final WarmUpClock warmUpClock;
     final DenseLooks denseLooks;
     final Looks looks;
     final BaselineLearner learner;
@@ -36,6 +39,8 @@ final class Monitors implements CountListener {
         detectors = new Detectors(context, grossHarm, cohortRule, siteRule);
         crashRule = new CrashRule(context);
         silenceRule = new SilenceRule(context);
+        floodRule = new FloodRule(context);
+        warmUpClock = new WarmUpClock(context);
         denseLooks = new DenseLooks(context);
         looks = new Looks(context);
         learner = new BaselineLearner(context);
@@ -46,7 +51,7 @@ final class Monitors implements CountListener {
         windowNumber = context.getTimeMillis() / Detectors.WINDOW_MILLIS;
         context.assignments.setListener(cohort -> {
             detectors.updateCohort(cohort);
-            crashRule.markChanged(cohort);
+            crashRule.markAssigned(cohort);
             silenceRule.markChanged(cohort);
             denseDetectors.markChanged(cohort);
         });
@@ -58,6 +63,10 @@ final class Monitors implements CountListener {
         int metric = context.layout.findMetric(metricId);
         if (metric < 0 || context.layout.isDense(metric)) {
             return;
+        }
+        if (metricId == BuiltInMetrics.CRASH) {
+            // A further crash of a robot that has failed before changes no gauge.
+            crashRule.markChanged(cohort);
         }
         boolean onCandidate = modelId == candidateModelId;
         // Robots that are about to leave the candidate are in no warm-up.
@@ -72,6 +81,7 @@ final class Monitors implements CountListener {
                 && context.assignments.isOnCandidate(cohort)) {
             grossHarm.addCandidateEvent(cohort, metric);
         }
+        floodRule.addEvent(cohort, metric, kind, onCandidate);
         if (kind == IncidentKind.DROPPED) {
             return;
         }
@@ -97,6 +107,7 @@ final class Monitors implements CountListener {
     @Override
     public void onRobotChange(int cohort) {
         context.workLog.startCohort(cohort);
+        grossHarm.addEarlierTotals(cohort);
         context.assignments.extendWashout(cohort);
         detectors.checkWorkingCount(cohort);
         crashRule.markChanged(cohort);
@@ -114,6 +125,8 @@ final class Monitors implements CountListener {
         cohortRule.runTests();
         rateRule.runTests();
         siteRule.runTests();
+        floodRule.runChecks();
+        warmUpClock.advanceTime();
         crashRule.runChecks();
         silenceRule.runChecks();
         detectors.confirmFastAlarms();

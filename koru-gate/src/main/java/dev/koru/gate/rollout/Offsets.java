@@ -8,7 +8,7 @@ import java.util.Set;
 
 /** The rises that probes have shown to be no fault of the candidate. Detectors accept them until they expire. */
 final class Offsets {
-    private static final String KEY_PREFIX = "offset/";
+    static final String KEY_PREFIX = "offset/";
 
     private final Layout layout;
     private final Baselines baselines;
@@ -40,6 +40,10 @@ final class Offsets {
 
     boolean isActive(int scope) {
         return active[scope];
+    }
+
+    boolean acceptsFlood(int scope) {
+        return active[scope] && offsets[scope].getFlooded();
     }
 
     OffsetRecord getOffset(int scope) {

@@ -24,7 +24,7 @@ final class Probes {
     private static final long SCHEDULED_INTERVAL_MILLIS = Duration.ofHours(20).toMillis();
 
     /** A suspicion of this ratio takes the candidate off a frozen site, although it cannot return until the freeze ends. */
-    private static final double FREEZE_OVERRIDING_RATIO = 8;
+    static final double FREEZE_OVERRIDING_RATIO = 8;
 
     private final RolloutContext context;
     private final Layout layout;

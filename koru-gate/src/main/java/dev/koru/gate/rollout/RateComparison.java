@@ -41,7 +41,7 @@ final class RateComparison {
     // An obstruction affects this many robots at most. A stage that has lasted this long may have met a rare, wider
     // one.
     private static final int OBSTRUCTED_ROBOT_COUNT = 3;
-    private static final int RARE_OBSTRUCTED_ROBOT_COUNT = 6;
+    static final int RARE_OBSTRUCTED_ROBOT_COUNT = 6;
     private static final long RARE_OBSTRUCTION_MILLIS = 1_200_000;
 
     /** No obstruction gives events to this share of the robots, if that is OBSTRUCTED_ROBOT_COUNT more than its limit. */

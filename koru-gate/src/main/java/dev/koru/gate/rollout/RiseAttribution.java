@@ -10,7 +10,7 @@ import java.util.List;
 final class RiseAttribution {
     // No shock has this ratio, and no obstruction affects this many robots.
     private static final double OVERWHELMING_RATIO = 25;
-    private static final int OVERWHELMING_ROBOT_COUNT = 12;
+    static final int OVERWHELMING_ROBOT_COUNT = 12;
 
     // Nor does an obstruction give events to this many robots within this time.
     private static final int SUDDEN_ROBOT_COUNT = 6;

@@ -80,6 +80,17 @@ final class RolloutContext {
         return Arrays.stream(layout.getMembers(scope)).filter(assignments::isEligible);
     }
 
+    /** Returns the usual working robots by cohort, or half of all robots if none has worked yet. */
+    double[] estimateWorkingCounts() {
+        double[] workingCounts = layout.streamCohorts()
+                .mapToDouble(cohort -> assignments.isEligible(cohort) ? observations.getUsualWorkingCount(cohort) : 0)
+                .toArray();
+        if (Arrays.stream(workingCounts).sum() == 0) {
+            Arrays.setAll(workingCounts, cohort -> observations.getRobotCount(cohort) / 2.0);
+        }
+        return workingCounts;
+    }
+
     Period createStagePeriod(Draw draw, Period.Rates rates) {
         return new Period(
                 observations,

@@ -2,6 +2,7 @@ package dev.koru.gate.rollout;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -10,6 +11,8 @@ import java.util.Map;
  * @param stageIndex -1 before the first stage
  * @param canaryCohortIds the cohorts that the stages have reached, rolled back or not
  * @param excludedCohortIds cohorts that another rollout has taken, or whose old model has changed; they leave all tests
+ * @param robotCounts the inventory's robots by cohort id; empty if they are those of the plan
+ * @param armlessCohortIds cohorts that are known to have no arm. A change of their models clears it without a step
  */
 public record SavedRollout(
         long stepCount,
@@ -18,7 +21,30 @@ public record SavedRollout(
         BitSet canaryCohortIds,
         boolean promoted,
         BitSet rolledBackCohortIds,
-        BitSet excludedCohortIds) {
+        BitSet excludedCohortIds,
+        List<Integer> robotCounts,
+        BitSet armlessCohortIds) {
+    /** Creates the state of a rollout whose inventory and fallbacks do not change. */
+    public SavedRollout(
+            long stepCount,
+            Map<String, ByteString> records,
+            int stageIndex,
+            BitSet canaryCohortIds,
+            boolean promoted,
+            BitSet rolledBackCohortIds,
+            BitSet excludedCohortIds) {
+        this(
+                stepCount,
+                records,
+                stageIndex,
+                canaryCohortIds,
+                promoted,
+                rolledBackCohortIds,
+                excludedCohortIds,
+                List.of(),
+                new BitSet());
+    }
+
     /** Returns the state of a rollout that has not started. */
     public static SavedRollout createInitial() {
         return new SavedRollout(0, Map.of(), -1, new BitSet(), false, new BitSet(), new BitSet());

@@ -5,6 +5,7 @@ import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.Tolerances;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Compares one cohort's incidents in one metric with those of its neighbors at its site that run the old model. */
@@ -111,12 +112,12 @@ final class SiteComparison {
                 * context.observations.getCohort(member).getRecentTotals().getWorkingSeconds();
     }
 
-    /** A site's cohorts have consecutive indexes. */
     private IntStream streamNeighbors() {
         int[] site = context.layout.getMembers(context.layout.getSite(cohort));
-        int last = site[site.length - 1];
-        int first = Math.max(site[0], Math.min(cohort - MAX_NEIGHBOR_COUNT / 2, last - MAX_NEIGHBOR_COUNT));
-        return IntStream.rangeClosed(first, Math.min(last, first + MAX_NEIGHBOR_COUNT))
+        int last = site.length - 1;
+        int first = Math.max(
+                0, Math.min(Arrays.binarySearch(site, cohort) - MAX_NEIGHBOR_COUNT / 2, last - MAX_NEIGHBOR_COUNT));
+        return Arrays.stream(site, first, Math.min(last, first + MAX_NEIGHBOR_COUNT) + 1)
                 .filter(other -> other != cohort);
     }
 

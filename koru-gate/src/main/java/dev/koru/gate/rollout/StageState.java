@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The durable state of the current stage, and the draws of all stages so far. */
 final class StageState {
     private static final String KEY = "stage";
-    private static final String ORIGIN_KEY = KEY + Gate.ORIGIN_KEY_SUFFIX;
+    static final String ORIGIN_KEY = KEY + Gate.ORIGIN_KEY_SUFFIX;
 
     private final Observations observations;
     private final Records records;
@@ -59,6 +59,14 @@ final class StageState {
     /** Returns whether a canary of the current draw has left the rollout, and will therefore never switch. */
     boolean hasLostCanary(Assignments assignments) {
         return !getExperiment().getPeriod().getDraw().streamCanaryCohorts().allMatch(assignments::isEligible);
+    }
+
+    /** Returns whether the stage states a limit, and none of its incident metrics has had an event. */
+    boolean awaitsFirstEvent() {
+        return schedule.hasStatedLimit()
+                && record.getEventlessMetricsCount() > 0
+                && record.getEventlessMetricsCount()
+                        == schedule.streamCertifiedMetrics().count();
     }
 
     List<BetRecord> listPendingCertifications() {

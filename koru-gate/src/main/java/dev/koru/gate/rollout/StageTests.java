@@ -1,6 +1,7 @@
 package dev.koru.gate.rollout;
 
 import dev.koru.gate.count.RecentTotals;
+import dev.koru.gate.design.Baselines;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
@@ -14,6 +15,7 @@ import dev.koru.gate.proto.CountTestsRecord;
 import dev.koru.gate.proto.StageRecord;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
  * the drift of single cohorts.
  */
 final class StageTests {
-    private static final String KEY = "count-tests";
+    static final String KEY = "count-tests";
     private static final double[] HARM_BETS =
             DoubleStream.iterate(9, Math::sqrt).limit(5).toArray();
     private static final double SWAP_SWITCHED_SHARE = 0.5;
@@ -53,18 +55,39 @@ final class StageTests {
     private static final int THINNING_COUNT = 32;
 
     private static final long REDRAW_INTERVAL_MILLIS = 60_000;
+    private static final long PLAN_INTERVAL_MILLIS = 1000;
 
     private final RolloutContext context;
     private final Layout layout;
     private final StageState stage;
     private final Probes probes;
     private long nextRedrawMillis;
+    private long nextPlanMillis;
 
     StageTests(RolloutContext context, Probes probes) {
         this.context = context;
         this.probes = probes;
         layout = context.layout;
         stage = context.stage;
+    }
+
+    /** Returns the stage's certification tests, for the metrics that have events in {@code baselines}. */
+    static List<BetRecord> createCertifications(StageSchedule schedule, Baselines baselines, double[] workingCounts) {
+        List<StageSchedule.Limit> limits = new ArrayList<>(schedule.listLimits(baselines, workingCounts));
+        // A fleet can be far noisier than planned. The tighter limit is then left to the watch, and this one remains.
+        StageSchedule.Limit required = schedule.getRequiredLimit();
+        if (!schedule.isStated(required.scope())
+                && limits.stream()
+                        .anyMatch(limit -> limit.scope() == required.scope()
+                                && limit.metric() == required.metric()
+                                && limit.ratio() < required.ratio())) {
+            limits.add(0, required);
+        }
+        return limits.stream()
+                .map(limit -> Wealth.createTest(limit.scope(), limit.metric()).toBuilder()
+                        .setLimit(limit.ratio())
+                        .build())
+                .toList();
     }
 
     void runDueTests(Decision decision) {
@@ -75,7 +98,9 @@ final class StageTests {
         }
         if (!experiment.isDrawn()) {
             if (record.getCertificationsCount() == 0) {
-                stage.setRecord(record.toBuilder().setScored(true));
+                if (!planMissingLimits()) {
+                    stage.setRecord(stage.getRecord().toBuilder().setScored(true));
+                }
             } else if (context.canSwitchBack() && context.getTimeMillis() >= nextRedrawMillis) {
                 startSwapPeriod(decision);
             } else if (layout.getSpec().getProbesOff() && context.getTimeMillis() >= nextRedrawMillis) {
@@ -84,17 +109,69 @@ final class StageTests {
             }
             return;
         }
-        if (experiment.findOrigin() == null) {
-
+        if (experiment.findOrigin() == null && !(stage.isSwapping() && experiment.awaitsEarlierIncidents())) {
             experiment.awaitOrigin(
                     stage.isSwapping() ? SWAP_SWITCHED_SHARE : SWITCHED_SHARE,
                     layout.getSpec().getWarmUpMillis(),
                     stage.isSwapping() || stage.hasLostCanary(context.assignments));
         }
         Origin origin = experiment.findOrigin();
-        if (origin != null && context.getTimeMillis() >= computePeriodEndMillis(origin)) {
+        if (origin != null && context.getTimeMillis() >= computePeriodEndMillis(origin) && !planMissingLimits()) {
             finishPeriod(experiment, origin, decision);
         }
+    }
+
+    /**
+     * Sets the limits of the metrics whose first events have occurred in this stage. Returns whether the period must
+     * continue: it has become longer, or the stage has no limit yet and must still wait for events.
+     */
+    private boolean planMissingLimits() {
+        StageRecord record = stage.getRecord();
+        if (record.getEventlessMetricsCount() == 0) {
+            return false;
+        }
+        if (context.getTimeMillis() < nextPlanMillis) {
+            return true;
+        }
+        Origin origin = stage.getOrigin();
+        List<Integer> metrics = record.getEventlessMetricsList().stream()
+                .filter(metric -> layout.streamCohorts()
+                        .anyMatch(cohort -> origin.getIncrease(Field.COUNTED, metric, cohort) > 0))
+                .toList();
+        boolean firstPeriod = record.getCertificationsCount() == 0 && record.getFinishedPeriodCount() == 0;
+        if (metrics.isEmpty()) {
+            boolean waits = firstPeriod
+                    && (stage.awaitsFirstEvent()
+                            || stage.getElapsedMillis() < stage.getSchedule().getSoakMillis());
+            nextPlanMillis = waits ? context.getTimeMillis() + PLAN_INTERVAL_MILLIS : 0;
+            return waits;
+        }
+        // The counts of both arms, so that neither the limits nor the end of the period depend on the draw.
+        Baselines baselines = new Baselines(layout);
+        for (int metric : metrics) {
+            layout.streamCohorts().forEach(cohort -> {
+                double count = origin.getIncrease(Field.COUNTED, metric, cohort);
+                baselines.addTotals(metric, cohort, origin.getWorkingSeconds(cohort), count, count);
+            });
+        }
+        baselines.fitRates();
+        double[] workingCounts = context.estimateWorkingCounts();
+        StageRecord.Builder planned = record.toBuilder().clearEventlessMetrics();
+        record.getEventlessMetricsList().stream()
+                .filter(metric -> !metrics.contains(metric))
+                .forEach(planned::addEventlessMetrics);
+        createCertifications(stage.getSchedule(), baselines, workingCounts).stream()
+                .filter(test -> metrics.contains(test.getMetric()))
+                .forEach(planned::addCertifications);
+        if (firstPeriod && planned.getCertificationsCount() > 0) {
+            planned.setPeriodMillis(stage.getSchedule().computePeriodMillis(baselines, workingCounts));
+        }
+        stage.setRecord(planned);
+        return firstPeriod;
+    }
+
+    private boolean canSwap() {
+        return context.canSwitchBack() && !stage.getRecord().getUndrawn();
     }
 
     private long computePeriodEndMillis(Origin origin) {
@@ -115,13 +192,17 @@ final class StageTests {
                 .toList();
         int periodNumber = stage.getRecord().getFinishedPeriodCount() + 1;
         int fixedPeriodCount = stage.getSchedule().getFixedPeriodCount();
-        boolean looks = stage.getSchedule().isLargeFleet() || !context.canSwitchBack();
+        boolean undrawn = stage.getRecord().getUndrawn();
+        boolean looks = stage.getSchedule().isLargeFleet() || !canSwap();
 
         // The harm test needs an end that does not depend on the draw, so an early certification skips it.
         boolean endsDraw = stage.isSwapping()
                 || stage.getRecord().getCertificationsCount() == 0
                 || periodNumber == fixedPeriodCount;
-        if (looks && !stage.isSwapping()) {
+        if (undrawn) {
+            updatePendingTests(test ->
+                    test.toBuilder().setProgress(computeBaselineProgress(test)).build());
+        } else if (looks && !stage.isSwapping()) {
             double share = periodNumber <= fixedPeriodCount
                     ? 1.0 / fixedPeriodCount
                     : ErrorBudget.getSeriesShare(periodNumber - fixedPeriodCount, StageSchedule.HORIZON_PERIOD_COUNT);
@@ -135,10 +216,10 @@ final class StageTests {
                             stage.getSchedule().isLargeFleet() ? 0 : computeBaselineProgress(test)))
                     .build());
         }
-        if (endsDraw) {
+        if (endsDraw && !undrawn) {
             runHarmTests(experiment, counts, decision);
         }
-        if (endsDraw && context.canSwitchBack()) {
+        if (endsDraw && canSwap()) {
             updatePendingTests(test -> addCertificationBets(
                     test,
                     counts.get(test.getMetric()),
@@ -156,12 +237,12 @@ final class StageTests {
         boolean futile = periodNumber >= StageSchedule.HORIZON_PERIOD_COUNT
                 && stage.listPendingCertifications().stream()
                         .anyMatch(test -> test.getProgress() < MIN_HORIZON_PROGRESS);
-        if ((endsDraw || futile) && !certified && context.canSwitchBack() && !decision.isFinal()) {
+        if ((endsDraw || futile) && !certified && canSwap() && !decision.isFinal()) {
             startSwapPeriod(decision);
         } else if (futile
-                && layout.getSpec().getProbesOff()
+                && (layout.getSpec().getProbesOff() || undrawn)
                 && (countTimeouts() >= 1 || stage.getSchedule().isStated(layout.getFleetScope()))) {
-            reportUncertifiable(decision, "probes are off");
+            reportUncertifiable(decision, undrawn ? "pilot sites keep the candidate" : "probes are off");
         }
     }
 
@@ -240,7 +321,7 @@ final class StageTests {
             return false;
         }
         if (isRequired(test)) {
-            return !context.canSwitchBack() && test.getProgress() >= MIN_UNSWAPPED_PROGRESS;
+            return !canSwap() && test.getProgress() >= MIN_UNSWAPPED_PROGRESS;
         }
         return test.getProgress() > 0 || (countTimeouts() >= 2 && !hasHarmEvidence(test));
     }
@@ -287,7 +368,7 @@ final class StageTests {
         int[] uncertified = stage.listPendingCertifications().stream()
                 .mapToInt(BetRecord::getScope)
                 .distinct()
-                .flatMap(scope -> Arrays.stream(layout.getMembers(scope)))
+                .flatMap(this::streamSwappedCohorts)
                 .distinct()
                 .sorted()
                 .filter(assignments::isEligible)
@@ -341,6 +422,14 @@ final class StageTests {
         for (int row = 0; row < draw.getDrawnCount(); row++) {
             assignments.setSwapArm(draw.getCohorts()[row], Assignments.Arm.ofModel(draw.isCanary(row)));
         }
+    }
+
+    /** The stage's pilot sites keep the candidate, unless {@code scope} has no two other cohorts to compare. */
+    private IntStream streamSwappedCohorts(int scope) {
+        int[] drawn = context.streamEligible(scope)
+                .filter(cohort -> !stage.getSchedule().isPilot(cohort))
+                .toArray();
+        return Arrays.stream(drawn.length >= 2 ? drawn : layout.getMembers(scope));
     }
 
     /**

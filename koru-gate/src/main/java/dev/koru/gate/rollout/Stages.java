@@ -3,14 +3,11 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.experiment.Draw;
-import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.StageRecord;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
@@ -41,16 +38,21 @@ final class Stages {
     }
 
     /** Returns whether the next stage can begin without assigning the candidate at a frozen site. */
-    boolean isClearOfFreezes(Decision decision) {
-        if (stage.getSchedule().isLast()
-                || decision.getConditions().frozenSiteIds().isEmpty()) {
+    boolean isClearOfFreezes(Conditions conditions) {
+        if (stage.getSchedule().isLast() || conditions.frozenSiteIds().isEmpty()) {
             return true;
         }
         StageSchedule next = new StageSchedule(layout, stage.getIndex() + 1);
-        long frozenCount = streamControls().filter(decision::isFrozen).count();
-        return layout.streamCohorts().noneMatch(cohort -> decision.isFrozen(cohort) && assignments.isSwapped(cohort))
-                && streamControls().noneMatch(cohort -> decision.isFrozen(cohort) && isAddedWithoutDraw(next, cohort))
+        IntPredicate frozen = cohort -> conditions.isFrozen(layout, cohort);
+        long frozenCount = streamControls().filter(frozen).count();
+        return layout.streamCohorts().filter(frozen).noneMatch(assignments::isSwapped)
+                && streamControls().filter(frozen).noneMatch(cohort -> isAddedWithoutDraw(next, cohort))
                 && (frozenCount == 0 || streamControls().count() - frozenCount >= 2L * countMissingCanaries(next));
+    }
+
+    /** In shadow mode the gate switches nothing, and a pilot stage has only its own sites. */
+    boolean allowsRedraw() {
+        return !layout.getSpec().getShadow() && !stage.getSchedule().isFilledByPilots();
     }
 
     /**
@@ -59,11 +61,10 @@ final class Stages {
      */
     boolean needsNewCanaries(Decision decision) {
         return !decision.getConditions().paused()
-                && (areCanariesIdle()
-                        || layout.streamCohorts()
-                                .filter(assignments::isCanary)
-                                .allMatch(cohort ->
-                                        assignments.isExcluded(cohort) && !assignments.isRevertedByGate(cohort)))
+                && allowsRedraw()
+                && (areCanariesIdle() || new Holds(context).hasLostAllCanaries())
+                && probes.getProbes().stream()
+                        .allMatch(probe -> probe.streamCohorts().findAny().isEmpty())
                 && streamControls().findAny().isPresent()
                 && streamControls().noneMatch(decision::isFrozen);
     }
@@ -71,7 +72,6 @@ final class Stages {
     /** Returns whether a narrow stage still lacks working time a day after its planned end, while the fleet works. */
     private boolean areCanariesIdle() {
         return stage.getSchedule().isNarrow()
-                && !layout.getSpec().getShadow()
                 && stage.getSchedule().getStage().getPilotSiteIdsCount() == 0
                 && stage.getElapsedMillis() > stage.getRecord().getPeriodMillis() + FleetHistory.DAY_MILLIS
                 && probes.getProbes().isEmpty()
@@ -90,11 +90,20 @@ final class Stages {
         probes.joinProbes(undrawn, decision);
         Arrays.stream(undrawn).forEach(assignments::addCanary);
         Optional<Draw> draw = drawCanaries(schedule, stageIndex, decision);
+        if (stage.getRecord().getUndrawn()) {
+            stage.getDraws().get(stage.getIndex()).endPeriod();
+        }
         startStage(stageIndex, draw);
+        if (draw.isEmpty() && undrawn.length > 0 && !schedule.isLast()) {
+            comparePilots(undrawn);
+        }
         draw.ifPresent(drawn -> drawn.streamCanaryCohorts().forEach(assignments::addCanary));
         if (layout.streamCohorts()
                 .noneMatch(cohort -> assignments.isCanary(cohort) && assignments.isEligible(cohort))) {
-            streamControls().findFirst().ifPresent(assignments::addCanary);
+            streamControls()
+                    .boxed()
+                    .min(Comparator.comparing(decision::isFrozen))
+                    .ifPresent(assignments::addCanary);
         }
         layout.streamCohorts().forEach(cohort -> assignments.setSwapArm(cohort, Assignments.Arm.NONE));
         return Arrays.stream(controls).filter(assignments::isCanary).toArray();
@@ -117,20 +126,29 @@ final class Stages {
                                 assignments::isCanary));
     }
 
+    /** Starts a period with the controls as the other arm, for the tests that hold or probe. The exact tests skip it. */
+    private void comparePilots(int[] pilots) {
+        Draw.fromCanaries(
+                        IntStream.concat(Arrays.stream(pilots), streamControls())
+                                .sorted()
+                                .toArray(),
+                        assignments::isCanary)
+                .ifPresent(comparison -> {
+                    stage.setRecord(stage.getRecord().toBuilder().setUndrawn(true));
+                    stage.getExperiment().startPeriod(context.createStagePeriod(comparison, context.offsets::getRate));
+                });
+    }
+
     void promoteCandidate() {
         stage.getDraws().forEach(Experiment::endPeriod);
-        stage.setRecord(stage.getRecord().toBuilder().setPromotionMillis(context.getTimeMillis()));
+        stage.setRecord(stage.getRecord().toBuilder()
+                .setPromotionMillis(context.getTimeMillis())
+                .setPromotionSkippedMillis(context.observations.getSkippedMillis()));
     }
 
     private void startStage(int stageIndex, Optional<Draw> draw) {
         StageSchedule schedule = new StageSchedule(layout, stageIndex);
-        double[] workingCounts = layout.streamCohorts()
-                .mapToDouble(cohort ->
-                        assignments.isEligible(cohort) ? context.observations.getUsualWorkingCount(cohort) : 0)
-                .toArray();
-        if (Arrays.stream(workingCounts).sum() == 0) {
-            Arrays.setAll(workingCounts, cohort -> layout.getRobotCount(cohort) / 2.0);
-        }
+        double[] workingCounts = context.estimateWorkingCounts();
         long periodMillis = schedule.computePeriodMillis(context.baselines, workingCounts);
         StageRecord.Builder record = StageRecord.newBuilder()
                 .setStageIndex(stageIndex)
@@ -139,6 +157,10 @@ final class Stages {
                         stage.getIndex() < 0
                                 ? context.getTimeMillis()
                                 : stage.getRecord().getRolloutStartMillis())
+                .setStartSkippedMillis(
+                        stage.getIndex() < 0
+                                ? context.observations.getSkippedMillis()
+                                : stage.getRecord().getStartSkippedMillis())
                 .setPeriodMillis(periodMillis)
                 .addAllLongestWindowMillis(stage.getRecord().getLongestWindowMillisList());
         while (record.getLongestWindowMillisCount() <= stageIndex) {
@@ -146,18 +168,10 @@ final class Stages {
                     MIN_LONGEST_WINDOW_MILLIS,
                     periodMillis * (schedule.isCertifying() ? schedule.getFixedPeriodCount() : 1)));
         }
-        List<StageSchedule.Limit> limits = new ArrayList<>(schedule.listLimits(context.baselines, workingCounts));
-        // A fleet can be far noisier than planned. The tighter limit is then left to the watch, and this one remains.
-        StageSchedule.Limit required = schedule.getRequiredLimit();
-        if (!schedule.isStated(required.scope())
-                && limits.stream()
-                        .anyMatch(limit -> limit.scope() == required.scope()
-                                && limit.metric() == required.metric()
-                                && limit.ratio() < required.ratio())) {
-            limits.add(0, required);
-        }
-        limits.forEach(limit -> record.addCertifications(
-                Wealth.createTest(limit.scope(), limit.metric()).toBuilder().setLimit(limit.ratio())));
+        record.addAllCertifications(StageTests.createCertifications(schedule, context.baselines, workingCounts));
+        schedule.streamCertifiedMetrics()
+                .filter(metric -> !schedule.hasEvents(context.baselines, layout.getFleetScope(), metric))
+                .forEach(record::addEventlessMetrics);
         int[] canaries = IntStream.concat(
                         layout.streamCohorts().filter(assignments::isCanary),
                         draw.stream().flatMapToInt(Draw::streamCanaryCohorts))
@@ -166,7 +180,11 @@ final class Stages {
         stage.startStage(record.setWorkingShare(Arrays.stream(canaries)
                         .mapToDouble(cohort -> workingCounts[cohort])
                         .sum()
-                / Math.max(1, Arrays.stream(canaries).map(layout::getRobotCount).sum())));
+                / Math.max(
+                        1,
+                        Arrays.stream(canaries)
+                                .map(context.observations::getRobotCount)
+                                .sum())));
         draw.ifPresent(
                 drawn -> stage.getExperiment().startPeriod(context.createStagePeriod(drawn, context.offsets::getRate)));
     }
@@ -179,7 +197,12 @@ final class Stages {
                 .toArray();
         int missingCount =
                 stageIndex == stage.getIndex() ? countReplacements(schedule) : countMissingCanaries(schedule);
-        candidates = narrowCandidates(candidates, cohort -> !decision.isFrozen(cohort), missingCount);
+        // A start cannot wait for the end of a freeze, so it draws fewer canaries if it must.
+        candidates = stage.getIndex() < 0
+                ? Arrays.stream(candidates)
+                        .filter(cohort -> !decision.isFrozen(cohort))
+                        .toArray()
+                : narrowCandidates(candidates, cohort -> !decision.isFrozen(cohort), missingCount);
         candidates = narrowCandidates(
                 candidates, cohort -> context.observations.getUsualWorkingCount(cohort) > 0, missingCount);
         candidates = narrowCandidates(
@@ -193,12 +216,15 @@ final class Stages {
             return Optional.empty();
         }
         if (schedule.getStage().getHoldback()) {
-            return Optional.of(Draw.drawHoldback(layout, candidates, random));
+            return Draw.drawHoldback(layout, candidates, missingCount, this::hasCanaryAtSite, random);
         }
         // Idle cohorts must not push a stage of up to half of the fleet beyond equal arms.
-        double maxShare = schedule.getStage().getFraction() <= 0.5 ? 0.5 : 1 - 1.0 / candidates.length;
-        return Optional.of(Draw.drawShare(
-                layout, candidates, Math.min(maxShare, (double) missingCount / candidates.length), random));
+        int maxCount = schedule.getStage().getFraction() <= 0.5 ? (candidates.length + 1) / 2 : candidates.length - 1;
+        return Optional.of(Draw.drawCount(layout, candidates, Math.min(maxCount, missingCount), random));
+    }
+
+    private boolean hasCanaryAtSite(int cohort) {
+        return Arrays.stream(layout.getMembers(layout.getSite(cohort))).anyMatch(assignments::isCanary);
     }
 
     /** Applies {@code filter} if that leaves a control for each of {@code canaryCount} canaries. */
@@ -215,17 +241,15 @@ final class Stages {
                         cohort -> layout.getPlan().getCohorts(cohort).getTask()))
                 .values()
                 .forEach(cohorts -> cohorts.stream()
-                        .sorted(Comparator.comparingDouble(cohort -> -context.baselines.getRate(0, cohort)))
+                        .sorted(Comparator.comparingDouble(
+                                cohort -> -layout.getPlan().getCohorts(cohort).getClosedDayRate()))
                         .limit((long) Math.ceil(FIRST_STAGE_POOL_SHARE * cohorts.size()))
                         .forEach(selected::set));
         return selected;
     }
 
     private boolean isAddedWithoutDraw(StageSchedule schedule, int cohort) {
-        return schedule.isLast()
-                || schedule.getStage()
-                        .getPilotSiteIdsList()
-                        .contains(layout.getPlan().getCohorts(cohort).getSiteId());
+        return schedule.isLast() || schedule.isPilot(cohort);
     }
 
     /** Returns how many canaries a repeated draw adds: those that left the rollout, or else those that do not work. */

@@ -56,6 +56,7 @@ final class SuspicionFilter {
         List<Alarm> due = new ArrayList<>();
         for (Alarm suspicion : suspicions) {
             if (context.layout.isDense(suspicion.metric())
+                    || suspicion.isFlood()
                     || context.stage.getSchedule().isLast()) {
                 due.add(suspicion);
             } else if (!context.layout.isPooled(suspicion.scope())) {

@@ -17,6 +17,8 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionCounterTest {
     private static final long OLD_MODEL_ID = 1;
@@ -111,6 +113,7 @@ class PartitionCounterTest {
 
     @Test
     void restoresTheSpacingOfPostedIncidents() {
+
         IntStream.range(0, 5)
                 .forEach(robotId ->
                         counter.addIncident(robotId, TAKEOVER, nowMillis - 60_000L * robotId, OLD_MODEL_ID, 1));
@@ -119,6 +122,36 @@ class PartitionCounterTest {
         assertThat(publishCounts().getEventCount(TAKEOVER)).isEqualTo(2);
         runSeconds(160, OLD_MODEL_ID);
         assertThat(publishCounts().getEventCount(TAKEOVER)).isEqualTo(5);
+    }
+
+    @Test
+    void restoresTheSpacingOfABatchAcrossASnapshot() {
+        counter.setSharedPostingDelay(false);
+        IntStream.rangeClosed(1, 5)
+                .forEach(robotId ->
+                        counter.addIncident(robotId, TAKEOVER, nowMillis - 60_000L * robotId, OLD_MODEL_ID, 1));
+        PartitionCounter restored =
+                PartitionCounter.fromSnapshot(counter.createSnapshot().toByteArray());
+        for (int expectedCount = 1; expectedCount <= 5; expectedCount++) {
+            nowMillis += expectedCount == 1 ? 30_000 : 60_000;
+            counter.advanceTime(nowMillis);
+            restored.advanceTime(nowMillis);
+            assertThat(publishCounts().getEventCount(TAKEOVER)).isEqualTo(expectedCount);
+            assertThat(restored.createSnapshot()).isEqualTo(counter.createSnapshot());
+            restored = PartitionCounter.fromSnapshot(counter.createSnapshot().toByteArray());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "1, 0, 20000", "0, 20, 20000"})
+    void lateIncidentDelaysNoTimelyIncidentOtherMetricOrLaterBatch(int lateMetricId, int gapSeconds, long ageMillis) {
+        counter.setSharedPostingDelay(false);
+        counter.addIncident(0, lateMetricId, nowMillis - 1_000_000, OLD_MODEL_ID, 1);
+        runSeconds(gapSeconds + 1, OLD_MODEL_ID);
+        long previousCount = publishCounts().getEventCount(TAKEOVER);
+        counter.addIncident(1, TAKEOVER, nowMillis - ageMillis, OLD_MODEL_ID, 1);
+        runSeconds(1, OLD_MODEL_ID);
+        assertThat(publishCounts().getEventCount(TAKEOVER)).isEqualTo(previousCount + 1);
     }
 
     @Test

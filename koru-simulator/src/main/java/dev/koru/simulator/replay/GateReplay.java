@@ -72,6 +72,9 @@ public final class GateReplay {
                         (double) canaries.cardinality() / inventory.getCohorts().size()),
                 0,
                 canaries);
+        // The first call saves the stage, and the second starts its rules. Both must precede the stage's first events.
+        gate.advanceTime(stage.startMillis() - 1);
+        gate.advanceTime(stage.startMillis() - 1);
         List<Report> reports = recording.reports();
         long endMillis =
                 Math.min(stage.endMillis(), reports.get(reports.size() - 1).receivedMillis());

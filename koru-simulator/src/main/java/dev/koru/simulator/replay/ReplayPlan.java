@@ -68,11 +68,12 @@ public record ReplayPlan(
                 .toList();
     }
 
-    /** Returns a spec with the replayed stage, and the final stage that every spec needs. */
+    /** Returns a spec that begins with the replayed stage. The second is never reached, and keeps the first from certifying by default. */
     GateSpec createSpec(double canaryFraction) {
         List<StageSpec> stages = List.of(
                 new StageSpec(
                         100 * canaryFraction, false, minSoakSeconds, null, false, maxFleetRateRatio, maxClassRateRatio),
+                StageSpec.of(100, true, null),
                 StageSpec.of(100, false, null));
         return GateSpec.newBuilder()
                 .setCandidateModelId(getModelId())

@@ -23,6 +23,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Runs the same fleets through the event-driven entry point and through per-second summaries. */
 class FastPathAgreementTest {
     private static final int COHORT_COUNT = 50;
+
+    /** Delays cluster at the times of the looks, so the median of a few trials jumps between them. */
+    private static final int TRIAL_COUNT = 45;
+
     private static final String FLEET = """
             fleet: {robots: 500, cohorts: 50}
             metrics:
@@ -62,7 +66,7 @@ class FastPathAgreementTest {
     }
 
     private static EvaluationSummary evaluateEffect(String effect, Entry entry) {
-        List<TrialResult> results = new TrialRunner(1, 9, 3, () -> {})
+        List<TrialResult> results = new TrialRunner(1, TRIAL_COUNT, 3, () -> {})
                 .runTrials(
                         List.of(ScenarioLoader.parse(FLEET + "effects: [{" + effect + "}]")),
                         setup -> new GateTrial(setup, gate -> entry.createSink(setup.model(), gate)).finishTrial())
@@ -104,7 +108,7 @@ class FastPathAgreementTest {
         EvaluationSummary actual = evaluateEffect(effect, Entry.EVENTS);
         EvaluationSummary expected = evaluateEffect(effect, Entry.SUMMARIES);
 
-        assertThat(actual.rollbackCount()).isEqualTo(expected.rollbackCount()).isEqualTo(9);
+        assertThat(actual.rollbackCount()).isEqualTo(expected.rollbackCount()).isEqualTo(TRIAL_COUNT);
         assertThat(actual.detectionP50Seconds())
                 .isCloseTo(Objects.requireNonNull(expected.detectionP50Seconds()), within(toleranceSeconds));
     }

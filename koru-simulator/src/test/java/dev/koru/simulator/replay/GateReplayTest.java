@@ -55,9 +55,13 @@ class GateReplayTest {
 
     /** Ten minutes in which the task "pick" runs the candidate. The baseline is 6 takeovers per robot-hour. */
     private static List<StoredReport> createReports(double factor, boolean takeoversAreLate) {
+        return createReports(factor, takeoversAreLate, 120);
+    }
+
+    private static List<StoredReport> createReports(double factor, boolean takeoversAreLate, int sequenceCount) {
         SplittableRandom random = new SplittableRandom(1);
         List<StoredReport> reports = new ArrayList<>();
-        for (int sequence = 0; sequence < 120; sequence++) {
+        for (int sequence = 0; sequence < sequenceCount; sequence++) {
             for (InventoryRow robot : ROBOTS) {
                 boolean isCanary = robot.task().equals("pick");
                 boolean hasTakeover = random.nextDouble() < (isCanary ? factor : 1) * 6 * 5 / 3_600;
@@ -139,6 +143,36 @@ class GateReplayTest {
         assertThat(result.outcome()).isEqualTo(Outcome.HELD);
         assertThat(result.reasons()).isNotEmpty();
         assertThat(result.decisionSeconds()).isNull();
+    }
+
+    @Test
+    void passesAGoodFirstStageWithoutCertifyingIt() throws IOException {
+        assertThat(replayCsv(createReports(1, false, 180)).outcome()).isEqualTo(Outcome.PASSED);
+    }
+
+    @Test
+    void countsTheEventsOfTheFirstSecond() throws IOException {
+        List<StoredReport> reports = IntStream.range(0, 3 * ROBOTS.size())
+                .mapToObj(index -> {
+                    InventoryRow robot = ROBOTS.get(index % ROBOTS.size());
+                    int sequence = index / ROBOTS.size();
+                    boolean isCanary = robot.task().equals("pick");
+                    return new StoredReport(
+                            robot.robotId(),
+                            robot.site(),
+                            "0123456789abcdef",
+                            sequence,
+                            START.plusSeconds(sequence),
+                            20L,
+                            1_000,
+                            isCanary ? CANDIDATE : OLD_MODEL,
+                            true,
+                            false,
+                            new EventCounts(isCanary && index < 16 ? 1 : 0, 0, 0, 0, 0));
+                })
+                .toList();
+
+        assertThat(replayCsv(reports).outcome()).isEqualTo(Outcome.ROLLED_BACK);
     }
 
     @Test

@@ -1,0 +1,15 @@
+# A stated limit was skipped if the history had no event
+
+**Found by** a model tester of the gate part.
+
+**Symptom.** `max_fleet_rate_ratio: 1.2` passed a model with twice the takeovers. A limit in the last stage was accepted and ignored.
+
+**Cause.** A stage set its limits once, for the metrics that had events by then.
+
+**Fix.** The stage records the other metrics, and sets their limits from both arms' counts when their first event occurs. It holds while it states a limit and no metric has an event. A limit in the last stage is refused.
+
+**Test.** `UntestedStageTest.certifiesAMetricWhoseFirstEventsOccurInTheStage` and `waitsForAFirstEventOnlyIfTheLimitIsStated`, `GateInventoryTest.refusesALimitInTheLastStage`.
+
+**Cost.** A first rollout without history now takes as long as its certification does.
+
+**Not changed.** Always creating the default limit would hold a fleet that reports no takeovers for ever. For the same reason, a stated limit still omits classes and further metrics that are too rare to show it; the plan lists them.

@@ -1,0 +1,113 @@
+package dev.koru.controller.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.api.fleet.Selector;
+import dev.koru.api.rollout.AdvanceRequest;
+import dev.koru.api.rollout.RetryRequest;
+import dev.koru.api.rollout.RollbackRequest;
+import dev.koru.api.rollout.RolloutSpec;
+import dev.koru.api.rollout.RolloutState;
+import dev.koru.api.rollout.StageSpec;
+import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.controller.testing.EdgeNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A critical event counts by when it occurred, whatever happens to the controllers and their clocks. */
+class GateClockTest {
+    private final ControllerCluster cluster = ControllerCluster.createWithFleet();
+    private final EdgeNode edge = cluster.getEdge();
+
+    @Test
+    void followerThatCatchesUpLateKeepsTheTime() {
+        // A retry has a start boundary.
+        cluster.startRollout(createSpec("first"));
+        cluster.mutate(
+                (api, context) -> api.rollouts().rollBack(context, "first", new RollbackRequest(List.of(), null)));
+        cluster.runSeconds(5);
+        String follower = ControllerCluster.listOthers(cluster.awaitLeader()).get(0);
+        cluster.isolateController(follower);
+        cluster.runSeconds(5);
+        cluster.mutate((api, context) ->
+                api.rollouts().retryRollout(context, "first", new RetryRequest("release", null, null)));
+        cluster.runSeconds(100);
+        cluster.getSimulation().getNetwork().heal();
+        cluster.runSeconds(5);
+        for (String leader = cluster.awaitLeader(); !leader.equals(follower); leader = cluster.awaitLeader()) {
+            restartControllers(List.of(leader), 3);
+        }
+        assertThat(cluster.getReleaseStatus().holdReasons()).isNotEmpty();
+
+        edge.reportLateCrash(edge.listCanaries().get(0), 95_000);
+
+        assertStateAfterEvent(RolloutState.ROLLED_BACK);
+    }
+
+    @Test
+    void firstRolloutOfAModelCountsAnEventOfAnyAge() {
+        cluster.startRollout(createSpec("release"));
+        cluster.runSeconds(10);
+        edge.reportLateCrash(edge.listCanaries().get(0), Duration.ofHours(2).toMillis());
+        assertStateAfterEvent(RolloutState.ROLLED_BACK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1000, PROMOTED", "0, 4300, ROLLED_BACK", "4000, 1000, PROMOTED", "4000, 4300, ROLLED_BACK"})
+    void restartsKeepThePromotionAsTheBoundary(int outageSeconds, int ageSeconds, RolloutState expectedState) {
+        cluster.startRollout(createSpec("release"));
+        advanceRelease();
+        cluster.runSeconds(1200);
+        advanceRelease();
+        if (outageSeconds == 0) {
+            cluster.runSeconds(4000);
+            ControllerCluster.NAMES.forEach(name -> restartControllers(List.of(name), 3));
+        } else {
+            restartControllers(ControllerCluster.NAMES, outageSeconds);
+        }
+
+        edge.reportLateCrash(0, 1000L * ageSeconds);
+
+        assertStateAfterEvent(expectedState);
+    }
+
+    private void assertStateAfterEvent(RolloutState expectedState) {
+        cluster.runSeconds(10);
+        assertThat(cluster.getReleaseStatus().state()).isEqualTo(expectedState);
+    }
+
+    private void restartControllers(List<String> names, int outageSeconds) {
+        names.forEach(name -> cluster.getMachine(name).kill());
+        cluster.runSeconds(outageSeconds);
+        names.forEach(cluster::startController);
+        cluster.runSeconds(10);
+    }
+
+    private void advanceRelease() {
+        AdvanceRequest request = new AdvanceRequest(cluster.getReleaseStatus().revision(), true, "test");
+        cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, "release", request));
+    }
+
+    /** Without probes, the gate has nothing to save for long times. */
+    private static RolloutSpec createSpec(String name) {
+        return new RolloutSpec(
+                name,
+                "v2",
+                Selector.ALL,
+                List.of(StageSpec.of(10, false, 3600L), StageSpec.of(100, false, 3600L)),
+                List.of(),
+                1L,
+                false,
+                false,
+                List.of(),
+                0,
+                false,
+                null,
+                null,
+                List.of(new RolloutSpec.CriticalEvent("crash", 1)),
+                false);
+    }
+}

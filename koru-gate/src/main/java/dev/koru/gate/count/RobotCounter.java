@@ -1,0 +1,10 @@
+package dev.koru.gate.count;
+
+/** Counts the robots of one cohort, in the process that tracks them. */
+interface RobotCounter {
+    /** See {@link CohortCounts#countAffectedRobots}. */
+    int countAffectedRobots(int metricId, long nowMillis);
+
+    /** See {@link CohortCounts#countFloodingRobots}. */
+    int countFloodingRobots(int metricId, long modelId, long nowMillis);
+}

@@ -1,0 +1,270 @@
+package dev.koru.gate.rollout;
+
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.count.IncidentKind;
+import dev.koru.gate.count.RobotGauge;
+import dev.koru.gate.design.Layout;
+import dev.koru.protocol.wire.Evidence;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Finds scopes in which many robots on the candidate {@linkplain CohortCounts#countFloodingRobots flood}. The debounce
+ * passes one event of each, or none if the flood began in a washout, so the tests of rates see less than the usual rate.
+ * This rule counts robots instead. It starts a probe, or rolls back where the {@link GrossHarmRule} or the {@link RateRule} would have for the first events.
+ */
+final class FloodRule {
+    private static final long CHECK_INTERVAL_MILLIS = 1000;
+
+    // A flood must last this long outside a washout, with this many further events per flooding robot.
+    private static final long MIN_DURATION_MILLIS = 10_000;
+    private static final int MIN_EVENTS_PER_ROBOT = 2;
+
+    /** The least rate of a flooding robot over its usual rate. */
+    private static final double FLOOD_RATIO = 20;
+
+    private static final int MIN_ROBOT_COUNT = 2;
+    private static final int MIN_ROLLBACK_SITE_COUNT = 4;
+    private static final double OVERWHELMING_SHARE = 0.9;
+
+    /** The flood of one cohort and metric. */
+    private static final class Flood {
+        final int cohort;
+        final int metric;
+        long startMillis;
+        long startRawCount;
+
+        Flood(int cohort, int metric) {
+            this.cohort = cohort;
+            this.metric = metric;
+        }
+    }
+
+    /** The robots of one scope and arm. */
+    private static final class Totals {
+        final Set<Integer> floodedSites = new HashSet<>();
+        int floodedCohortCount;
+        int workingCount;
+        int floodingCount;
+        boolean beganOnCandidate = true;
+
+        boolean isFlooded() {
+            return floodingCount > 0 && 2 * floodingCount >= workingCount;
+        }
+    }
+
+    private final RolloutContext context;
+    private final Layout layout;
+    private final int metricCount;
+
+    // All by cohort * metric count + metric.
+    private final Map<Integer, Flood> floods = new TreeMap<>();
+    private final BitSet changedTests = new BitSet();
+
+    /** The cohort has had an event on the candidate without a flood, and no flood on the old model since. */
+    private final BitSet onsetTests = new BitSet();
+
+    private long nextCheckMillis;
+
+    FloodRule(RolloutContext context) {
+        this.context = context;
+        layout = context.layout;
+        metricCount = layout.getIncidentMetricCount();
+    }
+
+    void addEvent(int cohort, int metric, IncidentKind kind, boolean onCandidate) {
+        if (layout.isAvailability(metric)) {
+            return;
+        }
+        int test = cohort * metricCount + metric;
+        if (kind == IncidentKind.DROPPED || kind == IncidentKind.RECOUNT) {
+            changedTests.set(test);
+        } else if (onCandidate && !onsetTests.get(test) && countFloodingRobots(cohort, metric, true) == 0) {
+            onsetTests.set(test);
+        }
+    }
+
+    void runChecks() {
+        if (context.getTimeMillis() < nextCheckMillis || (changedTests.isEmpty() && floods.isEmpty())) {
+            return;
+        }
+        nextCheckMillis = context.getTimeMillis() + CHECK_INTERVAL_MILLIS;
+        floods.values().removeIf(flood -> !isFlooded(flood.cohort, flood.metric));
+        for (int test = changedTests.nextSetBit(0); test >= 0; test = changedTests.nextSetBit(test + 1)) {
+            trackFlood(test / metricCount, test % metricCount);
+        }
+        changedTests.clear();
+        if (!floods.isEmpty()) {
+            floods.values().stream()
+                    .filter(this::hasLasted)
+                    .map(flood -> flood.metric)
+                    .distinct()
+                    .toList()
+                    .forEach(this::raiseAlarms);
+        }
+    }
+
+    /** Returns the cohorts whose flood no probe has examined, and no controls share. Their counts understate their rates. */
+    IntStream streamFloodedCanaries() {
+        return floods.values().stream()
+                .map(flood -> flood.metric)
+                .distinct()
+                .flatMapToInt(metric -> sumFloodedScopes(metric).keySet().stream()
+                        .flatMapToInt(scope -> Arrays.stream(layout.getMembers(scope)))
+                        .filter(cohort -> floods.containsKey(cohort * metricCount + metric)));
+    }
+
+    private void trackFlood(int cohort, int metric) {
+        int test = cohort * metricCount + metric;
+        if (countFloodingRobots(cohort, metric, false) > 0) {
+            onsetTests.clear(test);
+        }
+        if (!floods.containsKey(test) && isFlooded(cohort, metric)) {
+            Flood flood = new Flood(cohort, metric);
+            restartFlood(flood);
+            floods.put(test, flood);
+        }
+    }
+
+    private void restartFlood(Flood flood) {
+        flood.startMillis = context.getTimeMillis();
+        flood.startRawCount = readRawCount(flood);
+    }
+
+    private boolean hasLasted(Flood flood) {
+        return context.getTimeMillis() - flood.startMillis >= MIN_DURATION_MILLIS
+                && readRawCount(flood) - flood.startRawCount
+                        >= (long) MIN_EVENTS_PER_ROBOT * countFloodingRobots(flood.cohort, flood.metric, true);
+    }
+
+    /** The floods of a few robots are faulty hardware or an obstruction, unless the cohort has hardly any others. */
+    private boolean isFlooded(int cohort, int metric) {
+        int floodingCount = isWatched(cohort) ? countFloodingRobots(cohort, metric, true) : 0;
+        int workingCount = context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING);
+        return floodingCount > 0
+                && 3 * floodingCount
+                        >= (floodingCount > RateComparison.RARE_OBSTRUCTED_ROBOT_COUNT ? 1 : 2) * workingCount
+                && Arrays.stream(layout.getScopes(cohort)).noneMatch(context.offsets::acceptsFlood);
+    }
+
+    private boolean isWatched(int cohort) {
+        return context.assignments.isOnCandidate(cohort)
+                && !context.assignments.isProbed(cohort)
+                && !context.assignments.isInWashout(cohort);
+    }
+
+    /** Raises an alarm for each flooded scope. The probe of the strongest takes the cohorts of those that overlap it. */
+    private void raiseAlarms(int metric) {
+        Map<Integer, Totals> floodedScopes = sumFloodedScopes(metric);
+        floodedScopes.forEach((scope, totals) -> {
+            if (totals.beganOnCandidate && totals.floodedSites.size() >= MIN_ROLLBACK_SITE_COUNT) {
+                context.alarms.raiseAlarm(Alarm.ofRule(
+                        Evidence.Rule.RULE_GROSS_HARM,
+                        scope,
+                        metric,
+                        "Most robots began to have events without a pause, at four or more sites."));
+            } else if (isOverwhelming(scope, totals)) {
+                context.alarms.raiseAlarm(
+                        Alarm.ofRule(
+                                Evidence.Rule.RULE_RATE,
+                                scope,
+                                metric,
+                                "Nearly all robots on the candidate began to have events without a pause, and the controls at their sites did not."));
+            } else {
+                context.alarms.raiseAlarm(Alarm.ofFlood(
+                        scope,
+                        metric,
+                        Math.max(totals.workingCount, totals.floodingCount) + (FLOOD_RATIO - 1) * totals.floodingCount,
+                        Math.max(totals.workingCount, totals.floodingCount)));
+            }
+        });
+        floods.values().stream()
+                .filter(flood -> flood.metric == metric && hasLasted(flood))
+                .forEach(this::restartFlood);
+    }
+
+    private boolean isOverwhelming(int scope, Totals totals) {
+        return context.stage.getSchedule().hasFewCanaries()
+                && totals.beganOnCandidate
+                && (layout.isCohort(scope) || totals.floodedCohortCount > 1)
+                && totals.floodingCount
+                        >= Math.max(RiseAttribution.OVERWHELMING_ROBOT_COUNT, OVERWHELMING_SHARE * totals.workingCount)
+                && totals.floodedSites.stream()
+                        .allMatch(site -> streamControls(site)
+                                .anyMatch(cohort -> context.observations.getWorkingCount(cohort) > 0));
+    }
+
+    /** Returns the flooded scopes, narrowest first. A cohort is left out if the controls of one of its scopes flood too. */
+    private Map<Integer, Totals> sumFloodedScopes(int metric) {
+        Map<Integer, Boolean> sharedByScope = new HashMap<>();
+        Map<Integer, Totals> totalsByScope = new TreeMap<>();
+        for (Flood flood : floods.values()) {
+            int[] scopes = layout.getScopes(flood.cohort);
+            if (flood.metric == metric
+                    && Arrays.stream(scopes)
+                            .skip(Layout.SITE_POSITION)
+                            .noneMatch(scope ->
+                                    sharedByScope.computeIfAbsent(scope, key -> areControlsFlooded(scope, metric)))) {
+                Arrays.stream(scopes)
+                        .forEach(
+                                scope -> addFlood(totalsByScope.computeIfAbsent(scope, this::sumWatchedRobots), flood));
+            }
+        }
+        totalsByScope
+                .entrySet()
+                .removeIf(entry -> entry.getValue().floodingCount < MIN_ROBOT_COUNT
+                        || !(layout.isCohort(entry.getKey()) || entry.getValue().isFlooded())
+                        || (layout.isPooled(entry.getKey())
+                                && entry.getValue().floodedSites.size() == 1));
+        return totalsByScope;
+    }
+
+    private Totals sumWatchedRobots(int scope) {
+        Totals totals = new Totals();
+        totals.workingCount = Arrays.stream(layout.getMembers(scope))
+                .filter(context.assignments::isOnCandidate)
+                .map(cohort -> context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING))
+                .sum();
+        return totals;
+    }
+
+    private void addFlood(Totals totals, Flood flood) {
+        totals.floodingCount += countFloodingRobots(flood.cohort, flood.metric, true);
+        totals.floodedSites.add(layout.getSite(flood.cohort));
+        totals.floodedCohortCount++;
+        totals.beganOnCandidate &= onsetTests.get(flood.cohort * metricCount + flood.metric);
+    }
+
+    private boolean areControlsFlooded(int scope, int metric) {
+        Totals totals = new Totals();
+        totals.workingCount =
+                streamControls(scope).map(context.observations::getWorkingCount).sum();
+        totals.floodingCount = streamControls(scope)
+                .map(cohort -> countFloodingRobots(cohort, metric, false))
+                .sum();
+        return totals.floodingCount >= MIN_ROBOT_COUNT && totals.isFlooded();
+    }
+
+    /** Probed cohorts are no controls, because they were selected for their events. */
+    private IntStream streamControls(int scope) {
+        return context.streamEligible(scope)
+                .filter(cohort -> !context.assignments.isOnCandidate(cohort) && !context.assignments.isProbed(cohort));
+    }
+
+    private int countFloodingRobots(int cohort, int metric, boolean candidate) {
+        CohortCounts counts = context.observations.getCohort(cohort);
+        int candidateCount = counts.countFloodingRobots(
+                layout.getMetricId(metric), layout.getSpec().getCandidateModelId());
+        return candidate ? candidateCount : counts.countFloodingRobots(layout.getMetricId(metric)) - candidateCount;
+    }
+
+    private long readRawCount(Flood flood) {
+        return context.observations.getCandidate(flood.cohort).getRawCount(layout.getMetricId(flood.metric));
+    }
+}
