@@ -29,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--skip-blocked-loads",
         action="store_true",
-        help="skip the tests that need COMMAND's own process to read a model from a named pipe",
+        help="skip the tests that need COMMAND or its children to read a model from a named pipe",
     )
     parser.add_argument("command", metavar="COMMAND", nargs="+")
     arguments = parser.parse_args()

@@ -1,10 +1,23 @@
 """The rules that a control process must follow."""
 
+import contextlib
 import os
 import time
 from pathlib import Path
 
 from fixture import NEW, OLD, OTHER, ControlProcessFixture
+
+
+def count_open_files(process_id: int, path: Path) -> int:
+    """Return how often a process and its descendants have opened path."""
+    directory = Path(f"/proc/{process_id}")
+    count = 0
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        count += sum(os.path.realpath(link) == str(path) for link in (directory / "fd").iterdir())
+        for children_file in directory.glob("task/*/children"):
+            child_ids = map(int, children_file.read_text().split())
+            count += sum(count_open_files(child_id, path) for child_id in child_ids)
+    return count
 
 
 class AssignmentTest(ControlProcessFixture):
@@ -110,8 +123,7 @@ class BlockedLoadTest(ControlProcessFixture):
         super().tearDown()
 
     def count_loads(self) -> int:
-        descriptors = Path(f"/proc/{self.process.pid}/fd").iterdir()
-        return sum(descriptor.resolve() == self.pipe_path.resolve() for descriptor in descriptors)
+        return count_open_files(self.process.pid, self.pipe_path.resolve())
 
     def test_agent_restart_does_not_start_a_second_load(self) -> None:
         self.agent.accept_connection()

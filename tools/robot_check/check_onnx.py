@@ -24,6 +24,12 @@ class PythonTest(RobotFixture):
             url = f"https://{host}:{list_base_ports()[0]}/healthz"
             self.assertEqual(run_command(*PYTHON, "-c", HTTPS_CLIENT, url), "200\n")
 
+    def test_onnx_example_conforms(self) -> None:
+        example = (*PYTHON, CLIENT / "examples/onnx_picker.py")
+        run_command(*example, "export", "conformance-model")
+        suite = (*PYTHON, REPOSITORY / "clients/conformance", "--model", "conformance-model")
+        run_command(*suite, "--", *example, "run", "{socket}")
+
     def test_onnx_release_runs_and_is_rolled_back(self) -> None:
         example = (*PYTHON, CLIENT / "examples/onnx_picker.py")
         for name, gain in (("grip-v1", "2.0"), ("grip-v2", "2.1")):

@@ -8,7 +8,17 @@
 #include "socket.h"
 #include "support.h"
 
-enum { PROTOCOL_VERSION = 2, RECONNECT_DELAY_MILLIS = 500, MAX_UNSENT_BYTES = 2 * 1024 * 1024 };
+enum {
+    PROTOCOL_VERSION = 2,
+    RECONNECT_DELAY_MILLIS = 500,
+    MAX_UNSENT_BYTES = 2 * 1024 * 1024,
+    CLOSE_TIMEOUT_MILLIS = 2000,
+    /* Fits in the space that a full socket gains when its buffer is enlarged. */
+    MAX_FINAL_BYTES = 64 * 1024,
+};
+
+static const char REPORT_PREFIX[] = "{\"type\":\"report\"";
+static const char DETACH_LINE[] = "{\"type\":\"detach\"}\n";
 
 typedef struct {
     char *bytes;
@@ -85,6 +95,51 @@ static bool send_number(koru_connection *connection, const char *type, const cha
     return koru_send_message(connection, message);
 }
 
+/* Drops the lines that start after MAX_FINAL_BYTES, and returns how many of them are reports. */
+static int truncate_queue(byte_queue *queue) {
+    size_t kept_size = queue->size;
+    int report_count = 0;
+    for (size_t offset = queue->size; offset-- > MAX_FINAL_BYTES;) {
+        if (queue->bytes[offset] == '\n') {
+            size_t prefix_size = sizeof REPORT_PREFIX - 1;
+            report_count +=
+                kept_size - offset > prefix_size && memcmp(queue->bytes + offset + 1, REPORT_PREFIX, prefix_size) == 0;
+            kept_size = offset + 1;
+        }
+    }
+    queue->size = kept_size;
+    return report_count;
+}
+
+/* The agent counts a close without this request as a crash. */
+static void send_detach(koru_connection *connection) {
+    if (connection->socket.open) {
+        setsockopt(connection->socket.descriptor, SOL_SOCKET, SO_SNDBUF, &(int){MAX_UNSENT_BYTES}, sizeof(int));
+        append_bytes(&connection->unsent, DETACH_LINE, sizeof DETACH_LINE - 1);
+        transfer_bytes(connection);
+    }
+    koru_close_socket(&connection->socket);
+}
+
+static void open_connection(koru_connection *connection) {
+    connection->received.size = connection->unsent.size = 0;
+    connection->saved_report_count = 0;
+    koru_open_socket(&connection->socket, connection->socket_path);
+    if (connection->unconfirmed_report_count > 0) {
+        send_number(connection, "gap", "report_count", connection->unconfirmed_report_count);
+    }
+}
+
+static void flush_queue(koru_connection *connection) {
+    int64_t deadline_millis = get_boot_time_millis() + CLOSE_TIMEOUT_MILLIS;
+    for (int64_t timeout_millis = CLOSE_TIMEOUT_MILLIS;
+         connection->socket.open && connection->unsent.size > 0 && timeout_millis > 0;
+         timeout_millis = deadline_millis - get_boot_time_millis()) {
+        poll(&(struct pollfd){.fd = connection->socket.descriptor, .events = POLLOUT}, 1, (int)timeout_millis);
+        transfer_bytes(connection);
+    }
+}
+
 koru_connection *koru_create_connection(const char *socket_path, const koru_callbacks *callbacks) {
     koru_connection *connection = require_allocation(calloc(1, sizeof *connection));
     connection->socket_path = require_allocation(strdup(socket_path));
@@ -93,7 +148,18 @@ koru_connection *koru_create_connection(const char *socket_path, const koru_call
 }
 
 void koru_destroy_connection(koru_connection *connection) {
-    koru_close_socket(&connection->socket);
+    for (cJSON *message; (message = koru_receive_message(connection, 0)) != NULL;) {
+        cJSON_Delete(message);
+    }
+    if (!connection->socket.open && connection->unconfirmed_report_count > 0) {
+        open_connection(connection);
+    }
+    flush_queue(connection);
+    int report_count = truncate_queue(&connection->unsent);
+    if (report_count > 0) {
+        send_number(connection, "gap", "report_count", report_count);
+    }
+    send_detach(connection);
     free(connection->socket_path);
     free(connection->received.bytes);
     free(connection->unsent.bytes);
@@ -104,6 +170,10 @@ bool koru_is_connected(const koru_connection *connection) {
     return connection->socket.open;
 }
 
+bool koru_is_awaiting_assignment(const koru_connection *connection) {
+    return connection->socket.open && !connection->attached && !connection->attach_refused;
+}
+
 bool koru_try_attach(koru_connection *connection) {
     int64_t now_millis = get_boot_time_millis();
     if ((connection->socket.open && !connection->attach_refused) || now_millis < connection->next_attempt_millis) {
@@ -112,12 +182,7 @@ bool koru_try_attach(koru_connection *connection) {
     connection->next_attempt_millis = now_millis + RECONNECT_DELAY_MILLIS;
     connection->attached = connection->attach_refused = false;
     if (!connection->socket.open) {
-        connection->received.size = connection->unsent.size = 0;
-        connection->saved_report_count = 0;
-        koru_open_socket(&connection->socket, connection->socket_path);
-        if (connection->unconfirmed_report_count > 0) {
-            send_number(connection, "gap", "report_count", connection->unconfirmed_report_count);
-        }
+        open_connection(connection);
     }
     return send_number(connection, "attach", "version", PROTOCOL_VERSION);
 }
@@ -125,7 +190,9 @@ bool koru_try_attach(koru_connection *connection) {
 bool koru_send_message(koru_connection *connection, cJSON *message) {
     connection->unconfirmed_report_count += koru_has_type(message, "report") ? 1 : 0;
     if (connection->unsent.size > MAX_UNSENT_BYTES) {
-        koru_close_socket(&connection->socket);
+        /* The next connection declares the gap. */
+        truncate_queue(&connection->unsent);
+        send_detach(connection);
     }
     if (connection->socket.open) {
         char *line = require_allocation(cJSON_PrintUnformatted(message));

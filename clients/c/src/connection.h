@@ -8,8 +8,12 @@
 typedef struct koru_connection koru_connection;
 
 koru_connection *koru_create_connection(const char *socket_path, const koru_callbacks *callbacks);
+
+/* Detaches first. The reports that a frozen agent does not take in time become a gap. */
 void koru_destroy_connection(koru_connection *connection);
+
 bool koru_is_connected(const koru_connection *connection);
+bool koru_is_awaiting_assignment(const koru_connection *connection);
 
 /* Attaches again after a close or a refusal, if an attempt is due. Returns true if the request was sent. */
 bool koru_try_attach(koru_connection *connection);

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <stdatomic.h>
+#include <sys/stat.h>
 
 #include "support.h"
 
@@ -17,8 +18,10 @@ typedef struct koru_load {
     koru_digest digest;
     char path[PATH_MAX + sizeof(koru_digest)];
     pthread_t thread;
-    /* The background thread writes model, and then sets done. */
+    /* The background thread writes model and outdated, and then sets done. */
     void *model;
+    /* The agent replaced the files during the load, as it does for another hardware revision. */
+    bool outdated;
     atomic_bool done;
     bool announced;
     int64_t needed_millis;
@@ -35,10 +38,19 @@ static koru_load *find_load(const koru_loader *loader, koru_digest digest) {
     return load;
 }
 
+/* Returns 0 if the model has no file. */
+static ino_t find_inode(const koru_load *load) {
+    struct stat status;
+    return load->digest.text[0] != '\0' && stat(load->path, &status) == 0 ? status.st_ino : 0;
+}
+
 static void *run_load(void *argument) {
     koru_load *load = argument;
+    ino_t first_inode = find_inode(load);
     load->model =
         load->callbacks->load_model(load->digest.text[0] == '\0' ? NULL : load->path, load->callbacks->context);
+    ino_t last_inode = find_inode(load);
+    load->outdated = last_inode != 0 && last_inode != first_inode;
     load->done = true;
     return NULL;
 }
@@ -82,7 +94,7 @@ static void check_load(koru_loader *loader, koru_load *load, bool needed) {
     if (!load->done || now_millis < load->reload_millis) {
         return;
     }
-    if (!needed || load->reload_millis != 0) {
+    if (!needed || load->outdated || load->reload_millis != 0) {
         remove_load(load);
     } else if (load->model == NULL) {
         log_error(loader->callbacks, "Cannot load model", load->digest.text);
@@ -103,7 +115,7 @@ static int count_models(const koru_loader *loader) {
 
 void *koru_find_model(const koru_loader *loader, koru_digest digest) {
     const koru_load *load = find_load(loader, digest);
-    return load != NULL && load->done ? load->model : NULL;
+    return load != NULL && load->done && !load->outdated ? load->model : NULL;
 }
 
 void koru_update_loads(koru_loader *loader, const koru_assignment *assignment, koru_digest running) {

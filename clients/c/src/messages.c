@@ -4,6 +4,9 @@
 
 #include "support.h"
 
+/* One more than the agent keeps, so that it names the omission. More could make a line too long. */
+enum { MAX_NUMBER_COUNT = 513 };
+
 bool koru_is_same_digest(koru_digest first, koru_digest second) {
     return first.present == second.present && strcmp(first.text, second.text) == 0;
 }
@@ -60,16 +63,16 @@ cJSON *koru_create_model_message(const char *type, koru_digest digest) {
 static void add_counters(cJSON *target, const koru_counter *counters, size_t counter_count) {
     for (size_t index = 0; index < counter_count; index++) {
         cJSON *total = cJSON_GetObjectItemCaseSensitive(target, counters[index].name);
-        if (total == NULL) {
-            require_allocation(cJSON_AddNumberToObject(target, counters[index].name, counters[index].count));
-        } else {
+        if (total != NULL) {
             cJSON_SetNumberHelper(total, total->valuedouble + counters[index].count);
+        } else if (cJSON_GetArraySize(target) < MAX_NUMBER_COUNT) {
+            require_allocation(cJSON_AddNumberToObject(target, counters[index].name, counters[index].count));
         }
     }
 }
 
-static void add_values(cJSON *target, const koru_value *values, size_t value_count) {
-    for (size_t index = 0; index < value_count; index++) {
+static void add_values(cJSON *target, const koru_value *values, size_t value_count, size_t max_count) {
+    for (size_t index = 0; index < value_count && index < max_count; index++) {
         cJSON *measurements = cJSON_GetObjectItemCaseSensitive(target, values[index].name);
         if (measurements == NULL) {
             measurements = require_allocation(cJSON_AddArrayToObject(target, values[index].name));
@@ -88,7 +91,9 @@ cJSON *koru_create_report_message(const koru_report *report) {
     require_allocation(cJSON_AddTrueToObject(message, "confirm"));
     require_allocation(cJSON_AddBoolToObject(message, "working", report->working));
     add_counters(message, fields, sizeof fields / sizeof fields[0]);
-    add_counters(cJSON_AddObjectToObject(message, "counters"), report->counters, report->counter_count);
-    add_values(cJSON_AddObjectToObject(message, "values"), report->values, report->value_count);
+    cJSON *counters = require_allocation(cJSON_AddObjectToObject(message, "counters"));
+    add_counters(counters, report->counters, report->counter_count);
+    add_values(cJSON_AddObjectToObject(message, "values"), report->values, report->value_count,
+               (size_t)(MAX_NUMBER_COUNT - cJSON_GetArraySize(counters)));
     return message;
 }

@@ -5,7 +5,7 @@
 #include "loader.h"
 #include "support.h"
 
-enum { GRANT_WAIT_MILLIS = 500, GRANT_WAIT_PERIOD_MILLIS = 10000, SAFE_POINT_PERIOD_MILLIS = 100 };
+enum { WAIT_MILLIS = 500, WAIT_PERIOD_MILLIS = 10000, SAFE_POINT_PERIOD_MILLIS = 100 };
 
 static const koru_digest NO_MODEL;
 
@@ -17,7 +17,7 @@ struct koru_runner {
     koru_digest running;
     double confirmed_revert_sequence;
     int64_t next_safe_point_millis;
-    int64_t next_grant_wait_millis;
+    int64_t next_wait_millis;
 };
 
 static void announce_running_model(koru_runner *runner) {
@@ -66,12 +66,31 @@ static void switch_model(koru_runner *runner) {
     if (!koru_is_same_digest(digest, runner->running)) {
         runner->running = digest;
         announce_running_model(runner);
+        koru_update_loads(&runner->loader, &runner->assignment, digest);
     }
 }
 
 static bool is_grant_needed(const koru_runner *runner) {
     koru_digest digest = runner->assignment.preload;
     return !koru_is_same_digest(digest, runner->running) && koru_find_model(&runner->loader, digest) != NULL;
+}
+
+/* The fallback that the previous agent assigned may have been revoked since. */
+static bool is_assignment_needed(const koru_runner *runner) {
+    return runner->assignment.fallback.present && koru_is_awaiting_assignment(runner->connection);
+}
+
+static void wait_while(koru_runner *runner, bool (*condition)(const koru_runner *)) {
+    int64_t now_millis = get_boot_time_millis();
+    if (!condition(runner) || now_millis < runner->next_wait_millis) {
+        return;
+    }
+    runner->next_wait_millis = now_millis + WAIT_PERIOD_MILLIS;
+    int64_t deadline_millis = now_millis + WAIT_MILLIS;
+    for (; condition(runner) && now_millis < deadline_millis; now_millis = get_boot_time_millis()) {
+        process_messages(runner, (int)(deadline_millis - now_millis));
+        switch_model(runner);
+    }
 }
 
 static void request_grant(koru_runner *runner) {
@@ -83,15 +102,7 @@ static void request_grant(koru_runner *runner) {
     cJSON *message = koru_create_model_message("safe_point", runner->assignment.preload);
     require_allocation(cJSON_AddNumberToObject(message, "clock_millis", (double)now_millis));
     koru_send_message(runner->connection, message);
-    if (now_millis < runner->next_grant_wait_millis) {
-        return;
-    }
-    runner->next_grant_wait_millis = now_millis + GRANT_WAIT_PERIOD_MILLIS;
-    int64_t deadline_millis = now_millis + GRANT_WAIT_MILLIS;
-    for (; is_grant_needed(runner) && now_millis < deadline_millis; now_millis = get_boot_time_millis()) {
-        process_messages(runner, (int)(deadline_millis - now_millis));
-        switch_model(runner);
-    }
+    wait_while(runner, is_grant_needed);
 }
 
 koru_runner *koru_create_runner(const char *socket_path, const koru_callbacks *callbacks) {
@@ -109,6 +120,7 @@ koru_runner *koru_create_runner(const char *socket_path, const koru_callbacks *c
 
 void *koru_select_model(koru_runner *runner) {
     process_messages(runner, 0);
+    wait_while(runner, is_assignment_needed);
     switch_model(runner);
     request_grant(runner);
     return koru_find_model(&runner->loader, runner->running);
@@ -134,7 +146,6 @@ void koru_report_failure(koru_runner *runner) {
 
 void koru_close_runner(koru_runner *runner) {
     if (runner != NULL) {
-        koru_send_message(runner->connection, koru_create_message("detach"));
         koru_destroy_connection(runner->connection);
         koru_unload_models(&runner->loader);
         free(runner);

@@ -67,6 +67,31 @@ static void test_stream_ends_although_a_forked_worker_lives(koru_runner *runner,
     waitpid(worker_id, NULL, 0);
 }
 
+static void test_close_accounts_for_every_report_although_the_agent_is_frozen(koru_runner *runner, int agent) {
+    enum { REPORT_COUNT = 5000, VALUE_COUNT = 4000 };
+    static koru_value values[VALUE_COUNT];
+    for (int index = 0; index < VALUE_COUNT; index++) {
+        values[index] = (koru_value){"force", 1.0 / 3};
+    }
+    assert(koru_send_report(runner, &(koru_report){.values = values, .value_count = VALUE_COUNT}));
+    for (int index = 1; index < REPORT_COUNT; index++) {
+        assert(koru_send_report(runner, &(koru_report){.interval_millis = 1}));
+    }
+    koru_close_runner(runner);
+    FILE *stream = fdopen(agent, "r");
+    static char line[65536];
+    int report_count = 0;
+    while (fgets(line, sizeof line, stream) != NULL) {
+        assert(strchr(line, '\n') != NULL);
+        int gap_count = 0;
+        sscanf(line, "{\"type\":\"gap\",\"report_count\":%d", &gap_count);
+        report_count += gap_count + (strstr(line, "\"report\"") != NULL);
+    }
+    assert(report_count == REPORT_COUNT);
+    assert(strcmp(line, "{\"type\":\"detach\"}\n") == 0);
+    fclose(stream);
+}
+
 int main(void) {
     assert(koru_create_runner(ADDRESS.sun_path, &(koru_callbacks){0}) == NULL && errno == EINVAL);
     int server = socket(AF_UNIX, SOCK_STREAM, 0);
@@ -76,6 +101,10 @@ int main(void) {
     koru_runner *runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
     assert(koru_select_model(runner) == NULL);
     int agent = accept(server, NULL, NULL);
+    test_close_accounts_for_every_report_although_the_agent_is_frozen(runner, agent);
+    runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
+    assert(koru_select_model(runner) == NULL);
+    agent = accept(server, NULL, NULL);
     unlink(ADDRESS.sun_path);
     test_revert_is_due_between_safe_points(runner, agent, stop_reason);
     test_stream_ends_although_a_forked_worker_lives(runner, agent);

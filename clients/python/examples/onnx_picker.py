@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy
 import onnx
-import onnxruntime
+from onnx_process import SessionProcess
 from picker import IDEAL_MODEL, ForceModel, run_picker
 
 GRAPH_FILE_NAME = "model.onnx"
@@ -21,9 +21,7 @@ GRAPH = """
 
 class OnnxModel:
     def __init__(self, path: Path) -> None:
-        self._session = onnxruntime.InferenceSession(
-            path / GRAPH_FILE_NAME if path.is_dir() else path
-        )
+        self._session = SessionProcess(path / GRAPH_FILE_NAME if path.is_dir() else path)
         # The first inference is slow and can fail, so it belongs to the load.
         self._unit_force = self.compute_force(1.0)
 
@@ -32,7 +30,7 @@ class OnnxModel:
 
     def compute_force(self, mass: float) -> float:
         inputs = {"mass": numpy.array([[mass]], numpy.float32)}
-        return float(self._session.run(["force"], inputs)[0].item())
+        return float(self._session.run_inference(["force"], inputs)[0].item())
 
 
 def load_model(path: Path | None) -> ForceModel:

@@ -18,6 +18,10 @@ FALLBACK_SUFFIX = ".fallback"
 MAX_SOCKET_PATH_BYTES = 107
 RECONNECT_DELAY_SECONDS = 0.5
 MAX_UNSENT_BYTES = 2 * 1024 * 1024
+CLOSE_TIMEOUT_SECONDS = 2.0
+# Fits in the space that a full socket gains when its buffer is enlarged.
+MAX_FINAL_BYTES = 64 * 1024
+REPORT_PREFIX = b'{"type": "report"'
 
 logger = logging.getLogger(__name__)
 
@@ -30,6 +34,10 @@ def _try_connect(client: socket.socket, path: Path) -> bool:
         cleanup.callback(os.close, directory_descriptor)
         return client.connect_ex(f"/proc/self/fd/{directory_descriptor}/{path.name}") == 0
     return False
+
+
+def _encode_message(message: Message) -> bytes:
+    return json.dumps(message).encode() + b"\n"
 
 
 class AgentConnection:
@@ -50,6 +58,9 @@ class AgentConnection:
     def is_open(self) -> bool:
         return self._socket is not None
 
+    def is_awaiting_assignment(self) -> bool:
+        return self.is_open() and not self._attached and not self._attach_refused
+
     def try_attach(self) -> bool:
         """Attach again after a close or a refusal, if an attempt is due. Return True if sent.
 
@@ -67,9 +78,11 @@ class AgentConnection:
     def send_message(self, message: Message) -> bool:
         """Queue a message. Return False if the connection is closed or its buffer is full."""
         if len(self._unsent) > MAX_UNSENT_BYTES:
-            self.close()
+            # The next connection declares the gap.
+            self._truncate_queue()
+            self._send_detach()
         if self._socket is not None:
-            self._unsent += json.dumps(message).encode() + b"\n"
+            self._unsent += _encode_message(message)
             self._transfer_bytes()
         return self.is_open()
 
@@ -90,10 +103,49 @@ class AgentConnection:
             self._handle_message(message)
         return messages
 
+    def detach(self) -> None:
+        """Close in order. The reports that a frozen agent does not take in time become a gap."""
+        self.receive_messages(0)
+        if self._socket is None and self._unconfirmed_report_count > 0:
+            self._open_socket()
+        deadline = time.monotonic() + CLOSE_TIMEOUT_SECONDS
+        while self._socket is not None and self._unsent and time.monotonic() < deadline:
+            poller = select.poll()
+            poller.register(self._socket, select.POLLOUT)
+            poller.poll(max(0, deadline - time.monotonic()) * 1000)
+            self._transfer_bytes()
+        if report_count := self._truncate_queue():
+            self._unsent += _encode_message({"type": "gap", "report_count": report_count})
+        self._send_detach()
+        self.abandon()
+
+    def abandon(self) -> None:
+        """Close, and declare no gap later."""
+        self.close()
+        self._received.clear()
+        self._unconfirmed_report_count = 0
+
     def close(self) -> None:
         if self._socket is not None:
             self._socket.close()
             self._socket = None
+
+    def _truncate_queue(self) -> int:
+        """Drop the lines that start after MAX_FINAL_BYTES. Return how many of them are reports."""
+        size = self._unsent.find(b"\n", MAX_FINAL_BYTES) + 1 or len(self._unsent)
+        report_count = sum(
+            line.startswith(REPORT_PREFIX) for line in self._unsent[size:].split(b"\n")
+        )
+        del self._unsent[size:]
+        return report_count
+
+    def _send_detach(self) -> None:
+        """The agent counts a close without this request as a crash."""
+        if self._socket is not None:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MAX_UNSENT_BYTES)
+            self._unsent += _encode_message({"type": "detach"})
+            self._transfer_bytes()
+        self.close()
 
     def _open_socket(self) -> None:
         self._socket = client = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
@@ -138,7 +190,7 @@ class AgentConnection:
 def _close_inherited_connections() -> None:
     """A forked worker that kept the socket would hide its parent's crash from the agent."""
     for connection in _connections:
-        connection.close()
+        connection.abandon()
 
 
 _connections = weakref.WeakSet[AgentConnection]()

@@ -26,6 +26,15 @@ class _Load(Generic[Model]):
     future: Future[Model] = field(default_factory=Future)
     needed_time: float = field(default_factory=time.monotonic)
     announced: bool = False
+    # The agent replaced the files during the load, as it does for another hardware revision.
+    outdated: bool = False
+
+
+def _find_inode(path: Path | None) -> int | None:
+    try:
+        return None if path is None else path.stat().st_ino
+    except OSError:
+        return None
 
 
 class ModelLoader(Generic[Model]):
@@ -41,7 +50,9 @@ class ModelLoader(Generic[Model]):
 
     def is_loaded(self, digest: str | None) -> bool:
         load = None if digest is None else self._loads.get(digest)
-        return load is not None and load.future.done() and load.future.exception() is None
+        if load is None or not load.future.done():
+            return False
+        return load.future.exception() is None and not load.outdated
 
     def get_model(self, digest: str) -> Model:
         return self._loads[digest].future.result()
@@ -71,7 +82,7 @@ class ModelLoader(Generic[Model]):
             load.needed_time = time.monotonic()
         if not load.future.done():
             return
-        if not needed:
+        if not needed or load.outdated:
             del self._loads[digest]
         elif load.future.exception() is not None:
             logger.error("Cannot load model %s: %r", digest, load.future.exception())
@@ -85,11 +96,16 @@ class ModelLoader(Generic[Model]):
         if time.monotonic() < self._reload_times.get(digest, 0):
             return
         load = self._loads[digest] = _Load[Model]()
-        arguments = (model_directory / digest if digest else None, load.future)
+        arguments = (model_directory / digest if digest else None, load)
         threading.Thread(target=self._run_load, args=arguments, daemon=True).start()
 
-    def _run_load(self, path: Path | None, future: Future[Model]) -> None:
+    def _run_load(self, path: Path | None, load: _Load[Model]) -> None:
+        inode = _find_inode(path)
         try:
-            future.set_result(self._load_model(path))
+            try:
+                model = self._load_model(path)
+            finally:
+                load.outdated = _find_inode(path) not in (inode, None)
+            load.future.set_result(model)
         except BaseException as error:
-            future.set_exception(error)
+            load.future.set_exception(error)

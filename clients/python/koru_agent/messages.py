@@ -6,10 +6,14 @@ import math
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
 Message = dict[str, Any]
+
+# One more than the agent keeps, so that it names the omission. More could make a line too long.
+MAX_NUMBER_COUNT = 513
 
 
 def get_boot_time_millis() -> int:
@@ -41,11 +45,12 @@ class HealthReport:
 
     def create_message(self) -> Message:
         """Omit defaults, and replace the non-finite values that JSON lacks with null."""
-        values = {
-            name: [float(value) if math.isfinite(value) else None for value in measurements]
-            for name, measurements in self.values.items()
-        }
-        fields = {**vars(self), "counters": dict(self.counters), "values": values}
+        counters = dict(islice(self.counters.items(), MAX_NUMBER_COUNT))
+        readings = ((name, value) for name, series in self.values.items() for value in series)
+        values: dict[str, list[float | None]] = {}
+        for name, value in islice(readings, MAX_NUMBER_COUNT - len(counters)):
+            values.setdefault(name, []).append(float(value) if math.isfinite(value) else None)
+        fields = {**vars(self), "counters": counters, "values": values}
         required = {"interval_millis": self.interval_millis, "working": self.working}
         optional = {name: value for name, value in fields.items() if value}
         return {"type": "report", "confirm": True, **required, **optional}

@@ -11,8 +11,8 @@ from koru_agent.connection import AgentConnection
 from koru_agent.loader import Model, ModelLoader
 from koru_agent.messages import Assignment, HealthReport, create_safe_point
 
-GRANT_WAIT_SECONDS = 0.5
-GRANT_WAIT_PERIOD_SECONDS = 10.0
+WAIT_SECONDS = 0.5
+WAIT_PERIOD_SECONDS = 10.0
 SAFE_POINT_PERIOD_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
@@ -21,8 +21,9 @@ logger = logging.getLogger(__name__)
 class ModelRunner(Generic[Model]):
     """Decides which model runs. Call all methods from the control loop's thread.
 
-    load_model runs on a background thread, so a slow load never delays a revert. It receives None
-    for an installed model that the agent has no file of. The known-good model stays loaded.
+    load_model runs on a background thread, so a slow load never delays a revert, provided that it
+    releases the global interpreter lock. It receives None for an installed model that the agent
+    has no file of. The known-good model stays loaded.
     """
 
     def __init__(
@@ -38,14 +39,15 @@ class ModelRunner(Generic[Model]):
         self._running_digest: str | None = None
         self._confirmed_revert_sequence: int | None = None
         self._next_safe_point_time = 0.0
-        self._next_grant_wait_time = 0.0
+        self._next_wait_time = 0.0
 
     def select_model(self) -> Model | None:
         """Return the model to run until the next safe point, or None to keep the robot still.
 
-        Call it at every safe point. It waits up to 0.5 s for a grant, at most once in 10 s.
+        Call it at every safe point. It waits up to 0.5 s for the agent, at most once in 10 s.
         """
         self._process_messages()
+        self._wait_for_assignment()
         self._switch_model()
         self._request_grant()
         digest = self._running_digest
@@ -71,9 +73,11 @@ class ModelRunner(Generic[Model]):
             self._running_digest = None
 
     def close(self) -> None:
-        """Detach. The agent counts an exit without this call as a crash of the running model."""
-        self._connection.send_message({"type": "detach"})
-        self._connection.close()
+        """Detach. The agent counts an exit without this call as a crash of the running model.
+
+        It waits up to 2 s for a frozen agent to take the queued reports.
+        """
+        self._connection.detach()
 
     def _process_messages(self, timeout_seconds: float = 0) -> None:
         for message in self._connection.receive_messages(timeout_seconds):
@@ -99,6 +103,7 @@ class ModelRunner(Generic[Model]):
         if digest != self._running_digest:
             self._running_digest = digest
             self._announce_running_model()
+            self._loader.update_loads(self._assignment, digest)
 
     def _announce_running_model(self) -> None:
         sequence = self._assignment.revert_sequence
@@ -116,11 +121,18 @@ class ModelRunner(Generic[Model]):
             return
         self._next_safe_point_time = now + SAFE_POINT_PERIOD_SECONDS
         self._connection.send_message(create_safe_point(self._assignment.preload_digest))
-        if now >= self._next_grant_wait_time:
-            self._next_grant_wait_time = now + GRANT_WAIT_PERIOD_SECONDS
-            self._wait_for_grant(now + GRANT_WAIT_SECONDS)
+        self._wait_while(self._is_grant_needed)
 
-    def _wait_for_grant(self, deadline: float) -> None:
-        while self._is_grant_needed() and (remaining_seconds := deadline - time.monotonic()) > 0:
+    def _wait_for_assignment(self) -> None:
+        """The fallback that the previous agent assigned may have been revoked since."""
+        if self._assignment.fallback_digest is not None:
+            self._wait_while(self._connection.is_awaiting_assignment)
+
+    def _wait_while(self, condition: Callable[[], bool]) -> None:
+        now = time.monotonic()
+        if not condition() or now < self._next_wait_time:
+            return
+        self._next_wait_time = now + WAIT_PERIOD_SECONDS
+        while condition() and (remaining_seconds := now + WAIT_SECONDS - time.monotonic()) > 0:
             self._process_messages(remaining_seconds)
             self._switch_model()

@@ -6,6 +6,7 @@ import select
 import signal
 import socket
 import tempfile
+import threading
 import time
 import unittest
 from collections.abc import Callable
@@ -13,6 +14,7 @@ from pathlib import Path
 from unittest import mock
 
 from koru_agent import HealthReport, ModelRunner
+from koru_agent.connection import RECONNECT_DELAY_SECONDS
 from koru_agent.messages import Message
 
 TIMEOUT_SECONDS = 30
@@ -146,6 +148,59 @@ class ModelRunnerTest(unittest.TestCase):
     def test_frozen_agent_does_not_block_reports(self) -> None:
         results = [self.runner.send_report(HealthReport(1, working=True)) for _ in range(40_000)]
         self.assertEqual((results[0], results[-1]), (True, False))
+
+    def read_remaining_messages(self) -> list[Message]:
+        self.agent.settimeout(TIMEOUT_SECONDS)
+        with self.agent.makefile() as stream:
+            return [json.loads(line) for line in stream]
+
+    def test_close_accounts_for_every_report_although_the_agent_is_frozen(self) -> None:
+        for _ in range(5000):
+            self.runner.send_report(HealthReport(1, working=True))
+        self.runner.close()
+        *messages, gap, detach = self.read_remaining_messages()
+        report_count = sum(message["type"] == "report" for message in messages)
+        self.assertEqual(gap, {"type": "gap", "report_count": 5000 - report_count})
+        self.assertEqual(detach, {"type": "detach"})
+
+    def test_overflow_of_the_queue_is_no_crash(self) -> None:
+        while self.runner.send_report(HealthReport(1, working=True)):
+            pass
+        self.assertEqual(self.read_remaining_messages()[-1], {"type": "detach"})
+
+    def test_report_with_many_measurements_fits_in_a_line(self) -> None:
+        report = HealthReport(1, True, takeover_count=1, values={"force": [1 / 3] * 4000})
+        message = report.create_message()
+        self.assertLess(len(json.dumps(message)), 65536)
+        self.assertEqual((message["takeover_count"], len(message["values"]["force"])), (1, 513))
+
+    def test_reads_the_assignment_of_a_new_agent_before_the_next_task(self) -> None:
+        def revoke_model() -> None:
+            self.agent = self.server.accept()[0]
+            self.addCleanup(self.agent.close)
+            self.send_assignment(fallback_digest=None)
+
+        self.agent.close()
+        time.sleep(RECONNECT_DELAY_SECONDS)
+        threading.Timer(0.1, revoke_model).start()
+        with mock.patch("koru_agent.runner.WAIT_SECONDS", TIMEOUT_SECONDS):
+            self.assertIsNone(self.runner.select_model())
+
+    def test_withdrawn_model_is_loaded_again(self) -> None:
+        self.send_assignment(fallback_digest=None, revert_sequence=1)
+        self.assertIsNone(self.runner.select_model())
+        (self.directory / "old").write_text("other files")
+        self.send_assignment(revert_sequence=1)
+        self.wait_until(lambda: self.runner.select_model() == "other files")
+
+    def test_model_that_is_replaced_during_its_load_is_loaded_again(self) -> None:
+        os.mkfifo(self.directory / "slow")
+        self.send_assignment(fallback_digest="slow", revert_sequence=1)
+        self.runner.select_model()
+        with (self.directory / "slow").open("w") as pipe:
+            (self.directory / "new").rename(self.directory / "slow")
+            pipe.write("replaced model")
+        self.wait_until(lambda: self.runner.select_model() == "new model")
 
     def test_forked_worker_does_not_keep_the_socket_open(self) -> None:
         worker_id = os.fork()

@@ -54,7 +54,7 @@ typedef struct {
 koru_runner *koru_create_runner(const char *socket_path, const koru_callbacks *callbacks);
 
 /* Returns the model to run, or NULL to keep the robot still. Call it at every safe point. The model stays loaded until
- * the next call, koru_report_failure or koru_close_runner. It waits up to 0.5 s for a grant, at most once in 10 s. */
+ * the next call, koru_report_failure or koru_close_runner. It waits up to 0.5 s for the agent, at most once in 10 s. */
 void *koru_select_model(koru_runner *runner);
 
 /* Returns true if the running model is no longer allowed. Call it between safe points. */
@@ -66,7 +66,8 @@ bool koru_send_report(koru_runner *runner, const koru_report *report);
 /* Unloads the running model after it failed, and tells the agent. */
 void koru_report_failure(koru_runner *runner);
 
-/* Detaches, waits for loads in progress, and frees everything. The agent counts an exit without it as a crash. */
+/* Detaches, waits for loads in progress, and frees everything. The agent counts an exit without it as a crash. It waits
+ * up to 2 s for a frozen agent to take the queued reports. */
 void koru_close_runner(koru_runner *runner);
 
 #ifdef __cplusplus
