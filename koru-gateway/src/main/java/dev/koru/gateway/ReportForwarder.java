@@ -28,6 +28,9 @@ final class ReportForwarder {
 
     private static final int MAX_EARLIER_DELAYS = 32;
 
+    /** As many as an agent queues. Further signals expire like other summaries, which bounds the memory of a session. */
+    private static final int MAX_HELD_SIGNAL_ITEMS = 128;
+
     private final RobotSession session;
     private final Shard shard;
     private final int robotId;
@@ -43,6 +46,7 @@ final class ReportForwarder {
     private long summaryStoredMillis;
     private boolean acknowledgementPending;
     private int unstoredReroutedCount;
+    private int heldSignalItemCount;
     private long reroutedExpiryMillis;
     private final AtomicInteger statusCount = new AtomicInteger();
     private volatile boolean closed;
@@ -140,6 +144,24 @@ final class ReportForwarder {
         return remainder;
     }
 
+    /**
+     * Returns true if the item of {@code summaries} must not expire while the session is open. A signal is in no raw
+     * report, and the acknowledgement of a later summary would make the robot discard it.
+     */
+    private boolean tryHoldSignal(List<Summary> summaries) {
+        for (Summary summary : summaries) {
+            if (heldSignalItemCount < MAX_HELD_SIGNAL_ITEMS
+                    && (summary.getCrashed()
+                            || summary.getSelfReverted()
+                            || summary.getUncleanRestart()
+                            || summary.getStopped())) {
+                heldSignalItemCount++;
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Ignores the model, so that the events of canaries and controls reach the gate equally fast. */
     private static boolean hasIncident(Summary summary) {
         return summary.getTakeoverCount() > 0
@@ -179,11 +201,13 @@ final class ReportForwarder {
         private final ReportFrame frame;
         private final long ticket = shard.getServices().confirmer().takeTicket();
         private final int statusNumber;
+        private final boolean holdsSignal;
 
         SummaryItem(ReportFrame frame, long arrivalMillis) {
             super(session, generation, arrivalMillis);
             this.frame = frame;
             this.statusNumber = frame.hasStatus() ? statusCount.incrementAndGet() : -1;
+            holdsSignal = tryHoldSignal(frame.getSummariesList());
         }
 
         @Override
@@ -193,11 +217,12 @@ final class ReportForwarder {
 
         @Override
         boolean isObsolete(long waitMillis) {
-            return waitMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS && (closed || statusNumber != statusCount.get());
+            return waitMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS && (closed || (!holdsSignal && statusNumber != statusCount.get()));
         }
 
         @Override
         void onStored(boolean gateReachable, long nowMillis) {
+            heldSignalItemCount -= holdsSignal ? 1 : 0;
             if (frame.getSummariesCount() > 0) {
                 // The acknowledgement is cumulative, so it would cover the rerouted summaries.
                 if (unstoredReroutedCount == 0 || nowMillis > reroutedExpiryMillis) {
@@ -221,10 +246,12 @@ final class ReportForwarder {
 
     private final class ReroutedItem extends LaneItem<SummaryBatchWriter> {
         private final Summary summary;
+        private final boolean holdsSignal;
 
         ReroutedItem(Summary summary, long arrivalMillis) {
             super(session, generation, arrivalMillis);
             this.summary = summary;
+            holdsSignal = tryHoldSignal(List.of(summary));
         }
 
         @Override
@@ -234,11 +261,12 @@ final class ReportForwarder {
 
         @Override
         boolean isObsolete(long waitMillis) {
-            return waitMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS;
+            return waitMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS && (closed || !holdsSignal);
         }
 
         @Override
         void onStored(boolean gateReachable, long nowMillis) {
+            heldSignalItemCount -= holdsSignal ? 1 : 0;
             unstoredReroutedCount--;
         }
     }

@@ -81,6 +81,22 @@ class GatewayReportTest {
     }
 
     @Test
+    void crashOutlastsAnOutageInWhichOtherSummariesExpire() throws IOException {
+        fixture.stoppedPartitionId = 0;
+        robot.sendEverySecond(1, 4);
+        ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(5);
+        frame.getSummariesBuilder(0).setCrashed(true);
+        robot.sendFrame(frame);
+        robot.sendEverySecond(6, 30);
+        fixture.ingestRequests.clear();
+
+        fixture.stoppedPartitionId = -1;
+        robot.sendEverySecond(31, 33);
+
+        assertThat(listSummarySequences(0)).contains(5L, 30L).doesNotContain(6L);
+    }
+
+    @Test
     void limitsTheRateOfUrgentBatches() {
         for (int sequence = 1; sequence <= 16; sequence++) {
             ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(sequence);
