@@ -2,7 +2,10 @@ package dev.koru.gateway;
 
 import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.Releases;
+import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.ModelChunk;
+import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Environment;
@@ -13,6 +16,7 @@ import dev.koru.transfer.ModelServer;
 import dev.koru.transfer.ModelServices;
 import dev.koru.transfer.ModelStore;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,6 +40,7 @@ final class ModelCache implements ModelServer.Policy {
     private final SiteRateLimiter bandwidthLimiter = new SiteRateLimiter();
     private FleetView view = FleetView.EMPTY;
     private Map<String, Long> modelSizes = Map.of();
+    private Map<String, String> modelDigestsByFile = Map.of();
 
     ModelCache(NodeContext context) throws IOException {
         Environment environment = context.environment();
@@ -63,9 +68,14 @@ final class ModelCache implements ModelServer.Policy {
         eventLoop.execute(() -> {
             view = next;
             Map<String, Long> sizes = new TreeMap<>();
+            Map<String, String> owners = new HashMap<>();
             next.getClusterView().assignments().getStatesList().stream()
                     .flatMap(ModelCache::listModels)
-                    .forEach(model -> sizes.putAll(Releases.getFileSizes(model)));
+                    .forEach(model -> Releases.getFileSizes(model).forEach((digest, sizeBytes) -> {
+                        sizes.put(digest, sizeBytes);
+                        owners.putIfAbsent(digest, model.getDigest());
+                    }));
+            modelDigestsByFile = owners;
             if (!sizes.equals(modelSizes)) {
                 retainModels(sizes);
             }
@@ -75,6 +85,17 @@ final class ModelCache implements ModelServer.Policy {
     @Override
     public boolean isAuthorized(String robotName, String digest) {
         return view.findRobot(robotName).isPresent() && modelSizes.containsKey(digest);
+    }
+
+    @Override
+    public void describeCluster(String robotName, ModelChunkRequest request, ModelChunk.Builder response) {
+        view.findRobot(robotName).filter(robot -> request.hasAddressListId()).ifPresent(robot -> {
+            response.setModelDigest(modelDigestsByFile.getOrDefault(request.getDigest(), ""));
+            ClusterAddresses addresses = view.getAddresses().getList(robot.siteId());
+            if (addresses.getListId() != request.getAddressListId()) {
+                response.setAddresses(addresses);
+            }
+        });
     }
 
     @Override

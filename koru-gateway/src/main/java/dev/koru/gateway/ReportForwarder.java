@@ -217,7 +217,8 @@ final class ReportForwarder {
 
         @Override
         boolean isObsolete(long waitMillis) {
-            return waitMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS && (closed || (!holdsSignal && statusNumber != statusCount.get()));
+            return waitMillis > RobotLimits.SUMMARY_EXPIRY_MILLIS
+                    && (closed || (!holdsSignal && statusNumber != statusCount.get()));
         }
 
         @Override

@@ -4,7 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.protocol.wire.ModelChunk;
+import dev.koru.protocol.wire.ModelChunkRequest;
+import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.runtime.Connection;
 import dev.koru.runtime.Environment;
+import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.Simulation;
 import dev.koru.transfer.ModelServices;
 import java.io.IOException;
@@ -35,5 +42,39 @@ class ModelCacheTest {
         simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(requests).isEmpty();
+    }
+
+    @Test
+    void tellsASiteCacheTheAddressesAndTheReleaseOfAFile() {
+        GatewayFixture fixture = new GatewayFixture();
+        String fileDigest = "f".repeat(64);
+        Assignments.Builder assignments = GatewayFixture.createAssignments(true).toBuilder();
+        assignments.getStatesBuilder(0).getCandidateBuilder().addFilesBuilder().setDigest(fileDigest);
+        fixture.publishUpdate(ViewUpdate.newBuilder().setAssignments(assignments));
+        List<ModelChunk> responses = new ArrayList<>();
+        Environment cache = fixture.simulation.addMachine("control").start();
+        Connection<ModelChunkRequest> connection = cache.getNetwork()
+                .connect(
+                        ModelServices.ROBOT_MODELS,
+                        new NodeAddress("gateway", "gateway", 0),
+                        cache.createEventLoop("cache"),
+                        GatewayFixture.createListener(responses::add));
+        fixture.runForMillis(100);
+        ModelChunkRequest.Builder request = ModelChunkRequest.newBuilder().setDigest("0".repeat(64));
+
+        connection.send(request.setAddressListId(0).build());
+        fixture.runForMillis(100);
+        ClusterAddresses addresses = responses.get(0).getAddresses();
+        connection.send(request.setAddressListId(addresses.getListId())
+                .setDigest(fileDigest)
+                .setReaderName("canary")
+                .build());
+        fixture.runForMillis(100);
+
+        assertThat(addresses.getGatewaysList())
+                .extracting(ClusterAddresses.Address::getName)
+                .containsExactly("gateway");
+        assertThat(responses.get(1).getModelDigest()).isEqualTo(GatewayFixture.CANDIDATE);
+        assertThat(responses.get(1).hasAddresses()).isFalse();
     }
 }

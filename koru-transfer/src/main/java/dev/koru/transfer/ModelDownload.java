@@ -9,6 +9,7 @@ import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.NodeAddress;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ final class ModelDownload {
     private static final long MAX_REJECTION_BACKOFF_MILLIS = 600_000;
 
     private final ModelDownloader.Context context;
+    private final ServerRanking ranking;
+    private final Comparator<NodeAddress> serverOrder;
     private final String digest;
     private final long maxSizeBytes;
     private final ModelDownloader.Listener listener;
@@ -40,11 +43,14 @@ final class ModelDownload {
 
     ModelDownload(
             ModelDownloader.Context context,
+            ServerRanking ranking,
             String digest,
             long maxSizeBytes,
             ModelDownloader.Listener listener,
             Runnable onFinished) {
         this.context = context;
+        this.ranking = ranking;
+        serverOrder = ranking.createOrder();
         this.digest = digest;
         this.maxSizeBytes = maxSizeBytes;
         this.listener = listener;
@@ -88,7 +94,8 @@ final class ModelDownload {
             return;
         }
         responseTimer.setDelay(RESPONSE_TIMEOUT_MILLIS);
-        List<NodeAddress> servers = context.servers().get();
+        List<NodeAddress> servers =
+                context.servers().get().stream().sorted(serverOrder).toList();
         if (servers.isEmpty()) {
             tryNextServer("no server is known");
         } else {
@@ -121,6 +128,9 @@ final class ModelDownload {
                 ? ""
                 : " (server " + session.server.host() + ":"
                         + session.server.getPort(context.service().port()) + ")";
+        if (session != null) {
+            ranking.recordFailure(session.server, session.progressMillis);
+        }
         closeSession();
         serverIndex++;
         scheduleResume(backoffMillis);
@@ -145,6 +155,7 @@ final class ModelDownload {
         private final Connection<ModelChunkRequest> connection;
         private DownloadWindow window = new DownloadWindow();
         private long sizeBytes = Long.MAX_VALUE;
+        private long progressMillis = context.eventLoop().getTimeMillis();
         private long requestedOffset;
         private long receivedOffset;
         private int maxRequestCount = 1;
@@ -218,6 +229,7 @@ final class ModelDownload {
 
         private void acceptChunk(ModelChunk chunk) {
             backoffMillis = MIN_BACKOFF_MILLIS;
+            progressMillis = context.eventLoop().getTimeMillis();
             maxRequestCount = Math.max(1, chunk.getMaxRequestCount());
             sizeBytes = chunk.getData().isEmpty() ? receivedOffset : chunk.getSizeBytes();
             receivedOffset += chunk.getData().size();
@@ -229,13 +241,12 @@ final class ModelDownload {
                     context.worker(),
                     context.eventLoop(),
                     () -> storeChunk(chunk, last),
-                    complete -> onChunkStored(complete, chunk.getDelayMillis()),
+                    complete -> onChunkStored(complete, chunk),
                     cause -> {
                         if (session == this) {
                             onStoreFailure(cause);
                         }
                     });
-            listener.onProgress(receivedOffset, sizeBytes);
         }
 
         /** Returns true if the model is complete. */
@@ -253,12 +264,14 @@ final class ModelDownload {
             return last;
         }
 
-        private void onChunkStored(boolean complete, int serverDelayMillis) {
+        private void onChunkStored(boolean complete, ModelChunk chunk) {
             if (complete) {
                 continueAtOffset(OptionalLong.empty());
             } else if (session == this) {
-                window.completeRequest(context.eventLoop().getTimeMillis(), serverDelayMillis);
+                window.completeRequest(context.eventLoop().getTimeMillis(), chunk.getDelayMillis());
                 sendRequests();
+                // A chunk that the disk refuses is no progress.
+                listener.onProgress(chunk.getOffset() + chunk.getData().size(), sizeBytes);
             }
         }
 

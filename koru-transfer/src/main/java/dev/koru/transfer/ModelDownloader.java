@@ -39,7 +39,7 @@ public final class ModelDownloader {
         /** The model is verified and durable. */
         void onStored();
 
-        /** A chunk has arrived. */
+        /** A chunk other than the last is stored. */
         default void onProgress(long receivedBytes, long sizeBytes) {}
 
         /** A server or the disk failed. The download continues after a delay. */
@@ -50,10 +50,12 @@ public final class ModelDownloader {
     }
 
     private final Context context;
+    private final ServerRanking ranking;
     private final Map<String, ModelDownload> downloads = new HashMap<>();
 
     public ModelDownloader(Context context) {
         this.context = context;
+        ranking = new ServerRanking(context.eventLoop());
     }
 
     /**
@@ -63,7 +65,7 @@ public final class ModelDownloader {
     public void startDownload(String digest, long maxSizeBytes, Listener listener) {
         if (!downloads.containsKey(ModelStore.checkDigest(digest))) {
             ModelDownload download =
-                    new ModelDownload(context, digest, maxSizeBytes, listener, () -> downloads.remove(digest));
+                    new ModelDownload(context, ranking, digest, maxSizeBytes, listener, () -> downloads.remove(digest));
             downloads.put(digest, download);
             download.resume();
         }

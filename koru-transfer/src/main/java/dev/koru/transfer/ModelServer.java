@@ -55,6 +55,9 @@ public final class ModelServer {
             onDecision.accept(isAuthorized(peerName, digest));
         }
 
+        /** Adds what a site cache needs to the answer to its question about a reader. */
+        default void describeCluster(String peerName, ModelChunkRequest request, ModelChunk.Builder response) {}
+
         /** Returns how long a connection may keep reading a model after a positive decision. */
         default long getAuthorizationMillis() {
             return 0;
@@ -65,7 +68,7 @@ public final class ModelServer {
             return true;
         }
 
-        /** Runs for each authorized request for an absent model. A cache starts its download here. */
+        /** Runs for each authorized request for an absent or unreadable model. A cache starts its download here. */
         default void onMiss(String digest) {}
 
         /** Returns true to make clients wait for an absent model instead of trying another server. */
@@ -195,15 +198,18 @@ public final class ModelServer {
 
         private void onAuthorization(boolean authorized) {
             if (!authorized) {
-                answerRequest(createResponse().setUnavailable(true));
-            } else if (request.getReaderName().isEmpty()) {
+                refuseOrPermitRead(false);
+            } else if (request.getReaderName().isEmpty() && !request.hasAddressListId()) {
                 enqueueSession();
             } else {
-                policy.authorizeRead(
-                        request.getReaderName(),
-                        request.getDigest(),
-                        readable -> answerRequest(createResponse().setUnavailable(!readable)));
+                policy.authorizeRead(request.getReaderName(), request.getDigest(), this::refuseOrPermitRead);
             }
+        }
+
+        private void refuseOrPermitRead(boolean readable) {
+            ModelChunk.Builder response = createResponse().setUnavailable(!readable);
+            policy.describeCluster(connection.getPeerName(), request, response);
+            answerRequest(response);
         }
 
         private void enqueueSession() {
@@ -279,6 +285,7 @@ public final class ModelServer {
 
         private void onReadFailure(IOException cause) {
             LOG.warn("Cannot read model {}: {}", request.getDigest(), cause.toString());
+            policy.onMiss(request.getDigest());
             sendResponse(createResponse().setUnavailable(true));
         }
 

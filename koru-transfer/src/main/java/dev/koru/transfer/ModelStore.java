@@ -112,7 +112,10 @@ public final class ModelStore {
         }
     }
 
-    /** Returns true if the model is present and intact. Deletes it if it is corrupt. */
+    /**
+     * Returns true if the model is present, readable and intact. Deletes it if it is corrupt. An unreadable one stays until
+     * a download replaces it, because the error may be transient and this the only copy.
+     */
     public boolean verifyModel(String digest) throws IOException {
         // A second check of a damaged file could otherwise delete the replacement that the first one caused.
         synchronized (verificationLocks.computeIfAbsent(checkDigest(digest), key -> new Object())) {
@@ -120,15 +123,20 @@ public final class ModelStore {
         }
     }
 
-    private boolean verifyLockedModel(String digest) throws IOException {
-        if (!contains(digest)) {
-            return false;
-        }
-        try (DiskFile file = openModel(digest)) {
-            verifier.verifyFile(file, digest);
+    private boolean verifyLockedModel(String digest) {
+        try {
+            if (!contains(digest)) {
+                return false;
+            }
+            try (DiskFile file = openModel(digest)) {
+                verifier.verifyFile(file, digest);
+            }
             return true;
         } catch (DigestMismatchException e) {
             deleteDamagedModel(digest, e);
+            return false;
+        } catch (IOException e) {
+            LOG.warn("Cannot read model {}: {}", digest, e.toString());
             return false;
         }
     }
@@ -152,7 +160,8 @@ public final class ModelStore {
         }
     }
 
-    void checkFreeSpace(long byteCount) throws IOException {
+    /** Throws unless {@code byteCount} more bytes leave the reserve free. */
+    public void checkFreeSpace(long byteCount) throws IOException {
         long availableBytes = Math.max(0, disk.getFreeBytes() - RESERVED_BYTES);
         if (byteCount > availableBytes) {
             throw new IOException(

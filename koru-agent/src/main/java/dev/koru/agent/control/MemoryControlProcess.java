@@ -46,6 +46,10 @@ public final class MemoryControlProcess implements ControlProcess {
         }
     }
 
+    public void reportDamage(String digest) {
+        Objects.requireNonNull(listener).onModelDamaged(digest);
+    }
+
     @Override
     public void start(Listener listener) {
         this.listener = listener;

@@ -69,8 +69,12 @@ final class AddressBook implements GatewaySource {
     }
 
     void useStorage(DiskStorage storage) throws IOException {
-        clusterAddresses = storage.loadAddresses();
-        saver = storage::saveAddresses;
+        useStorage(storage.loadAddresses(), storage::saveAddresses);
+    }
+
+    void useStorage(ClusterAddresses savedAddresses, Consumer<ClusterAddresses> addressSaver) {
+        clusterAddresses = savedAddresses;
+        saver = addressSaver;
     }
 
     @Override

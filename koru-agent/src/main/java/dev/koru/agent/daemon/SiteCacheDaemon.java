@@ -2,6 +2,7 @@ package dev.koru.agent.daemon;
 
 import dev.koru.agent.model.SiteCache;
 import dev.koru.netty.SystemEnvironment;
+import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.NodeAddress;
@@ -26,6 +27,8 @@ public final class SiteCacheDaemon implements Closeable {
     /** One event loop encrypts and sends about 5 Gbit/s. */
     private static final int SERVER_COUNT = 4;
 
+    private static final String ADDRESS_FILE_NAME = "addresses";
+
     private final Closeable directoryLock;
     private final SystemEnvironment environment;
 
@@ -42,17 +45,20 @@ public final class SiteCacheDaemon implements Closeable {
         ModelStore store = ModelStore.open(environment.getDisk());
         AddressBook addresses =
                 new AddressBook(config, eventLoop, environment.createWorker("addresses"), AddressBook::resolveHost);
+        addresses.useStorage(loadAddresses(), changed -> worker.execute(() -> saveAddresses(changed)));
         addresses.start(() -> {});
-        SiteCache cache = new SiteCache(new ModelDownloader.Context(
-                store,
-                network,
-                ModelServices.ROBOT_MODELS,
-                () -> addresses.listModelServers().stream()
-                        .filter(server -> server.name().isEmpty())
-                        .toList(),
-                eventLoop,
-                worker,
-                environment.createRandom()));
+        SiteCache cache = new SiteCache(
+                new ModelDownloader.Context(
+                        store,
+                        network,
+                        ModelServices.ROBOT_MODELS,
+                        () -> addresses.listModelServers().stream()
+                                .filter(server -> server.name().isEmpty())
+                                .toList(),
+                        eventLoop,
+                        worker,
+                        environment.createRandom()),
+                addresses::acceptAddresses);
         List<ModelServer> servers = IntStream.range(0, SERVER_COUNT)
                 .mapToObj(index -> environment.createEventLoop("model-server"))
                 .map(loop ->
@@ -68,5 +74,23 @@ public final class SiteCacheDaemon implements Closeable {
     public void close() throws IOException {
         environment.close();
         directoryLock.close();
+    }
+
+    private ClusterAddresses loadAddresses() {
+        try {
+            return ClusterAddresses.parseFrom(
+                    environment.getDisk().readFile(ADDRESS_FILE_NAME).orElse(new byte[0]));
+        } catch (IOException e) {
+            LOG.warn("Cannot read the discovered addresses: {}", e.toString());
+            return ClusterAddresses.getDefaultInstance();
+        }
+    }
+
+    private void saveAddresses(ClusterAddresses addresses) {
+        try {
+            environment.getDisk().replaceFile(ADDRESS_FILE_NAME, addresses.toByteArray());
+        } catch (IOException e) {
+            LOG.warn("Cannot save the discovered addresses: {}", e.toString());
+        }
     }
 }

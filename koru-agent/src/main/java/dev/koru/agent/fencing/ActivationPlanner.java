@@ -28,6 +28,8 @@ final class ActivationPlanner {
     private final ModelSource modelSource;
     private final KnownGoodVerification knownGoodVerification;
     private List<String> retainedDigests = List.of();
+    private List<ModelManifest> retainedReleases = List.of();
+    private String damagedDigest = "";
     private Directive directive = Directive.getDefaultInstance();
 
     ActivationPlanner(
@@ -55,8 +57,33 @@ final class ActivationPlanner {
         }
         if (digest.equals(state.getKnownGoodDigest())) {
             knownGoodVerification.recordDamage();
+            damagedDigest = digest;
         }
         fallbackStager.recordDamage(digest);
+    }
+
+    /** Returns true if a freeze window would keep the robot on a damaged model that the cluster no longer offers. */
+    boolean isKnownGoodLost() {
+        DesiredState desired = directive.getDesired();
+        return desired.getFrozen()
+                && !damagedDigest.isEmpty()
+                && damagedDigest.equals(state.getKnownGoodDigest())
+                && ModelSlots.findManifest(desired, damagedDigest).isEmpty();
+    }
+
+    void onModelRunning(@Nullable String digest) {
+        if (damagedDigest.equals(digest)) {
+            damagedDigest = "";
+        }
+    }
+
+    /** Returns true while the known-good model must not run, because its files were selected for other hardware. */
+    boolean isKnownGoodOutdated() {
+        return ModelSlots.isOutdated(state.getState().getKnownGood(), directive);
+    }
+
+    boolean isKnownGoodVerified() {
+        return knownGoodVerification.isVerified();
     }
 
     void stop() {
@@ -75,6 +102,12 @@ final class ActivationPlanner {
                 .toList();
         boolean accepted = state.acceptUpdate(update, activations);
         if (accepted) {
+            if (directive.hasStamp()
+                    && !update.getDirective().getHardwareRevision().equals(directive.getHardwareRevision())) {
+                stager.cancelStaging();
+                fallbackStager.reset();
+                knownGoodVerification.recordDamage();
+            }
             directive = update.getDirective();
         }
         return accepted;
@@ -104,6 +137,7 @@ final class ActivationPlanner {
         return !previousDigest.isEmpty() && next.getDigest().equals(previousDigest)
                 ? previousDigest
                 : ModelSlots.findReplacement(state.getState())
+                        .filter(slot -> !ModelSlots.isOutdated(slot, directive))
                         .map(ModelSlot::getDigest)
                         .orElse(null);
     }
@@ -119,7 +153,8 @@ final class ActivationPlanner {
             return Condition.CONDITION_BACKING_OFF;
         }
         if (!stager.getStagedDigest().equals(target.getDigest())
-                || knownGoodVerification.isDue(directive.getDesired())) {
+                || (target.getCandidate() && isKnownGoodOutdated())
+                || knownGoodVerification.findDueModel(directive.getDesired()).isPresent()) {
             return Condition.CONDITION_DOWNLOADING;
         }
         return directive.getDesired().getFrozen() && state.getKnownGoodDigest() != null
@@ -132,10 +167,10 @@ final class ActivationPlanner {
 
         knownGoodVerification.recordStagedModel(stager.getStagedDigest(), desired);
         ModelManifest next = desired.getKnownGood();
-        if (!knownGoodVerification.isDue(desired) && (target == null || target.getCandidate())) {
+        if (target == null || target.getCandidate()) {
             next = target == null ? desired.getPrefetch() : desired.getCandidate();
         }
-        stager.stageModel(next, directive.getHardwareRevision());
+        stager.stageModel(knownGoodVerification.findDueModel(desired).orElse(next), directive.getHardwareRevision());
         fallbackStager.stageFallbacks(directive);
         if (directive.hasStamp() && state.isDurable()) {
             deleteUnusedModels(desired, runningDigest);
@@ -175,9 +210,15 @@ final class ActivationPlanner {
                 desired.getPrefetch().getDigest()));
         ModelSlots.streamSpareSlots(state.getState()).forEach(slot -> digests.add(slot.getDigest()));
         digests.addAll(ModelSlots.listFallbackDigests(desired));
-        if (!digests.equals(retainedDigests)) {
+        List<ModelManifest> releases = Stream.concat(
+                        Stream.of(desired.getKnownGood(), desired.getCandidate(), desired.getPrefetch()),
+                        desired.getFallbacksList().stream())
+                .filter(model -> model.getFilesCount() > 0)
+                .toList();
+        if (!digests.equals(retainedDigests) || !releases.equals(retainedReleases)) {
             retainedDigests = digests;
-            modelSource.retainModels(digests);
+            retainedReleases = releases;
+            modelSource.retainModels(digests, releases);
         }
     }
 

@@ -24,6 +24,11 @@ final class FallbackStager {
         verifiedDigests.remove(digest);
     }
 
+    void reset() {
+        stager.cancelStaging();
+        verifiedDigests.clear();
+    }
+
     void stageFallbacks(Directive directive) {
         DesiredState desired = directive.getDesired();
         List<ModelManifest> fallbacks = desired.getKnownGood().getDigest().equals(state.getKnownGoodDigest())

@@ -4,7 +4,6 @@ import dev.koru.agent.storage.Activation;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.AgentStateOrBuilder;
 import dev.koru.agent.storage.AgentStorage;
-import dev.koru.agent.storage.ModelSlot;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Stamps;
@@ -130,9 +129,20 @@ final class FencingState {
         if (state.hasKnownGood()) {
             next.setPrevious(state.getKnownGood());
         }
-        next.setKnownGood(ModelSlot.newBuilder()
-                .setDigest(directive.getDesired().getKnownGood().getDigest()));
+        next.setKnownGood(
+                ModelSlots.createSlot(directive.getDesired().getKnownGood().getDigest(), directive));
         ModelSlots.applyDirective(next, directive);
+        updateState(next);
+    }
+
+    void recordKnownGoodRevision(String hardwareRevision) {
+        updateState(
+                state.toBuilder().setKnownGood(state.getKnownGood().toBuilder().setHardwareRevision(hardwareRevision)));
+    }
+
+    void discardKnownGood() {
+        AgentState.Builder next = state.toBuilder();
+        ModelSlots.discardKnownGood(next);
         updateState(next);
     }
 

@@ -2,7 +2,9 @@ package dev.koru.agent.fencing;
 
 import dev.koru.protocol.TokenBucket;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.EventLoop;
+import java.util.Optional;
 
 /**
  * Decides when the known-good model is staged again, which replaces a damaged or missing file: after a start, a recall or
@@ -24,13 +26,20 @@ final class KnownGoodVerification {
         failureLimit = new TokenBucket(1 / FAILURE_INTERVAL_SECONDS, 1, eventLoop.getTimeMillis());
     }
 
-    /** Returns false for a known-good model that {@code desired} does not name, because the cluster may not have it. */
-    boolean isDue(DesiredState desired) {
-        String digest = desired.getKnownGood().getDigest();
-        return desired.hasKnownGood()
-                && digest.equals(state.getKnownGoodDigest())
-                && (!digest.equals(verifiedDigest)
-                        || (desired.hasCandidate() && desired.getRolloutId() != verifiedRolloutId));
+    /**
+     * Returns the robot's known-good model if it must be staged now. That is only the cohort's known-good model, or one of
+     * its fallbacks in a freeze window; otherwise the robot is about to replace it, or the cluster may not have it.
+     */
+    Optional<ModelManifest> findDueModel(DesiredState desired) {
+        String digest = state.getState().getKnownGood().getDigest();
+        boolean due = !digest.equals(verifiedDigest)
+                || (desired.hasCandidate() && desired.getRolloutId() != verifiedRolloutId);
+        return ModelSlots.findManifest(desired, digest)
+                .filter(model -> due && (desired.getFrozen() || model.equals(desired.getKnownGood())));
+    }
+
+    boolean isVerified() {
+        return verifiedDigest.equals(state.getKnownGoodDigest());
     }
 
     void recordStagedModel(String digest, DesiredState desired) {

@@ -2,6 +2,7 @@ package dev.koru.agent.fencing;
 
 import dev.koru.agent.control.ModelAssignment;
 import dev.koru.agent.storage.Activation;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 
 /** The permission that one grant gave to run one activation. */
@@ -13,6 +14,7 @@ final class Lease {
     private static final long REVERT_MILLIS = 20_000;
 
     private final Activation activation;
+    private final String hardwareRevision;
     private final long grantDeadlineMillis;
     private long deadlineMillis = Long.MIN_VALUE;
     private boolean used;
@@ -25,6 +27,7 @@ final class Lease {
 
     Lease(Activation activation, Directive directive, long nonceSendTimeMillis) {
         this.activation = activation;
+        hardwareRevision = directive.getHardwareRevision();
         grantDeadlineMillis = nonceSendTimeMillis + directive.getGrantTtlMillis();
         renew(directive, nonceSendTimeMillis);
     }
@@ -49,6 +52,17 @@ final class Lease {
 
     Activation getActivation() {
         return activation;
+    }
+
+    /** Returns true if the model is a release of which {@code directive} selects other files than the grant did. */
+    boolean isOutdated(Directive directive) {
+        DesiredState desired = directive.getDesired();
+        return ModelSlots.needsOtherFiles(
+                desired.getCandidate().getDigest().equals(activation.getDigest())
+                        ? desired.getCandidate()
+                        : desired.getKnownGood(),
+                hardwareRevision,
+                directive);
     }
 
     long getDeadlineMillis() {

@@ -5,6 +5,7 @@ import dev.koru.agent.storage.AgentStateOrBuilder;
 import dev.koru.agent.storage.ModelSlot;
 import dev.koru.agent.storage.ModelSlotOrBuilder;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
@@ -68,17 +69,46 @@ final class ModelSlots {
     static void updateFallbacks(AgentState.Builder state, Directive directive, String storedDigest) {
         if (isKnownGood(state.getKnownGood(), directive.getDesired())) {
             List<ModelSlot> fallbacks = listFallbackDigests(directive.getDesired()).stream()
-                    .filter(digest -> digest.equals(storedDigest)
-                            || streamSpareSlots(state)
-                                    .anyMatch(slot -> slot.getDigest().equals(digest)))
-                    .map(digest -> ModelSlot.newBuilder()
-                            .setDigest(digest)
-                            .setRolloutId(RevertOrders.getFallbackRolloutId(directive.getDesired(), digest))
+                    .flatMap(digest -> digest.equals(storedDigest)
+                            ? Stream.of(createSlot(digest, directive))
+                            : streamSpareSlots(state)
+                                    .filter(slot -> slot.getDigest().equals(digest))
+                                    .limit(1))
+                    .map(slot -> slot.toBuilder()
+                            .setRolloutId(RevertOrders.getFallbackRolloutId(directive.getDesired(), slot.getDigest()))
                             .setCohortId(directive.getStableCohortId())
                             .build())
                     .toList();
             state.clearFallbacks().addAllFallbacks(fallbacks);
         }
+    }
+
+    /** Creates the slot of a model that was staged under {@code directive}. */
+    static ModelSlot createSlot(String digest, Directive directive) {
+        return ModelSlot.newBuilder()
+                .setDigest(digest)
+                .setHardwareRevision(directive.getHardwareRevision())
+                .build();
+    }
+
+    /** Returns the cohort's known-good model or fallback that has {@code digest}. */
+    static Optional<ModelManifest> findManifest(DesiredState desired, String digest) {
+        return Stream.concat(Stream.of(desired.getKnownGood()), desired.getFallbacksList().stream())
+                .filter(model -> !digest.isEmpty() && model.getDigest().equals(digest))
+                .findFirst();
+    }
+
+    /** Returns true if {@code slot} is a release of which the robot has the files of another hardware revision. */
+    static boolean isOutdated(ModelSlot slot, Directive directive) {
+        return !slot.getHardwareRevision().isEmpty()
+                && findManifest(directive.getDesired(), slot.getDigest())
+                        .filter(model -> needsOtherFiles(model, slot.getHardwareRevision(), directive))
+                        .isPresent();
+    }
+
+    static boolean needsOtherFiles(ModelManifest model, String storedRevision, Directive directive) {
+        return !Releases.selectFiles(model, storedRevision)
+                .equals(Releases.selectFiles(model, directive.getHardwareRevision()));
     }
 
     static void applyHeldOrders(AgentState.Builder state) {
@@ -90,6 +120,10 @@ final class ModelSlots {
                 state, state.getKnownGood().getDigest(), state.getKnownGood().getRolloutId())) {
             replaceKnownGood(state, findReplacement(state));
         }
+    }
+
+    static void discardKnownGood(AgentState.Builder state) {
+        replaceKnownGood(state, findReplacement(state));
     }
 
     static boolean isForbidden(AgentStateOrBuilder state, String digest, long rolloutId) {
@@ -132,16 +166,20 @@ final class ModelSlots {
 
     /** Records which of the robot's models the directive allows, whichever cohort the robot has them from. */
     private static void labelSlots(AgentState.Builder state, Directive directive) {
+        List<ModelSlot.Builder> spareSlots = new ArrayList<>(state.getFallbacksBuilderList());
+        if (state.hasPrevious()) {
+            spareSlots.add(state.getPreviousBuilder());
+        }
+        // An earlier release recorded no revision.
+        Stream.concat(spareSlots.stream(), Stream.ofNullable(state.hasKnownGood() ? state.getKnownGoodBuilder() : null))
+                .filter(slot -> slot.getHardwareRevision().isEmpty())
+                .forEach(slot -> slot.setHardwareRevision(directive.getHardwareRevision()));
         DesiredState desired = directive.getDesired();
         if (!desired.hasKnownGood()) {
             return;
         }
         if (listFallbackDigests(desired).contains(state.getKnownGood().getDigest())) {
             adoptSlot(state.getKnownGoodBuilder(), directive);
-        }
-        List<ModelSlot.Builder> spareSlots = new ArrayList<>(state.getFallbacksBuilderList());
-        if (state.hasPrevious()) {
-            spareSlots.add(state.getPreviousBuilder());
         }
         for (ModelSlot.Builder slot : spareSlots) {
             if (isKnownGood(slot, desired) || listFallbackDigests(desired).contains(slot.getDigest())) {

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * state and a grant. Confined to the agent's event loop.
  */
 public final class ModelSupervisor implements ControlProcess.Listener {
+    /** A control process has this long to unload a model that it has left, before it is given that digest again. */
+    private static final long UNLOAD_MILLIS = 1000;
+
     /** Receives what the supervisor tells the cluster. */
     public interface Listener {
         void onGrantRequest(GrantRequest request);
@@ -54,6 +57,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private final StatusPublisher publisher;
     private final ControlMonitor monitor;
     private final DeadlineTimer reconcileTimer;
+    private final DeadlineTimer reloadTimer;
     private final ActivationPlanner planner;
     private @Nullable Lease lease;
     private @Nullable String safePointDigest;
@@ -71,6 +75,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         monitor = new ControlMonitor(eventLoop, ports.controlProcess(), config.revertTimeout());
         publisher = new StatusPublisher(state, monitor, ports.storage(), listener::onStatus);
         reconcileTimer = new DeadlineTimer(eventLoop, this::reconcile);
+        reloadTimer = new DeadlineTimer(eventLoop, () -> {
+            state.recordKnownGoodRevision(planner.getDirective().getHardwareRevision());
+            reconcile();
+        });
     }
 
     public void start() {
@@ -92,6 +100,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         onDetached();
         monitor.stop();
         reconcileTimer.cancel();
+        reloadTimer.cancel();
         ports.storage().saveState(state.getState(), onDurable);
     }
 
@@ -238,6 +247,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         boolean settled = target == null || (targetRunning && target.getCandidate());
         publisher.publishStatus(
                 planner.getStagedDigest(),
+                planner.isKnownGoodOutdated(),
                 planner.findProblem(target, targetRunning)
                         .orElse(settled ? Diagnosis.NORMAL : grantRequester.getDiagnosis()));
     }
@@ -245,6 +255,9 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private void reconcile() {
         if (stopped) {
             return;
+        }
+        if (planner.isKnownGoodLost() && monitor.getRunningDigest() == null) {
+            state.discardKnownGood();
         }
         Activation target = planner.findTarget();
         endInvalidLease(target);
@@ -255,11 +268,16 @@ public final class ModelSupervisor implements ControlProcess.Listener {
             safePointDigest = null;
         }
         monitor.applyAssignment(new ModelAssignment(
-                state.getKnownGoodDigest(),
+                planner.isKnownGoodOutdated() ? null : state.getKnownGoodDigest(),
                 preloadDigest,
                 lease == null ? null : lease.toPermit(),
                 lease == null && !preload ? planner.findRetainedDigest() : null));
         planner.stageModels(target, monitor.getRunningDigest());
+        if (!planner.isKnownGoodOutdated() || !planner.isKnownGoodVerified() || !monitor.hasCompletedReverts()) {
+            reloadTimer.cancel();
+        } else if (!reloadTimer.isPending()) {
+            reloadTimer.setDelay(UNLOAD_MILLIS);
+        }
         if (target == null || !isReadyForGrant(target)) {
             grantRequester.cancelRequest();
         } else if (state.isDurable()) {
@@ -305,6 +323,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 retryPolicy.onLeaseExpired(activation);
             }
             endLease();
+        } else if (lease.isOutdated(planner.getDirective())) {
+            endLease();
         }
     }
 
@@ -325,6 +345,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     private void setRunningDigest(@Nullable String digest) {
         monitor.setRunningDigest(digest);
+        planner.onModelRunning(digest);
         listener.onModelChanged(StatusPublisher.toModelId(digest), lease != null);
         state.recordRunningModel(stopped ? null : digest);
     }

@@ -1,5 +1,6 @@
 package dev.koru.agent.fencing;
 
+import dev.koru.agent.control.ControlProcess;
 import dev.koru.agent.control.Diagnosis;
 import dev.koru.agent.storage.AgentStorage;
 import dev.koru.protocol.ModelDigests;
@@ -29,13 +30,16 @@ final class StatusPublisher {
     }
 
     /** {@code progress} applies unless the robot's disk, slots or control process have a problem. */
-    void publishStatus(String stagedDigest, Diagnosis progress) {
+    void publishStatus(String stagedDigest, boolean knownGoodOutdated, Diagnosis progress) {
         Optional<Diagnosis> storageProblem = storage.findFailure()
                 .map(cause -> new Diagnosis(RobotStatus.Condition.CONDITION_STORAGE_FAILED, cause));
-        Diagnosis diagnosis = state.getKnownGoodDigest() == null
+        Diagnosis diagnosis = state.getKnownGoodDigest() == null || knownGoodOutdated
                 ? new Diagnosis(
                         RobotStatus.Condition.CONDITION_OUT_OF_SERVICE,
-                        "the robot has no valid model" + (progress.cause().isEmpty() ? "" : "; " + progress.cause()))
+                        (knownGoodOutdated
+                                        ? "the robot's release has the files of another hardware revision"
+                                        : ControlProcess.NO_MODEL_REASON)
+                                + (progress.cause().isEmpty() ? "" : "; " + progress.cause()))
                 : storageProblem.or(monitor::findProblem).orElse(progress);
         status = diagnosis.applyTo(RobotStatus.newBuilder()
                 .setConfirmedStamp(

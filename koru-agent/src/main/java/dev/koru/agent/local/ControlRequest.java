@@ -5,7 +5,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import dev.koru.agent.storage.SpoolBlock;
@@ -36,6 +38,9 @@ public sealed interface ControlRequest {
 
     /** Parses one line, or throws {@link IllegalArgumentException} with the cause. */
     static ControlRequest parse(byte[] line) {
+        if (line.length >= SocketClient.MAX_LINE_BYTES) {
+            throw new IllegalArgumentException("a line is longer than " + SocketClient.MAX_LINE_BYTES + " bytes");
+        }
         try {
             ControlRequest request = Json.MAPPER.readValue(line, ControlRequest.class);
             if (request == null) {
@@ -50,6 +55,24 @@ public sealed interface ControlRequest {
             throw new IllegalArgumentException(MappingErrors.describe(e), e);
         } catch (IOException e) {
             throw new IllegalArgumentException("the line is not UTF-8", e);
+        }
+    }
+
+    /** Returns true if an invalid or truncated line begins as a report that requests a confirmation. */
+    static boolean isConfirmedReport(byte[] line) {
+        boolean report = false;
+        boolean confirm = false;
+        try (JsonParser parser = Json.MAPPER.createParser(line)) {
+            parser.nextToken();
+            while (!(report && confirm) && parser.nextToken() == JsonToken.FIELD_NAME) {
+                String name = parser.currentName();
+                confirm |= parser.nextToken() == JsonToken.VALUE_TRUE && name.equals("confirm");
+                report |= name.equals("type") && "report".equals(parser.getText());
+                parser.skipChildren();
+            }
+            return report && confirm;
+        } catch (IOException malformed) {
+            return false;
         }
     }
 

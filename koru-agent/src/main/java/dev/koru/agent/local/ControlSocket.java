@@ -94,17 +94,13 @@ public final class ControlSocket implements Closeable {
         Semaphore requestPermit = new Semaphore(1);
         try {
             for (Optional<byte[]> line = client.readLine(); line.isPresent(); line = client.readLine()) {
-                byte[] content = line.get();
-                int burstLineCount = client.getBurstLineCount();
-                runOrRefuse(client, () -> {
-                    ControlRequest request = ControlRequest.parse(content);
-                    requestPermit.acquireUninterruptibly();
-                    eventLoop.execute(() -> {
-                        requestPermit.release();
-                        if (server.isOpen()) {
-                            runOrRefuse(client, () -> dispatcher.handleRequest(client, request, burstLineCount));
-                        }
-                    });
+                Runnable task = parseRequest(client, line.get());
+                requestPermit.acquireUninterruptibly();
+                eventLoop.execute(() -> {
+                    requestPermit.release();
+                    if (server.isOpen()) {
+                        task.run();
+                    }
                 });
             }
         } catch (IOException e) {
@@ -126,11 +122,21 @@ public final class ControlSocket implements Closeable {
         });
     }
 
-    private static void runOrRefuse(SocketClient client, Runnable task) {
+    /** Returns the task that handles or refuses {@code line} on the event loop. */
+    private Runnable parseRequest(SocketClient client, byte[] line) {
+        int burstLineCount = client.getBurstLineCount();
         try {
-            task.run();
+            ControlRequest request = ControlRequest.parse(line);
+            return () -> {
+                try {
+                    dispatcher.handleRequest(client, request, burstLineCount);
+                } catch (IllegalArgumentException e) {
+                    dispatcher.refuseRequest(client, ControlRequest.isConfirmedReport(line), e);
+                }
+            };
         } catch (IllegalArgumentException e) {
-            client.send(new ControlResponse.Refusal(String.valueOf(e.getMessage())));
+            boolean confirmedReport = ControlRequest.isConfirmedReport(line);
+            return () -> dispatcher.refuseRequest(client, confirmedReport, e);
         }
     }
 

@@ -65,15 +65,29 @@ public final class RequestDispatcher {
         }
     }
 
+    /** A refused report that asked for a confirmation becomes a gap, so that the totals show its loss. */
+    void refuseRequest(SocketClient client, boolean confirmedReport, IllegalArgumentException cause) {
+        client.send(new ControlResponse.Refusal(String.valueOf(cause.getMessage())));
+        if (confirmedReport) {
+            recordWarning("a report was refused: " + cause.getMessage());
+            agent.submitGap(1);
+            requestConfirmation(client, 1);
+        }
+    }
+
     private void requestConfirmation(SocketClient client, int reportCount) {
         confirmers.computeIfAbsent(client, ReportConfirmer::new).addReports(reportCount, agent.getLastSequence());
     }
 
     private void recordOmission(String reason) {
+        recordWarning("part of a report was omitted: " + reason);
+    }
+
+    private void recordWarning(String warning) {
         if (control.eventLoop.getTimeMillis() >= omissionExpiryMillis) {
             omissionExpiryMillis = control.eventLoop.getTimeMillis() + WARNING_PERIOD_MILLIS;
-            omission = "part of a report was omitted: " + reason;
-            LOG.warn("Part of a report was omitted: {}", reason);
+            omission = warning;
+            LOG.warn("{}{}", Character.toUpperCase(warning.charAt(0)), warning.substring(1));
         }
     }
 

@@ -13,8 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /** One connection to the control socket. One thread reads, another writes, and any thread may send. */
 class SocketClient {
+    static final int MAX_LINE_BYTES = 65_536;
+
     private static final Logger LOG = LoggerFactory.getLogger(SocketClient.class);
-    private static final int MAX_LINE_BYTES = 65_536;
     private static final int MAX_QUEUED_RESPONSES = 64;
     private static final ControlResponse END_MARKER = new ControlResponse.Refusal("");
 
@@ -60,29 +61,18 @@ class SocketClient {
         return burstLineCount;
     }
 
-    /** Returns the next line, or empty at the end of the stream. An overlong line is refused and skipped. */
+    /** Returns the next line, or empty at the end of the stream. It truncates a line to {@link #MAX_LINE_BYTES}. */
     Optional<byte[]> readLine() throws IOException {
         ByteArrayOutputStream line = new ByteArrayOutputStream();
-        boolean overlong = false;
         while (input.hasRemaining() || fillInput()) {
             int end = input.position();
             while (end < input.limit() && input.array()[end] != '\n') {
                 end++;
             }
-            if (!overlong && line.size() + end - input.position() >= MAX_LINE_BYTES) {
-                overlong = true;
-                line.reset();
-                send(new ControlResponse.Refusal("a line is longer than " + MAX_LINE_BYTES + " bytes"));
-            }
-            if (!overlong) {
-                line.write(input.array(), input.position(), end - input.position());
-            }
+            line.write(input.array(), input.position(), Math.min(end - input.position(), MAX_LINE_BYTES - line.size()));
             if (input.position(end).hasRemaining()) {
                 input.get();
-                if (!overlong) {
-                    return Optional.of(line.toByteArray());
-                }
-                overlong = false;
+                return Optional.of(line.toByteArray());
             }
         }
         return Optional.empty();

@@ -167,9 +167,10 @@ public final class SocketControlProcess extends LocalControlProcess {
     void onClientClosed(SocketClient client) {
         if (attachment != null && client == attachment.getClient()) {
             // A crash during a load or a switch is attributed to the new model.
-            String digest = isLoading() || (assignment.preloadDigest() != null && assignment.permit() != null)
-                    ? assignment.preloadDigest()
-                    : runningDigest;
+            String digest = isLoadingFallback() ? assignment.fallbackDigest() : runningDigest;
+            if (isLoading() || (assignment.preloadDigest() != null && assignment.permit() != null)) {
+                digest = assignment.preloadDigest();
+            }
             closeAttachment();
             Listener events = Objects.requireNonNull(listener);
             LOG.warn("The control process exited without detaching, on model {}", digest);

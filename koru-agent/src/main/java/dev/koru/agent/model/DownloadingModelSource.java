@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,10 +48,11 @@ public final class DownloadingModelSource implements ModelSource {
     }
 
     @Override
-    public void retainModels(List<String> digests) {
+    public void retainModels(List<String> digests, List<ModelManifest> releases) {
         List<String> retainedDigests = new ArrayList<>(digests);
-        fetches.forEach(fetch ->
-                retainedDigests.addAll(Releases.getFileSizes(fetch.manifest()).keySet()));
+        Stream.concat(releases.stream(), fetches.stream().map(Fetch::manifest))
+                .forEach(model ->
+                        retainedDigests.addAll(Releases.getFileSizes(model).keySet()));
         context.worker().execute(() -> {
             try {
                 context.store().retainModels(retainedDigests);

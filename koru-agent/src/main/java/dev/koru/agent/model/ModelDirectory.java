@@ -1,5 +1,6 @@
 package dev.koru.agent.model;
 
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Cancellable;
@@ -7,7 +8,10 @@ import dev.koru.transfer.ModelDownloader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +24,7 @@ public final class ModelDirectory implements ModelSource {
     private final ModelFingerprints fingerprints;
     private final ModelSource downloads;
     private final ReleaseDirectories releases;
+    private final List<ModelFetch> fetches = new ArrayList<>(2);
     private List<String> retainedDigests = List.of();
 
     /** The store of {@code context} must be in {@code root}. */
@@ -28,7 +33,7 @@ public final class ModelDirectory implements ModelSource {
         this.context = context;
         this.fingerprints = fingerprints;
         downloads = new DownloadingModelSource(context);
-        releases = new ReleaseDirectories(root);
+        releases = new ReleaseDirectories(root, context.store());
     }
 
     /** Returns true if the model is present and intact. It blocks, and any thread may call it. */
@@ -45,14 +50,15 @@ public final class ModelDirectory implements ModelSource {
         // The other log lines have only digests.
         LOG.info("Model {} has the digest {}", manifest.getName(), manifest.getDigest());
         ModelFetch fetch = new ModelFetch(manifest, listener);
+        fetches.add(fetch);
         fetch.start();
         return fetch;
     }
 
     @Override
-    public void retainModels(List<String> digests) {
+    public void retainModels(List<String> digests, List<ModelManifest> pendingReleases) {
         retainedDigests = digests;
-        downloads.retainModels(digests);
+        downloads.retainModels(digests, pendingReleases);
         releases.retainChecksums(digests);
         fingerprints.retainModels(digests);
     }
@@ -77,10 +83,15 @@ public final class ModelDirectory implements ModelSource {
         }
 
         private void verifyRelease(boolean downloaded) {
+            Set<String> sharedDigests = new HashSet<>(retainedDigests);
+            fetches.stream()
+                    .filter(other -> !other.manifest.getDigest().equals(manifest.getDigest()))
+                    .forEach(other -> sharedDigests.addAll(
+                            Releases.getFileSizes(other.manifest).keySet()));
             BlockingCall<Boolean> verification = () -> {
                 // Another fetch may have assembled it, and the control process may be reading it.
                 if (downloaded && !releases.verifyRelease(manifest)) {
-                    releases.assembleRelease(manifest);
+                    releases.assembleRelease(manifest, sharedDigests);
                 }
                 return releases.verifyRelease(manifest);
             };
@@ -90,7 +101,7 @@ public final class ModelDirectory implements ModelSource {
                     verification,
                     intact -> {
                         if (intact) {
-                            finishFetch(downloaded);
+                            finishFetch();
                         } else {
                             scheduleDownload(downloaded ? ASSEMBLY_RETRY_DELAY : Duration.ZERO);
                         }
@@ -107,11 +118,8 @@ public final class ModelDirectory implements ModelSource {
             }
         }
 
-        private void finishFetch(boolean downloaded) {
-            // A list that lacks this release is outdated, and its successor deletes the downloaded files.
-            if (downloaded && retainedDigests.contains(manifest.getDigest())) {
-                downloads.retainModels(retainedDigests);
-            }
+        private void finishFetch() {
+            fetches.remove(this);
             fingerprints.recordIntactModel(manifest.getDigest());
             if (!cancelled) {
                 listener.onStored();
@@ -121,13 +129,14 @@ public final class ModelDirectory implements ModelSource {
         @Override
         public void cancel() {
             cancelled = true;
+            fetches.remove(this);
             step.cancel();
         }
 
         @Override
         public void onStored() {
             if (manifest.getFilesCount() == 0) {
-                finishFetch(false);
+                finishFetch();
             } else {
                 verifyRelease(true);
             }

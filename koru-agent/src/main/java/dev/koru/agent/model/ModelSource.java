@@ -14,6 +14,6 @@ public interface ModelSource {
      */
     Cancellable fetchModel(ModelManifest manifest, ModelDownloader.Listener listener);
 
-    /** Deletes all other models. */
-    default void retainModels(List<String> digests) {}
+    /** Deletes all other models, except for the complete and partial files that were downloaded for {@code releases}. */
+    default void retainModels(List<String> digests, List<ModelManifest> releases) {}
 }

@@ -1,5 +1,6 @@
 package dev.koru.agent.model;
 
+import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.runtime.Connection;
@@ -15,37 +16,57 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a gateway whether a robot may read a model, because a site cache knows nothing of revocations. Without an
- * answer, the robot is refused. Confined to the event loop of its context.
+ * answer, the robot is refused. The answers also carry the cluster's addresses. Confined to the event loop of its context.
  */
 final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
     private static final long RESPONSE_TIMEOUT_MILLIS = 5000;
     private static final int MAX_ATTEMPTS = 3;
 
-    private record Query(ModelChunkRequest request, Consumer<Boolean> onDecision) {}
+    private static final ModelChunk REFUSAL =
+            ModelChunk.newBuilder().setUnavailable(true).build();
+
+    /** A node's address must be known before its predecessor is removed, even if no robot reads meanwhile. */
+    private static final long ADDRESS_QUERY_PERIOD_MILLIS = 3000;
+
+    private static final String NO_DIGEST = "0".repeat(64);
+
+    private record Query(ModelChunkRequest request, Consumer<ModelChunk> onResponse) {}
 
     private final ModelDownloader.Context context;
     private final DeadlineTimer closeTimer;
+    private final DeadlineTimer addressTimer;
+    private final Consumer<ClusterAddresses> onAddresses;
 
     /** At most one for each connection to the cache. The first {@link #sentCount} have been sent. */
     private final List<Query> queries = new ArrayList<>();
 
     private @Nullable Connection<ModelChunkRequest> connection;
+    private long addressListId;
     private int sentCount;
     private int serverIndex;
     private int failedAttemptCount;
 
-    ReadAuthorizer(ModelDownloader.Context context) {
+    ReadAuthorizer(ModelDownloader.Context context, Consumer<ClusterAddresses> onAddresses) {
         this.context = context;
+        this.onAddresses = onAddresses;
+        addressTimer = new DeadlineTimer(context.eventLoop(), this::queryAddresses);
         closeTimer = new DeadlineTimer(
                 context.eventLoop(), () -> Objects.requireNonNull(connection).close());
     }
 
-    void authorizeRead(String robotName, String digest, Consumer<Boolean> onDecision) {
+    /** Keeps asking for the cluster's addresses. */
+    void queryAddresses() {
+        authorizeRead("", NO_DIGEST, response -> addressTimer.setDelay(ADDRESS_QUERY_PERIOD_MILLIS));
+    }
+
+    /** The response is {@code unavailable} unless the robot may read the file. */
+    void authorizeRead(String robotName, String digest, Consumer<ModelChunk> onResponse) {
         ModelChunkRequest request = ModelChunkRequest.newBuilder()
                 .setDigest(digest)
                 .setReaderName(robotName)
+                .setAddressListId(addressListId)
                 .build();
-        queries.add(new Query(request, onDecision));
+        queries.add(new Query(request, onResponse));
         sendQueries(1);
     }
 
@@ -80,7 +101,11 @@ final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
         sentCount--;
         failedAttemptCount = 0;
         Query query = queries.remove(0);
-        query.onDecision().accept(!response.getUnavailable());
+        if (response.hasAddresses()) {
+            addressListId = response.getAddresses().getListId();
+            onAddresses.accept(response.getAddresses());
+        }
+        query.onResponse().accept(response);
         sendQueries(Math.max(1, response.getMaxRequestCount()));
     }
 
@@ -99,7 +124,7 @@ final class ReadAuthorizer implements ConnectionListener<ModelChunk> {
             failedAttemptCount = 0;
             List<Query> refusedQueries = List.copyOf(queries);
             queries.clear();
-            refusedQueries.forEach(query -> query.onDecision().accept(false));
+            refusedQueries.forEach(query -> query.onResponse().accept(REFUSAL));
         }
     }
 }

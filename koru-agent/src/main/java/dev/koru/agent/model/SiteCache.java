@@ -1,13 +1,16 @@
 package dev.koru.agent.model;
 
+import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Downloads each model once for all robots of a site, and keeps the 8 most recently requested ones. Robots verify what
+ * Downloads each model once for all robots of a site, and keeps the 8 most recently requested ones, counting
+ * a release as one. Robots verify what
  * they receive, so the cache needs no trust. They follow a download that makes progress, and otherwise go to a
  * gateway. It runs on the event loop of its context, and its servers on theirs.
  */
@@ -29,13 +33,18 @@ public final class SiteCache {
     private final EventLoop eventLoop;
     private final ModelSource source;
     private final ReadAuthorizer authorizer;
-    private final Set<String> recentDigests = new LinkedHashSet<>();
+
+    /** The requested files of each model, least recently requested model first. */
+    private final Map<String, Set<String>> filesByModel = new LinkedHashMap<>();
+
     private final Map<String, Fetch> fetches = new ConcurrentHashMap<>();
 
-    public SiteCache(ModelDownloader.Context context) {
+    /** {@code onAddresses} receives each new list of the cluster's addresses. */
+    public SiteCache(ModelDownloader.Context context, Consumer<ClusterAddresses> onAddresses) {
         eventLoop = context.eventLoop();
         source = new DownloadingModelSource(context);
-        authorizer = new ReadAuthorizer(context);
+        authorizer = new ReadAuthorizer(context, onAddresses);
+        eventLoop.execute(authorizer::queryAddresses);
     }
 
     /** Returns the policy of a {@link ModelServer} that runs on {@code serverLoop}. */
@@ -43,22 +52,25 @@ public final class SiteCache {
         return new ServerPolicy(serverLoop);
     }
 
-    private void recordUse(String digest) {
-        recentDigests.remove(digest);
-        recentDigests.add(digest);
-        if (recentDigests.size() > MAX_MODELS) {
-            evictModel(recentDigests.iterator().next());
+    private void recordUse(String modelDigest, String fileDigest) {
+        Set<String> files = Objects.requireNonNullElseGet(filesByModel.remove(modelDigest), HashSet::new);
+        files.add(fileDigest);
+        filesByModel.put(modelDigest, files);
+        if (filesByModel.size() > MAX_MODELS) {
+            filesByModel.remove(filesByModel.keySet().iterator().next());
+            retainFiles(filesByModel.values().stream().flatMap(Set::stream).toList());
         }
     }
 
-    private void evictModel(String digest) {
-        recentDigests.remove(digest);
-        Fetch fetch = fetches.remove(digest);
-        if (fetch != null) {
-            // The start of its download may still be queued.
-            eventLoop.execute(() -> fetch.download.cancel());
+    private void retainFiles(List<String> digests) {
+        for (Fetch fetch : List.copyOf(fetches.values())) {
+            if (!digests.contains(fetch.digest)) {
+                fetches.remove(fetch.digest);
+                // The start of its download may still be queued.
+                eventLoop.execute(() -> fetch.download.cancel());
+            }
         }
-        source.retainModels(List.copyOf(recentDigests));
+        source.retainModels(digests, List.of());
     }
 
     private final class ServerPolicy implements ModelServer.Policy {
@@ -70,9 +82,10 @@ public final class SiteCache {
 
         @Override
         public void authorizeRead(String peerName, String digest, Consumer<Boolean> onDecision) {
-            eventLoop.execute(() -> authorizer.authorizeRead(peerName, digest, authorized -> {
+            eventLoop.execute(() -> authorizer.authorizeRead(peerName, digest, response -> {
+                boolean authorized = !response.getUnavailable();
                 if (authorized) {
-                    recordUse(digest);
+                    recordUse(response.getModelDigest().isEmpty() ? digest : response.getModelDigest(), digest);
                 }
                 serverLoop.execute(() -> onDecision.accept(authorized));
             }));

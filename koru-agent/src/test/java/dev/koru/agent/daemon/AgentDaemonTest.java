@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The daemon's control socket, with a gateway that never answers. */
 @EnabledOnOs(OS.LINUX)
@@ -94,6 +96,21 @@ class AgentDaemonTest {
             assertThat(exchangeLines(channel, "x".repeat(140_000))).contains("longer than 65536 bytes");
             assertThat(exchangeLines(channel, ATTACH)).contains("already attached");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"61000", "0.5", "1,\"values\":{\"force\":[%s0]}"})
+    void refusedReportBecomesAGap(String fields) throws IOException {
+        try (SocketChannel channel = connect()) {
+            String line = "{\"type\":\"report\",\"confirm\":true,\"working\":true,\"interval_millis\":"
+                    + fields.formatted("0,".repeat(40_000)) + "}\n";
+            channel.write(StandardCharsets.UTF_8.encode(line));
+            BufferedReader reader = new BufferedReader(Channels.newReader(channel, StandardCharsets.UTF_8));
+            assertThat(reader.readLine()).contains("error");
+            assertThat(reader.readLine()).isEqualTo("{\"type\":\"saved\",\"report_count\":1}");
+        }
+        assertThat(ControlSocket.requestStatus(directory.getSocketFile()).cause())
+                .contains("a report was refused");
     }
 
     @Test

@@ -187,6 +187,17 @@ class HookSwitchTest implements ControlProcess.Listener {
     }
 
     @Test
+    void activationWaitsForARunningSafeStop() throws Exception {
+        runModel("good");
+        writeHook("stop", "sleep 1; switch; touch stopped");
+        runOnLoop(() -> control.stopSafely("failed"));
+        assignModel("old");
+
+        waitForFile("stopped");
+        waitForModel("old");
+    }
+
+    @Test
     void declinedGrantIsNoFailureAndNeedsNoRevert() throws Exception {
         runModel("good");
         writeHook("activate", "echo $model >>calls; [[ -e declined ]] || { touch declined; exit 75; }; switch");

@@ -75,6 +75,17 @@ class SocketControlProcessTest implements ControlProcess.Listener {
     }
 
     @Test
+    void exitDuringTheLoadOfTheKnownGoodModelIsItsFailure() throws IOException {
+        attachClient(2);
+        assignModels(OLD, null, null);
+        control.handleRequest(client, new ControlRequest.Running(null, 0));
+
+        control.onClientClosed(client);
+
+        assertThat(events).containsExactly("failed " + OLD);
+    }
+
+    @Test
     void returningProcessLeavesAWithdrawnModelBeforeTheFallbackIsChecked() throws IOException {
         checkTime = Duration.ofMinutes(1);
         assignModels(OLD, null, null);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Releases;
+import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.ModelChunk;
 import dev.koru.protocol.wire.ModelChunkRequest;
 import dev.koru.protocol.wire.ModelManifest;
@@ -55,6 +56,10 @@ class ModelTransferTest {
     private int maxServedBytes = Integer.MAX_VALUE;
     private String revokedName = "";
     private int rejectionCount;
+    private final List<ClusterAddresses> learnedAddresses = new ArrayList<>();
+    private final List<byte[]> releaseContents = new ArrayList<>();
+    private ClusterAddresses addresses =
+            ClusterAddresses.newBuilder().setListId(1).build();
 
     @BeforeEach
     void createModel() {
@@ -279,7 +284,18 @@ class ModelTransferTest {
         SimulatedMachine machine = simulation.addMachine(name);
         ModelDownloader.Context context = createContext(machine);
         context.store().importModel(digest, new ByteArrayInputStream(content));
+        for (byte[] fileContent : releaseContents) {
+            context.store().importModel(ModelDigests.computeDigest(fileContent), new ByteArrayInputStream(fileContent));
+        }
         startServer(context, new ModelServer.Policy() {
+            @Override
+            public void describeCluster(String peerName, ModelChunkRequest request, ModelChunk.Builder response) {
+                response.setModelDigest("release");
+                if (request.getAddressListId() != addresses.getListId()) {
+                    response.setAddresses(addresses);
+                }
+            }
+
             @Override
             public boolean tryAcquireBandwidth(String peerName, int byteCount) {
                 boolean acquired = servedBytes + byteCount <= maxServedBytes;
@@ -297,7 +313,7 @@ class ModelTransferTest {
 
     private void startCache(SimulatedMachine machine, String originName) throws IOException {
         ModelDownloader.Context context = createContext(machine, originName);
-        startServer(context, new SiteCache(context).createPolicy(context.eventLoop()));
+        startServer(context, new SiteCache(context, learnedAddresses::add).createPolicy(context.eventLoop()));
     }
 
     private CompletableFuture<Boolean> startDownload(SimulatedMachine machine, long maxSizeBytes, String... serverNames)
@@ -387,10 +403,8 @@ class ModelTransferTest {
                 .setDigest(Releases.computeDigest(files))
                 .addAllFiles(files)
                 .build();
-        ModelDownloader.Context context = createRobotContext(LocalDisk.open(directory));
-        ModelDirectory models = new ModelDirectory(
-                directory, new ModelFingerprints(directory, context.worker(), context.eventLoop()), context);
-        models.retainModels(List.of(release.getDigest()));
+        ModelDirectory models = openModels(directory);
+        models.retainModels(List.of(release.getDigest()), List.of(release));
         Path weights = directory.resolve(release.getDigest()).resolve("weights/layer 1.bin");
         for (int fetchIndex = 0; fetchIndex < 2; fetchIndex++) {
             AtomicInteger storedCount = new AtomicInteger();
@@ -405,6 +419,144 @@ class ModelTransferTest {
             assertThat(models.verifyModel(release.getDigest())).isFalse();
         }
         assertThat(servedBytes).isEqualTo(2 * content.length);
+    }
+
+    @Test
+    void releaseResumesAfterARestartAndIsAssembledWithoutASecondCopy(@TempDir Path directory) throws IOException {
+        ModelManifest release = createRelease(3);
+        startOrigin("origin");
+        maxServedBytes = 5 * content.length / 2;
+        ModelDirectory models = openModels(directory);
+        models.fetchModel(release, () -> {});
+        simulation.runFor(TIMEOUT);
+        ReleaseFile stored = release.getFilesList().stream()
+                .filter(file -> Files.exists(directory.resolve(file.getDigest())))
+                .findFirst()
+                .orElseThrow();
+        Object inode = Files.getAttribute(directory.resolve(stored.getDigest()), "fileKey");
+
+        models = openModels(directory);
+        models.retainModels(List.of(release.getDigest()), List.of(release));
+        maxServedBytes = 3 * content.length;
+        CompletableFuture<Boolean> assembled = new CompletableFuture<>();
+        models.fetchModel(release, () -> assembled.complete(true));
+        simulation.awaitResult(assembled, TIMEOUT);
+
+        assertThat(Files.getAttribute(directory.resolve(release.getDigest()).resolve(stored.getPath()), "fileKey"))
+                .isEqualTo(inode);
+        assertThat(directory.toFile().list()).containsExactly(release.getDigest());
+    }
+
+    @Test
+    void siteCacheKeepsEveryFileOfALargeRelease() throws IOException {
+        content = new byte[1000];
+        createModel();
+        ModelManifest release = createRelease(12);
+        startOrigin("origin");
+        startCache(simulation.addMachine("cache"), "origin");
+
+        for (String name : List.of("first", "second")) {
+            CompletableFuture<Boolean> stored = new CompletableFuture<>();
+            new DownloadingModelSource(createContext(simulation.addMachine(name), "cache"))
+                    .fetchModel(release, () -> stored.complete(true));
+            simulation.awaitResult(stored, TIMEOUT);
+        }
+
+        assertThat(servedBytes).isEqualTo(12 * content.length);
+    }
+
+    @Test
+    void frozenServerDelaysAReleaseOnlyOnce() throws IOException {
+        content = new byte[1000];
+        createModel();
+        ModelManifest release = createRelease(20);
+        startOrigin("frozen").pause();
+        startOrigin("origin");
+        CompletableFuture<Boolean> stored = new CompletableFuture<>();
+
+        new DownloadingModelSource(createContext(robot, "frozen", "origin"))
+                .fetchModel(release, () -> stored.complete(true));
+
+        assertThat(simulation.awaitResult(stored, Duration.ofSeconds(35))).isTrue();
+    }
+
+    @Test
+    void idleSiteCacheLearnsEachListOfAddresses() throws IOException {
+        startOrigin("origin");
+        startCache(simulation.addMachine("cache"), "origin");
+        simulation.runFor(TIMEOUT);
+        addresses = ClusterAddresses.newBuilder().setListId(2).build();
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(learnedAddresses).extracting(ClusterAddresses::getListId).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void replacesAStoredModelThatCannotBeRead() throws IOException {
+        startOrigin("origin");
+        assertStored(robot, startDownload(robot, content.length, "origin"));
+        Disk healthy = robot.getDisk().getRoot();
+        AtomicBoolean replaced = new AtomicBoolean();
+        Disk disk = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (proxy, method, arguments) -> {
+                    replaced.compareAndSet(false, method.getName().equals("rename"));
+                    if (method.getName().equals("openFile") && arguments[0].equals(digest) && !replaced.get()) {
+                        throw new IOException("Input/output error");
+                    }
+                    return method.invoke(healthy, arguments);
+                });
+        CompletableFuture<Boolean> stored = new CompletableFuture<>();
+
+        new ModelDownloader(createRobotContext(disk))
+                .startDownload(digest, content.length, () -> stored.complete(true));
+
+        assertStored(robot, stored);
+        assertThat(replaced).isTrue();
+    }
+
+    @Test
+    void chunkThatTheDiskRefusesIsNoProgress() throws IOException {
+        startOrigin("origin");
+        robot.getDisk().setFreeBytes(content.length);
+        List<String> events = new ArrayList<>();
+        new ModelDownloader(createContext(robot, "origin"))
+                .startDownload(digest, content.length, new ModelDownloader.Listener() {
+                    @Override
+                    public void onStored() {}
+
+                    @Override
+                    public void onProgress(long receivedBytes, long sizeBytes) {
+                        events.add("progress");
+                    }
+
+                    @Override
+                    public void onAttemptFailed(String cause) {
+                        events.add("failure");
+                    }
+                });
+        simulation.runFor(TIMEOUT);
+
+        assertThat(events).containsOnly("failure");
+    }
+
+    private ModelManifest createRelease(int fileCount) {
+        ModelManifest.Builder release = ModelManifest.newBuilder();
+        for (int index = 0; index < fileCount; index++) {
+            byte[] fileContent = new byte[content.length];
+            simulation.getRandom().nextBytes(fileContent);
+            releaseContents.add(fileContent);
+            release.addFilesBuilder()
+                    .setPath("file-" + index)
+                    .setDigest(ModelDigests.computeDigest(fileContent))
+                    .setSizeBytes(fileContent.length);
+        }
+        return release.setDigest(Releases.computeDigest(release.getFilesList())).build();
+    }
+
+    private ModelDirectory openModels(Path directory) throws IOException {
+        ModelDownloader.Context context = createRobotContext(LocalDisk.open(directory));
+        return new ModelDirectory(
+                directory, new ModelFingerprints(directory, context.worker(), context.eventLoop()), context);
     }
 
     private ModelDownloader.Context createRobotContext(Disk disk) throws IOException {

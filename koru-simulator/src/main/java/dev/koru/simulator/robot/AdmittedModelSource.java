@@ -32,8 +32,8 @@ record AdmittedModelSource(ModelSource source, ModelStore store, EventLoop event
     }
 
     @Override
-    public void retainModels(List<String> digests) {
-        source.retainModels(digests);
+    public void retainModels(List<String> digests, List<ModelManifest> releases) {
+        source.retainModels(digests, releases);
     }
 
     private boolean isStored(ModelManifest manifest) {
