@@ -148,6 +148,7 @@ public final class ControllerClient {
                         .setHeartbeat(heartbeat
                                 .mergeFrom(listener.createHeartbeat())
                                 .setViewStamp(view.stamp())
+                                .setLeaderReachable(isLeaderReachable())
                                 .setDiskProblem(context.diskHealth().getProblem()))
                         .build());
             }

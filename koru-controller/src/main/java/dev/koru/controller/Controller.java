@@ -38,6 +38,7 @@ import dev.koru.controller.replica.Replica;
 import dev.koru.controller.replica.TokenCache;
 import dev.koru.controller.service.FeatureLevelRaiser;
 import dev.koru.controller.service.LeaderAnnouncer;
+import dev.koru.controller.service.LeadershipTransfer;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.service.NodeService;
 import dev.koru.controller.state.Generations;
@@ -138,7 +139,7 @@ public final class Controller {
         PartitionCaller partitions = new PartitionCaller(context, peerLoop, nodes);
         ModelCopies modelCopies = new ModelCopies(nodes, replica);
         ModelFileMonitor modelFiles = new ModelFileMonitor(context, replica, modelStore, modelCopies);
-        NodeService service = new NodeService(context, replica, gateRunner, nodes, partitions, modelFiles);
+        NodeService service = new NodeService(context, replica, gateRunner, tracker, nodes, partitions, modelFiles);
         replica.getReverter().setListener(service::sendOrder);
         // The view is published first, so that nothing else delays a committed rollback.
         replica.addListener(service::onState);
@@ -159,6 +160,7 @@ public final class Controller {
         gateRunner.start();
         new FreezeDriver(environment, replica).start();
         FeatureLevelRaiser.start(replica, service, nodes);
+        LeadershipTransfer.start(replica, tracker, nodes);
         new LeaderAnnouncer(context, replica, service, nodes).start();
         modelFiles.start(peerLoop);
         service.listen(

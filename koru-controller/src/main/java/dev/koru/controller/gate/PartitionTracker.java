@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** What each partition last published. Call it on the replica's event loop. */
 public final class PartitionTracker {
@@ -42,10 +43,15 @@ public final class PartitionTracker {
 
     /** Returns whether {@link #listObservedModels} has recent data of every partition. */
     public boolean hasCurrentObservations(int partitionCount) {
-        return observationTimesMillis.values().stream()
-                        .filter(timeMillis -> eventLoop.getTimeMillis() - timeMillis <= MAX_OBSERVATION_AGE_MILLIS)
-                        .count()
-                >= partitionCount;
+        return countSilentPartitions(partitionCount) == 0;
+    }
+
+    public int countSilentPartitions(int partitionCount) {
+        return (int) IntStream.range(0, partitionCount)
+                .mapToObj(observationTimesMillis::get)
+                .filter(timeMillis ->
+                        timeMillis == null || eventLoop.getTimeMillis() - timeMillis > MAX_OBSERVATION_AGE_MILLIS)
+                .count();
     }
 
     void recordUpdate(PartitionUpdate update, long dataTimeMillis) {

@@ -13,6 +13,7 @@ import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.Origin;
+import dev.koru.protocol.Stamps;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
@@ -38,6 +39,10 @@ public final class Replica {
 
     /** Three heartbeats. Followers that act while they have a leader would raise the rate of false rollbacks by a third. */
     private static final Duration LEADER_LOSS_TIMEOUT = Duration.ofMillis(150);
+    /** After a leader has failed, other nodes report it as reachable for less than this. */
+    private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
+    /** Four heartbeats of a node. */
+    private static final long LEADER_REPORT_VALIDITY_MILLIS = 1000;
 
     /** How long a heartbeat from a later generation blocks mutations. */
     private static final long LATER_GENERATION_TIMEOUT_MILLIS = 3000;
@@ -55,6 +60,7 @@ public final class Replica {
     private List<String> desiredNodeNames = List.of();
     private long laterGeneration;
     private long laterGenerationEndMillis = Long.MIN_VALUE;
+    private long outdatedUntilMillis = Long.MIN_VALUE;
     private boolean leader;
 
     private volatile boolean caughtUp;
@@ -89,9 +95,30 @@ public final class Replica {
         leadershipListener = listener;
     }
 
-    /** Returns whether this replica leads, acts for the leader, or has lost contact with it. */
+    /**
+     * Returns whether this replica leads, acts for the leader, or has lost contact with it. One that was removed, or that is
+     * cut off while a majority has moved on, would judge an outdated stage.
+     */
     public boolean mayActOnAlarm() {
-        return leader || isLeaderDelegating() || getLeaderSilence().compareTo(LEADER_LOSS_TIMEOUT) >= 0;
+        if (leader || isLeaderDelegating()) {
+            return true;
+        }
+        Duration silence = getLeaderSilence();
+        return silence.compareTo(LEADER_LOSS_TIMEOUT) >= 0
+                && desiredNodeNames.contains(context.nodeName())
+                && (silence.compareTo(ISOLATION_TIMEOUT) < 0 || eventLoop.getTimeMillis() >= outdatedUntilMillis);
+    }
+
+    /** Records that another node reaches a leader, and has the view at {@code stamp}. */
+    public void recordLeaderView(Stamp stamp) {
+        if (Stamps.isOlder(getState().getStamp(), stamp)) {
+            outdatedUntilMillis = eventLoop.getTimeMillis() + LEADER_REPORT_VALIDITY_MILLIS;
+        }
+    }
+
+    /** Does nothing unless this replica leads, and {@code nodeName} is another active voter. */
+    public void transferLeadership(String nodeName) {
+        getLog().transferLeadership(nodeName);
     }
 
     /** Sets whether the followers act on their alarms. It does nothing unless this replica leads. */

@@ -4,6 +4,7 @@ import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
 import dev.koru.consensus.LogStatus;
 import dev.koru.controller.gate.GateRunner;
+import dev.koru.controller.gate.PartitionTracker;
 import dev.koru.controller.model.ModelFileMonitor;
 import dev.koru.controller.peer.NodeCaller;
 import dev.koru.controller.peer.PartitionCaller;
@@ -43,6 +44,7 @@ public final class NodeService {
 
     private final Replica replica;
     private final GateRunner gateRunner;
+    private final PartitionTracker tracker;
     private final NodeCaller nodes;
     private final PartitionCaller partitions;
     private final RecoveryHandler recovery;
@@ -60,6 +62,7 @@ public final class NodeService {
             NodeContext context,
             Replica replica,
             GateRunner gateRunner,
+            PartitionTracker tracker,
             NodeCaller nodes,
             PartitionCaller partitions,
             ModelFileMonitor modelFiles) {
@@ -68,6 +71,7 @@ public final class NodeService {
         this.partitions = partitions;
         this.replica = replica;
         this.gateRunner = gateRunner;
+        this.tracker = tracker;
         this.nodes = nodes;
         recovery = new RecoveryHandler(replica);
         receipts = new OrderReceipts(
@@ -207,6 +211,9 @@ public final class NodeService {
         recordContact(session, heartbeat);
         replica.observeView(heartbeat.getViewStamp());
         offerStoredView(session, heartbeat);
+        if (heartbeat.getLeaderReachable()) {
+            replica.recordLeaderView(heartbeat.getViewStamp());
+        }
         session.sendResponse(ControllerResponse.newBuilder()
                 .setHeartbeat(ControllerHeartbeat.newBuilder()
                         .setLeader(replica.isLeader())
@@ -260,7 +267,10 @@ public final class NodeService {
                 .setModelsVerified(modelFiles.hasAllFiles())
                 .setMinFeatureLevel(FeatureLevels.MIN_WRITTEN)
                 .setMaxFeatureLevel(FeatureLevels.MAX_SUPPORTED);
-        session.sendResponse(
-                ControllerResponse.newBuilder().setReplicaStatus(status).build());
+        session.sendResponse(ControllerResponse.newBuilder()
+                .setReplicaStatus(status)
+                .setSilentPartitionCount(tracker.countSilentPartitions(
+                        replica.getState().getTopology().getPartitionsCount()))
+                .build());
     }
 }

@@ -35,7 +35,7 @@ final class ModelControl {
         state.addAnnouncedModels(manifest);
     }
 
-    /** A repeated registration succeeds, restores a deleted model, and can declare the model a baseline. */
+    /** A repeated registration succeeds, restores a deleted model, replaces a revoked signature, and can declare the model a baseline. */
     static void registerModel(Transaction transaction, RegisterModel command) {
         ControllerState.Builder state = transaction.getState();
         String digest = command.getManifest().getDigest();
@@ -48,7 +48,11 @@ final class ModelControl {
                     .setRecalled(state.getRevocations().getRecalledDigestsList().contains(digest)));
         }
         int index = Models.getIndex(state, digest);
-        state.setModels(index, state.getModels(index).toBuilder().clearDeleted());
+        ModelRecord.Builder model = state.getModels(index).toBuilder().clearDeleted();
+        if (transaction.hasThirdLevel() && SigningKeys.isSignerRevoked(state, model.getManifest())) {
+            model.setManifest(command.getManifest());
+        }
+        state.setModels(index, model);
         if (command.getBaseline()) {
             assignBaseline(state.setDefaultModelDigest(digest), digest, cohortId -> true);
         }
@@ -88,8 +92,19 @@ final class ModelControl {
 
     static void recallModel(Transaction transaction, String nameOrDigest) {
         String digest = markRecalled(transaction.getState(), nameOrDigest);
+        int decisionCount = transaction.getState().getDecisionsCount();
         RollbackControl.rollBackMatches(
                 transaction, rollout -> Rollouts.hasModel(rollout, digest), DecisionRecord.Kind.RECALL);
+        ControllerState previous = transaction.getPreviousState();
+        if (transaction.hasThirdLevel()
+                && !Models.getModel(previous, digest).getRecalled()
+                && transaction.getState().getDecisionsCount() == decisionCount) {
+            transaction.saveRecall(
+                    digest,
+                    Lineages.findCohorts(
+                            transaction.getState().getLineages(),
+                            lineage -> Lineages.hasModel(ClearedHistories.getLastKnownLineage(lineage), digest)));
+        }
         Lineages.changeAllCohorts(transaction.getState(), lineage -> Lineages.revokeModel(lineage, digest));
         Fallbacks.checkRecall(transaction);
         RolloutReconciler.reconcileRollouts(transaction);

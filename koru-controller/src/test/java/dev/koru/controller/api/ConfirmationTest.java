@@ -7,10 +7,13 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.RecallRequest;
+import dev.koru.api.rollout.Decision;
+import dev.koru.api.rollout.DecisionKind;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.Inventories;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ObservedModels;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +54,19 @@ class ConfirmationTest {
         assertFails(ErrorCode.UNAVAILABLE, "has not reported", () -> cluster.registerModel("other", true));
         assertFails(ErrorCode.CONFLICT, "has not reported", () -> recallModel("installed", false));
         assertThat(recallModel("installed", true).recalled()).isTrue();
+    }
+
+    @Test
+    void recallThatEndsNoRolloutIsOneDecision() {
+        cluster.registerModel("installed", true);
+
+        recallModel("installed", true);
+        recallModel("installed", true);
+
+        assertThat(cluster.listDecisions())
+                .singleElement()
+                .extracting(Decision::kind, Decision::rollout, Decision::modelName, Decision::cohortIds)
+                .containsExactly(DecisionKind.RECALL, "", "installed", List.of(0, 1, 2, 3));
     }
 
     private ModelInfo recallModel(String name, boolean confirm) {

@@ -3,10 +3,14 @@ package dev.koru.controller.state;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.koru.api.ErrorCode;
+import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RegisterModel;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.SigningKey;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ModelControlTest {
@@ -70,5 +74,36 @@ class ModelControlTest {
         fixture.addSite("c", "weld");
 
         assertThat(fixture.getDesiredState(8).getRevokedDigestsList()).containsExactly("v1");
+    }
+
+    @Test
+    void repeatedRegistrationReplacesOnlyARevokedSignature() {
+        for (String keyName : List.of("old", "new")) {
+            fixture.applyCommand(command ->
+                    command.setChangeAccess(ChangeAccess.newBuilder().setCreateSigningKey(createKey(keyName))));
+            registerSignedModel(keyName);
+        }
+        assertThat(Models.getModel(fixture.getState(), "v4").getManifest().getSigningKey())
+                .isEqualTo(createKey("old"));
+        fixture.applyCommand(
+                command -> command.setChangeAccess(ChangeAccess.newBuilder().setRevokeSigningKey("old")));
+
+        registerSignedModel("new");
+
+        assertThat(Models.getModel(fixture.getState(), "v4").getManifest().getSigningKey())
+                .isEqualTo(createKey("new"));
+    }
+
+    private void registerSignedModel(String keyName) {
+        fixture.applyCommand(command -> command.setRegisterModel(RegisterModel.newBuilder()
+                .setManifest(
+                        ModelManifest.newBuilder().setName("v4").setDigest("v4").setSigningKey(createKey(keyName)))));
+    }
+
+    private static SigningKey createKey(String name) {
+        return SigningKey.newBuilder()
+                .setName(name)
+                .setPublicKey(ByteString.copyFromUtf8(name))
+                .build();
     }
 }
