@@ -309,6 +309,9 @@ public final class Gate implements AutoCloseable {
 
     private void leaveStage(Decision decision) {
         if (stage.getIndex() >= 0 && stage.getSchedule().isLast()) {
+            if (context.layout.getSpec().getWatchMillis() == 0) {
+                probes.abortAllProbes(decision);
+            }
             stages.promoteCandidate();
             decision.getStep().setPromote(true);
             return;

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /** Checks, once, the conditions that a stage must meet to pass. */
 final class Holds {
     private static final int MAX_LISTED_COHORT_COUNT = 20;
-    private static final double MIN_HOLDING_RATIO = 6;
+    static final double MIN_HOLDING_RATIO = 6;
     private static final double MIN_CANDIDATE_SHARE = 0.8;
 
     /** The canaries must work this share of their usual time during the planned length of the stage. */

@@ -103,6 +103,29 @@ final class Probes {
         }
     }
 
+    /**
+     * Ends all probes before a promotion without a watch. One of a large rise has had no time to decide, and nothing would
+     * test its cohorts again, so they stay on the old model.
+     */
+    void abortAllProbes(Decision decision) {
+        for (Probe probe : probes.values()) {
+            int[] cohorts = probe.streamCohorts().toArray();
+            if (probe instanceof IncidentProbe incidentProbe
+                    && incidentProbe.estimateRatio() >= Holds.MIN_HOLDING_RATIO
+                    && cohorts.length > 0) {
+                leaveOnOldModel(
+                        probe,
+                        cohorts,
+                        "The rollout was promoted without a watch during this probe, so its cohorts stay on the old model.",
+                        decision);
+                probe.deleteState();
+            } else {
+                endProbe(probe, Probe.Outcome.UNDECIDED, decision);
+            }
+        }
+        probes.clear();
+    }
+
     /** Ends all probes as undecided, and returns whether every cohort has been released. */
     boolean endAllProbes(Decision decision) {
         probes.values().forEach(probe -> endProbe(probe, Probe.Outcome.UNDECIDED, decision));
@@ -322,12 +345,11 @@ final class Probes {
                 && probe instanceof IncidentProbe undecided
                 && undecided.pointsToCandidate()
                 && cohorts.length > 0) {
-            decision.addNotice(
-                    GateStep.Notice.Kind.KIND_PROBE_UNDECIDED,
-                    Arrays.stream(cohorts),
-                    probeEvidence,
-                    "The probe ended undecided but points to the candidate, so its cohorts stay on the old model.");
-            decision.leaveOnOldModel(cohorts, probeEvidence);
+            leaveOnOldModel(
+                    probe,
+                    cohorts,
+                    "The probe ended undecided but points to the candidate, so its cohorts stay on the old model.",
+                    decision);
             ClassSuspicion.raiseIfShared(context, probe.state.getScope(), probe.state.getMetric());
         } else if (cohorts.length > 0) {
             boolean cleared = outcome == Probe.Outcome.CLEAR;
@@ -351,6 +373,12 @@ final class Probes {
         }
         Arrays.stream(cohorts).forEach(waitingCohorts::set);
         probe.deleteState();
+    }
+
+    private void leaveOnOldModel(Probe probe, int[] cohorts, String message, Decision decision) {
+        Evidence probeEvidence = describeProbe(probe);
+        decision.addNotice(GateStep.Notice.Kind.KIND_PROBE_UNDECIDED, Arrays.stream(cohorts), probeEvidence, message);
+        decision.leaveOnOldModel(cohorts, probeEvidence);
     }
 
     private void releaseWaitingCohorts(Decision decision) {

@@ -428,6 +428,26 @@ class ProbesTest {
         return large;
     }
 
+    @Test
+    void promotionWithoutAWatchLeavesTheCohortsOfAnOpenProbeOnTheOldModel() {
+        fleet.start(createSpec()
+                .setWatchMillis(0)
+                .addStages(GateSpec.Stage.newBuilder().setFraction(1).setSoakMillis(86_400_000)));
+        fleet.runFor(Duration.ofMinutes(10));
+        fleet.setBehavior(multiplyTakeovers(20, robot -> robot.cohort.siteId() == SITE_ID));
+        fleet.awaitNotice(Kind.KIND_PROBE_STARTED, Duration.ofMinutes(5));
+
+        GateStep step = fleet.gate.forceAdvance();
+
+        assertThat(step.getPromote()).isTrue();
+        assertThat(step.getRollbacksList())
+                .singleElement()
+                .matches(GateStep.Rollback::getUndecided)
+                .extracting(GateStep.Rollback::getCohortIdsList)
+                .isEqualTo(SITE_COHORT_IDS);
+        assertThat(step.getNoticesList()).anyMatch(GateStep.Notice::getPage);
+    }
+
     private void startSiteHarm(GateSpec.Builder spec) {
         fleet.startWatch(spec);
         fleet.setBehavior(multiplyTakeovers(20, robot -> robot.cohort.siteId() == SITE_ID));
