@@ -40,7 +40,7 @@ final class StatusPublisher {
                                         ? "the robot's release has the files of another hardware revision"
                                         : ControlProcess.NO_MODEL_REASON)
                                 + (progress.cause().isEmpty() ? "" : "; " + progress.cause()))
-                : storageProblem.or(monitor::findProblem).orElse(progress);
+                : findProblem(storageProblem).orElse(progress);
         status = diagnosis.applyTo(RobotStatus.newBuilder()
                 .setConfirmedStamp(
                         monitor.hasCompletedReverts() ? state.getState().getHighestStamp() : status.getConfirmedStamp())
@@ -54,6 +54,18 @@ final class StatusPublisher {
         } else {
             storageProblem.ifPresent(problem -> output.accept(problem.applyTo(durableStatus.toBuilder())));
         }
+    }
+
+    /** A failing disk must not hide that the robot has stopped. */
+    private Optional<Diagnosis> findProblem(Optional<Diagnosis> storageProblem) {
+        Optional<Diagnosis> controlProblem = monitor.findProblem();
+        return controlProblem
+                .filter(problem -> problem.condition() == RobotStatus.Condition.CONDITION_OUT_OF_SERVICE)
+                .map(problem -> new Diagnosis(
+                        problem.condition(),
+                        problem.cause() + storageProblem.map(storage -> "; " + storage.cause()).orElse("")))
+                .or(() -> storageProblem)
+                .or(() -> controlProblem);
     }
 
     static long toModelId(@Nullable String digest) {

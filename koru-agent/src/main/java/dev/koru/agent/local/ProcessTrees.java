@@ -19,10 +19,10 @@ final class ProcessTrees {
     /** Returns the processes that run in {@code directory} and whose command line matches {@code filter}. */
     static List<ProcessHandle> findProcesses(Path directory, Predicate<List<String>> filter) {
         return ProcessHandle.allProcesses()
+                .filter(process -> runsIn(process, directory))
                 .filter(process -> readFile(process, "cmdline")
                                 .filter(line -> filter.test(List.of(line.split("\0"))))
-                                .isPresent()
-                        && runsIn(process, directory))
+                                .isPresent())
                 .toList();
     }
 
@@ -77,7 +77,9 @@ final class ProcessTrees {
 
     private static boolean runsIn(ProcessHandle process, Path directory) {
         try {
-            return Files.isSameFile(getPath(process, "cwd"), directory);
+            Path link = getPath(process, "cwd");
+            // Following the link of an unrelated process could block on its file system.
+            return Files.readSymbolicLink(link).equals(directory.toRealPath()) && Files.isSameFile(link, directory);
         } catch (IOException exitedOrForeign) {
             return false;
         }

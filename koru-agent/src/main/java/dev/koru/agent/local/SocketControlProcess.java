@@ -30,6 +30,9 @@ public final class SocketControlProcess extends LocalControlProcess {
     /** A client that has been silent for this long gives way to a new one. A forked worker may be holding its socket. */
     private static final long TAKEOVER_SILENCE_MILLIS = 5000;
 
+    /** Lets the last assignment reach the socket. */
+    private static final Duration REPLACED_CLIENT_CLOSE_DELAY = Duration.ofSeconds(1);
+
     /**
      * The settings for attached clients.
      *
@@ -275,7 +278,10 @@ public final class SocketControlProcess extends LocalControlProcess {
             if (eventLoop.getTimeMillis() - previous.getLastRequestMillis() < TAKEOVER_SILENCE_MILLIS) {
                 throw new IllegalArgumentException("a control process is already attached");
             }
-            previous.close();
+            // The replaced client cannot attach again, so it would keep its fallback even after a recall.
+            previous.send(new ControlResponse.Assignment(
+                    options.modelDirectory().toString(), null, null, null, revertSequence, null));
+            eventLoop.schedule(REPLACED_CLIENT_CLOSE_DELAY, previous::close);
             onClientClosed(previous);
         }
         attachTimer.cancel();

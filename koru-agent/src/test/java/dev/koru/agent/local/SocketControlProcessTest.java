@@ -239,6 +239,17 @@ class SocketControlProcessTest implements ControlProcess.Listener {
         assertThat(events).containsExactly("failed " + OLD);
     }
 
+    @Test
+    void replacedProcessIsToldToLeaveService() throws IOException {
+        runModel(1, OLD);
+        simulation.runFor(Duration.ofSeconds(10));
+        checkTime = Duration.ofHours(1);
+
+        attachClient(2);
+
+        assertThat(assignment.fallbackDigest()).isNull();
+    }
+
     @Override
     public void onAssignmentConfirmed() {
         confirmationCount += control.isSwitchPending() ? 0 : 1;
