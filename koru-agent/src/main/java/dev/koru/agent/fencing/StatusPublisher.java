@@ -63,7 +63,10 @@ final class StatusPublisher {
                 .filter(problem -> problem.condition() == RobotStatus.Condition.CONDITION_OUT_OF_SERVICE)
                 .map(problem -> new Diagnosis(
                         problem.condition(),
-                        problem.cause() + storageProblem.map(storage -> "; " + storage.cause()).orElse("")))
+                        problem.cause()
+                                + storageProblem
+                                        .map(storage -> "; " + storage.cause())
+                                        .orElse("")))
                 .or(() -> storageProblem)
                 .or(() -> controlProblem);
     }

@@ -21,8 +21,8 @@ final class ProcessTrees {
         return ProcessHandle.allProcesses()
                 .filter(process -> runsIn(process, directory))
                 .filter(process -> readFile(process, "cmdline")
-                                .filter(line -> filter.test(List.of(line.split("\0"))))
-                                .isPresent())
+                        .filter(line -> filter.test(List.of(line.split("\0"))))
+                        .isPresent())
                 .toList();
     }
 

@@ -22,7 +22,8 @@ class StoppedRobotStatusTest {
         Path directory = Path.of("");
         robot.start(eventLoop -> control = new SocketControlProcess(
                 eventLoop,
-                new SocketControlProcess.Options(directory, Duration.ofMinutes(10), true, deadline -> {}, false, attached -> {}),
+                new SocketControlProcess.Options(
+                        directory, Duration.ofMinutes(10), true, deadline -> {}, false, attached -> {}),
                 new HookRunner(eventLoop, Hooks.NONE, directory, directory),
                 (digest, onResult) -> eventLoop.execute(() -> onResult.accept(false))));
         control.handleRequest(new SocketClient(null), new ControlRequest.Attach(2));
