@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. */
+/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows. */
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
@@ -61,7 +61,7 @@ public final class SeedRun {
             SeedRun run = new SeedRun(seed);
             FaultSchedule faults = run.runSafetyPhase();
             run.runLivenessPhase();
-            return run.checkHistory(faults);
+            return run.checkHistory(faults, StaleRevertRun.runSeed(seed));
         } catch (IOException | RuntimeException | AssertionError e) {
             LOG.info("Seed {} failed", seed, e);
             return new SeedResult(seed, 0, 0, 0, 0, 0, List.of(e.toString()));
@@ -180,7 +180,7 @@ public final class SeedRun {
         return waitingNames.isEmpty();
     }
 
-    private SeedResult checkHistory(FaultSchedule faults) {
+    private SeedResult checkHistory(FaultSchedule faults, List<String> staleRevertFailures) {
         long endMillis = simulation.getTimeMillis();
         var robots = fleet.listRobots().stream()
                 .map(robot -> robot.getRobot().getHistory())
@@ -204,6 +204,7 @@ public final class SeedRun {
         robots.stream()
                 .filter(robot -> failures.stream().anyMatch(failure -> failure.contains(robot.getRobotName() + " ")))
                 .forEach(SeedRun::logEvents);
+        failures.addAll(staleRevertFailures);
         List<Decision> gateRollbacks = decisions.stream()
                 .filter(decision ->
                         DecisionLog.isRollback(decision) && decision.actor().equals(Decision.GATE_ACTOR))

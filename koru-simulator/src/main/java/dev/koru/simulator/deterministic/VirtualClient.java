@@ -42,7 +42,8 @@ final class VirtualClient {
         ApiException failure = new ApiException(ErrorCode.UNAVAILABLE, "no attempt was made");
         for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++, targetIndex++) {
             try {
-                return callTarget(request);
+                List<VirtualNode> controllers = cluster.listControllers();
+                return callNode(controllers.get(targetIndex % controllers.size()), request);
             } catch (ApiException e) {
                 failure = failure.code().isRefusal() ? e : failure;
                 if (!e.code().isRetryable()) {
@@ -57,6 +58,11 @@ final class VirtualClient {
     <T> T mutate(BiFunction<ControllerApi, MutationContext, CompletableFuture<T>> request) {
         MutationContext context = createContext();
         return call(api -> request.apply(api, context));
+    }
+
+    /** Sends the next attempt to a random controller, which may be stale or cut off. */
+    void chooseRandomTarget() {
+        targetIndex = simulation.getRandom().nextInt(cluster.listControllers().size());
     }
 
     /** Makes a mutation that appears in the decision log as {@code kind}. */
@@ -99,14 +105,13 @@ final class VirtualClient {
         return logReads;
     }
 
-    private MutationContext createContext() {
+    MutationContext createContext() {
         return new MutationContext(ACTOR, "key-" + mutationCount++);
     }
 
-    private <T> T callTarget(Function<ControllerApi, CompletableFuture<T>> request) {
-        List<VirtualNode> controllers = cluster.listControllers();
-        CompletableFuture<T> response =
-                controllers.get(targetIndex % controllers.size()).callApi(request);
+    /** Makes one attempt. */
+    <T> T callNode(VirtualNode node, Function<ControllerApi, CompletableFuture<T>> request) {
+        CompletableFuture<T> response = node.callApi(request);
         if (!simulation.tryRunUntil(response::isDone, ATTEMPT_TIMEOUT)) {
             throw new ApiException(ErrorCode.OUTCOME_UNKNOWN, "no response within " + ATTEMPT_TIMEOUT);
         }

@@ -2,6 +2,7 @@ package dev.koru.simulator.deterministic;
 
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.fleet.Selector;
 import dev.koru.api.report.EventCounts;
 import dev.koru.api.report.HistoryRow;
 import dev.koru.protocol.ModelDigests;
@@ -27,8 +28,11 @@ final class VirtualFleet {
     private final Map<Long, Integer> takeoverIntervals = new HashMap<>();
 
     VirtualFleet(Simulation simulation) {
+        this(simulation, simulation.getRandom().nextInt(8) == 0);
+    }
+
+    VirtualFleet(Simulation simulation, boolean large) {
         this.simulation = simulation;
-        boolean large = simulation.getRandom().nextInt(8) == 0;
         for (int siteIndex = 0; siteIndex < (large ? 8 : 3); siteIndex++) {
             for (String task : TASKS) {
                 addCohort("site-" + siteIndex, task, large ? 5 : 2);
@@ -52,14 +56,26 @@ final class VirtualFleet {
         return history;
     }
 
-    /** Returns an import that moves one random robot to a random cohort. */
+    /** Returns an import that moves one random robot to a random cohort, which may be a new one. */
     InventoryImport drawMove() {
         InventoryRow target = simulation.choose(inventory);
+        int choice = simulation.getRandom().nextInt(4);
         return new InventoryImport(
                 List.of(new InventoryRow(
-                        simulation.choose(inventory).robotId(), target.site(), HARDWARE_REVISION, target.task())),
+                        simulation.choose(inventory).robotId(),
+                        choice == 0 ? "new-site" : target.site(),
+                        HARDWARE_REVISION,
+                        choice == 1 ? "sort" : target.task())),
                 false,
                 true);
+    }
+
+    /** Returns a selector of one site or task of the first import. */
+    Selector drawSelector() {
+        InventoryRow row = simulation.choose(inventory);
+        return simulation.getRandom().nextBoolean()
+                ? new Selector(List.of(row.site()), List.of(), List.of())
+                : new Selector(List.of(), List.of(), List.of(row.task()));
     }
 
     void markBad(VirtualModel model, int takeoverIntervalSeconds) {

@@ -2,6 +2,7 @@ package dev.koru.simulator.deterministic;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.api.MutationContext;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.fleet.InventoryImport;
@@ -10,6 +11,7 @@ import dev.koru.api.model.RecallRequest;
 import dev.koru.api.report.SplitRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.DecisionKind;
+import dev.koru.api.rollout.FreezeWindow;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutProgress;
 import dev.koru.api.rollout.RolloutSpec;
@@ -20,6 +22,8 @@ import dev.koru.runtime.Environment;
 import dev.koru.simulator.history.DecisionLog;
 import dev.koru.simulator.history.History;
 import dev.koru.testkit.Simulation;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +73,7 @@ final class VirtualOperator {
     }
 
     void issueRandomCommand() {
-        int choice = simulation.getRandom().nextInt(20);
+        int choice = simulation.getRandom().nextInt(22);
         if (choice == 0) {
             suspender.suspend(cluster.listGatewayAddresses(), new VirtualModel(modelCount).getName(), REASON);
         } else if (choice == 1) {
@@ -81,12 +86,17 @@ final class VirtualOperator {
             splitPartitions();
         } else if (choice == 3 && modelCount > 1) {
             String model = new VirtualModel(modelCount - simulation.getRandom().nextInt(2)).getName();
-            client.mutate((api, context) -> api.models().recallModel(context, model, new RecallRequest(REASON, true)));
+            RecallRequest recall =
+                    new RecallRequest(REASON, simulation.getRandom().nextBoolean());
+            client.chooseRandomTarget();
+            client.mutate((api, context) -> api.models().recallModel(context, model, recall));
+        } else if (choice >= 20 && modelCount > 0) {
+            rollBackSelection(new VirtualModel(modelCount), fleet.drawSelector());
         } else {
             findActiveRollout()
                     .ifPresentOrElse(
                             choice < 7 ? this::rollBack : this::advance,
-                            () -> startRollout(simulation.getRandom().nextBoolean()));
+                            () -> startRollout(simulation.getRandom().nextBoolean(), drawFreezeWindows()));
         }
         readLastRollbackProgress();
     }
@@ -112,13 +122,17 @@ final class VirtualOperator {
     }
 
     VirtualModel startRollout(boolean bad) {
+        return startRollout(bad, List.of());
+    }
+
+    VirtualModel startRollout(boolean bad, List<FreezeWindow> freezeWindows) {
         VirtualModel model = new VirtualModel(++modelCount);
         if (bad) {
             fleet.markBad(model, 8);
         }
         registerModel(model);
         RolloutSpec spec = new RolloutSpec(
-                model.getName(), model.getName(), Selector.ALL, STAGES, List.of(), null, false, true, List.of());
+                model.getName(), model.getName(), Selector.ALL, STAGES, List.of(), null, false, true, freezeWindows);
         client.decide(
                 DecisionKind.START,
                 spec.name(),
@@ -170,7 +184,8 @@ final class VirtualOperator {
                 rollout.stage() == STAGES.size() ? DecisionKind.PROMOTE : DecisionKind.ADVANCE,
                 rollout.name(),
                 (api, context) -> api.rollouts()
-                        .advanceRollout(context, rollout.name(), new AdvanceRequest(rollout.revision(), true, REASON)));
+                        .advanceRollout(
+                                context, rollout.name(), new AdvanceRequest(rollout.revision(), true, REASON, true)));
     }
 
     void rollBack(RolloutStatus rollout) {
@@ -181,9 +196,47 @@ final class VirtualOperator {
                         api.rollouts().rollBack(context, rollout.name(), new RollbackRequest(List.of(), REASON)));
     }
 
+    /** Sends one request to two random controllers. Once it is saved, its repetition must not be refused for its content. */
+    private void rollBackSelection(VirtualModel model, Selector selector) {
+        MutationContext context = client.createContext();
+        RollbackRequest request = new RollbackRequest(List.of(), REASON, List.of(), selector);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.chooseRandomTarget();
+            try {
+                client.call(api -> api.rollouts().rollBack(context, model.getName(), request));
+            } catch (ApiException e) {
+                if (attempt > 0 && (e.code() == ErrorCode.INVALID || e.code() == ErrorCode.CONFLICT)) {
+                    throw new IllegalStateException("the repetition of a saved rollback was refused", e);
+                }
+                throw e;
+            }
+        }
+    }
+
+    /** Returns a window that begins within a minute, for one rollout in four. */
+    private List<FreezeWindow> drawFreezeWindows() {
+        SplittableRandom random = simulation.getRandom();
+        return random.nextInt(4) > 0
+                ? List.of()
+                : List.of(createFreezeWindow(
+                        fleet.drawSelector().sites(), random.nextInt(5, 60), random.nextInt(10, 60)));
+    }
+
+    FreezeWindow createFreezeWindow(List<String> sites, int delaySeconds, int durationSeconds) {
+        LocalDateTime start = LocalDateTime.ofInstant(
+                Simulation.START_TIME.plusSeconds(simulation.getTimeMillis() / 1000 + delaySeconds), ZoneOffset.UTC);
+        return new FreezeWindow(
+                sites,
+                ZoneOffset.UTC,
+                List.of(),
+                start.toString(),
+                start.plusSeconds(durationSeconds).toString());
+    }
+
     private Optional<RolloutProgress> readLastRollbackProgress() {
         return client.readLog().stream()
-                .filter(DecisionLog::isFullRollback)
+                .filter(decision -> DecisionLog.isFullRollback(decision)
+                        && !decision.rolloutId().isEmpty())
                 .reduce((earlier, later) -> later)
                 .map(rollback -> readProgress(rollback.rolloutId()));
     }
