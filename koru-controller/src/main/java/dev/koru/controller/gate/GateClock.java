@@ -25,6 +25,9 @@ final class GateClock {
     /** The leader saves a step at least this often, so that only an outage exceeds {@link #MAX_INITIAL_LEAD_MILLIS}. */
     static final long MAX_STEP_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
 
+    /** The first such step comes sooner, to anchor the followers. */
+    static final long FIRST_STEP_INTERVAL_MILLIS = 25_000;
+
     private static final String RECORD_KEY = "clock";
 
     private static final long MAX_LAG_MILLIS = 2000;

@@ -156,7 +156,10 @@ final class RolloutDriver implements AutoCloseable {
                             .addAllJoinedCohortIds(extension.get().cohortIds()))
                     .build());
         } else if (!rollout.getGatePlan().isEmpty()
-                && nowMillis - rollout.getGateTimeMillis() >= GateClock.MAX_STEP_INTERVAL_MILLIS
+                && nowMillis - rollout.getGateTimeMillis()
+                        >= (nextClockStepMillis == 0
+                                ? GateClock.FIRST_STEP_INTERVAL_MILLIS
+                                : GateClock.MAX_STEP_INTERVAL_MILLIS)
                 && nowMillis >= nextClockStepMillis) {
             nextClockStepMillis = nowMillis + CLOCK_STEP_RETRY_MILLIS;
             saveStep(GateStep.newBuilder()

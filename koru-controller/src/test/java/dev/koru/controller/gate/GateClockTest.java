@@ -37,14 +37,23 @@ class GateClockTest {
         cluster.runSeconds(100);
         cluster.getSimulation().getNetwork().heal();
         cluster.runSeconds(5);
-        for (String leader = cluster.awaitLeader(); !leader.equals(follower); leader = cluster.awaitLeader()) {
-            restartControllers(List.of(leader), 3);
-        }
+        transferLeadership(follower);
         assertThat(cluster.getReleaseStatus().holdReasons()).isNotEmpty();
 
         edge.reportLateCrash(edge.listCanaries().get(0), 95_000);
 
         assertStateAfterEvent(RolloutState.ROLLED_BACK);
+    }
+
+    @Test
+    void followerWhoseWallClockIsAheadDoesNotShortenTheSoak() {
+        String follower = ControllerCluster.listOthers(cluster.awaitLeader()).get(0);
+        cluster.getMachine(follower).setWallClockOffset(Duration.ofMinutes(50));
+        cluster.startRollout(createSpec("release"));
+        cluster.runSeconds(60);
+        transferLeadership(follower);
+        assertThat(cluster.getReleaseStatus().holdReasons())
+                .anyMatch(reason -> reason.matches("The soak has 3... s left.*"));
     }
 
     @Test
@@ -77,6 +86,12 @@ class GateClockTest {
     private void assertStateAfterEvent(RolloutState expectedState) {
         cluster.runSeconds(10);
         assertThat(cluster.getReleaseStatus().state()).isEqualTo(expectedState);
+    }
+
+    private void transferLeadership(String name) {
+        for (String leader = cluster.awaitLeader(); !leader.equals(name); leader = cluster.awaitLeader()) {
+            restartControllers(List.of(leader), 3);
+        }
     }
 
     private void restartControllers(List<String> names, int outageSeconds) {

@@ -2,6 +2,7 @@ package dev.koru.ingest.state;
 
 import dev.koru.ingest.segment.EncodedBlock;
 import dev.koru.ingest.segment.ReportStream;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricKey;
 import dev.koru.protocol.report.MetricNames;
@@ -30,6 +31,7 @@ final class IncidentApplier {
             return ApplyResult.createEmpty(problem.get());
         }
         List<IncidentPosting.Incident> added = state.incidentKeys.addIncidents(posting.getIncidentsList());
+        state.counter.setSharedPostingDelay(state.featureLevel < FeatureLevels.THIRD);
         added.forEach(incident -> countIncident(state, incident));
         return new ApplyResult(
                 "",

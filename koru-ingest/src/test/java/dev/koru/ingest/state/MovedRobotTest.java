@@ -72,6 +72,23 @@ class MovedRobotTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"2, 1", "3, 2"})
+    void lateIncidentDelaysATimelyOneOnlyBelowLevel3(int featureLevel, int expectedCount) {
+        partition.featureLevel = featureLevel;
+        partition.clockMillis += 200_000;
+        partition.applyEntry(PartitionEntry.newBuilder()
+                .setIncidentPosting(IncidentPosting.newBuilder().addIncidents(createIncident(10_000))));
+        partition.clockMillis += 2000;
+        partition.applyEntry(PartitionEntry.newBuilder()
+                .setIncidentPosting(IncidentPosting.newBuilder().addIncidents(createIncident(partition.clockMillis))));
+        partition.clockMillis += 2000;
+        partition.applySummaries(1);
+
+        assertThat(readCandidateCounts(TestFleet.CANARY_COHORT_ID).getDebouncedCount(BuiltInMetrics.TAKEOVER))
+                .isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"29, 0", "71, 10"})
     void dailyMovesAreKeptForTheRetentionPlusThirtyDays(int moveCount, int oldestKeptDay) throws IOException {
         for (int day = 0; day < moveCount; day++) {
