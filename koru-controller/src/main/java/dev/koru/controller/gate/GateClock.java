@@ -51,6 +51,7 @@ final class GateClock {
     private final EventLoop eventLoop;
     private long offsetMillis;
     private long skippedMillis;
+    private long unverifiedMillis;
     private long lastSavedMillis;
     private boolean anchored;
     private @Nullable Arrival reference;
@@ -70,6 +71,11 @@ final class GateClock {
         return skippedMillis;
     }
 
+    /** Returns the total time between a last step and the next leader's clock for which only a wall clock vouches. */
+    long getUnverifiedMillis() {
+        return unverifiedMillis;
+    }
+
     /** Corrects the clock by the latest step of the monitored {@code rollouts}, or by the wall clock if there is none, and returns the correction. */
     long synchronizeTime(List<RolloutRecord> rollouts) {
         RolloutRecord latest = rollouts.stream()
@@ -82,6 +88,7 @@ final class GateClock {
             anchored = false;
             reference = null;
             skippedMillis = 0;
+            unverifiedMillis = 0;
             return correctTime(environment.getWallTime().toEpochMilli(), MAX_LAG_MILLIS);
         }
         return changed
@@ -105,6 +112,7 @@ final class GateClock {
                         GateClockRecord.newBuilder()
                                 .setWallLeadMillis(getWallLeadMillis())
                                 .setSkippedMillis(skippedMillis)
+                                .setUnverifiedMillis(unverifiedMillis)
                                 .build()
                                 .toByteString())
                 .build();
@@ -145,6 +153,7 @@ final class GateClock {
 
     private long estimateTime(long savedMillis, GateClockRecord saved) {
         skippedMillis = saved.getSkippedMillis();
+        unverifiedMillis = saved.getUnverifiedMillis();
         if (recordArrival(savedMillis)) {
             anchored = true;
             return savedMillis;
@@ -154,6 +163,7 @@ final class GateClock {
         }
         long elapsedMillis = environment.getWallTime().toEpochMilli() - saved.getWallLeadMillis() - savedMillis;
         if (elapsedMillis <= MAX_INITIAL_LEAD_MILLIS) {
+            unverifiedMillis += elapsedMillis > MAX_LAG_MILLIS ? elapsedMillis : 0;
             return savedMillis + Math.max(0, elapsedMillis);
         }
         skippedMillis += elapsedMillis <= MAX_OUTAGE_MILLIS ? elapsedMillis : 0;

@@ -165,6 +165,7 @@ public final class GateRunner {
     private void synchronizeClock(List<RolloutRecord> rollouts) {
         long correctionMillis = inputs.clock().synchronizeTime(rollouts);
         inputs.counts().setSkippedMillis(inputs.clock().getSkippedMillis());
+        inputs.counts().setUnverifiedMillis(inputs.clock().getUnverifiedMillis());
         if (correctionMillis != 0) {
             inputs.counts().shiftClock(correctionMillis);
             drivers.values().forEach(RolloutDriver::close);

@@ -57,6 +57,17 @@ class GateClockTest {
     }
 
     @Test
+    void restartWithWallClocksAheadDoesNotShortenTheSoak() {
+        cluster.startRollout(createSpec("release"));
+        cluster.runSeconds(60);
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).setWallClockOffset(Duration.ofMinutes(30)));
+        restartControllers(ControllerCluster.NAMES, 3);
+        cluster.runSeconds(60);
+        assertThat(cluster.getReleaseStatus().holdReasons())
+                .anyMatch(reason -> reason.matches("The soak has 3[45].. s left.*"));
+    }
+
+    @Test
     void firstRolloutOfAModelCountsAnEventOfAnyAge() {
         cluster.startRollout(createSpec("release"));
         cluster.runSeconds(10);

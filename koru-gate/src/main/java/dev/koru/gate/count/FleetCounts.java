@@ -30,6 +30,7 @@ public final class FleetCounts {
     private final Map<Integer, PartitionStream> partitions = new HashMap<>();
     private long timeMillis;
     private long skippedMillis;
+    private long unverifiedMillis;
 
     public FleetCounts() {
         this(true);
@@ -127,6 +128,15 @@ public final class FleetCounts {
 
     public void setSkippedMillis(long newSkippedMillis) {
         skippedMillis = newSkippedMillis;
+    }
+
+    /** Returns the total time that the clock has taken from a wall clock, after restarts. It counts toward no soak. */
+    public long getUnverifiedMillis() {
+        return unverifiedMillis;
+    }
+
+    public void setUnverifiedMillis(long newUnverifiedMillis) {
+        unverifiedMillis = newUnverifiedMillis;
     }
 
     public long getTimeMillis() {

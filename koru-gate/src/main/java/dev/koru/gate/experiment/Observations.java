@@ -62,6 +62,11 @@ public final class Observations {
         return counts.getSkippedMillis();
     }
 
+    /** See {@link FleetCounts#getUnverifiedMillis}. */
+    public long getUnverifiedMillis() {
+        return counts.getUnverifiedMillis();
+    }
+
     /** See {@link FleetCounts#getOldestQueuedMillis}. */
     public long getOldestQueuedMillis() {
         return counts.getOldestQueuedMillis();

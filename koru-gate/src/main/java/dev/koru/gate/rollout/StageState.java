@@ -75,8 +75,12 @@ final class StageState {
                 .toList();
     }
 
+    /** Returns the time for which the stage has certainly lasted. */
     long getElapsedMillis() {
-        return getIndex() < 0 ? 0 : Math.max(0, observations.getTimeMillis() - record.getStartMillis());
+        long unverifiedMillis = Math.max(0, observations.getUnverifiedMillis() - record.getStartUnverifiedMillis());
+        return getIndex() < 0
+                ? 0
+                : Math.max(0, observations.getTimeMillis() - record.getStartMillis() - unverifiedMillis);
     }
 
     /** Returns the experiments by stage index. */

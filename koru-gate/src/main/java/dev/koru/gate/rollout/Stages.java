@@ -161,6 +161,7 @@ final class Stages {
                         stage.getIndex() < 0
                                 ? context.observations.getSkippedMillis()
                                 : stage.getRecord().getStartSkippedMillis())
+                .setStartUnverifiedMillis(context.observations.getUnverifiedMillis())
                 .setPeriodMillis(periodMillis)
                 .addAllLongestWindowMillis(stage.getRecord().getLongestWindowMillisList());
         while (record.getLongestWindowMillisCount() <= stageIndex) {

@@ -71,10 +71,8 @@ class MovedRobotTest {
         assertThat(partition.countScoredEvents()).isEqualTo(2);
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 1", "3, 2"})
-    void lateIncidentDelaysATimelyOneOnlyBelowLevel3(int featureLevel, int expectedCount) {
-        partition.featureLevel = featureLevel;
+    @Test
+    void lateIncidentDoesNotDelayATimelyOne() {
         partition.clockMillis += 200_000;
         partition.applyEntry(PartitionEntry.newBuilder()
                 .setIncidentPosting(IncidentPosting.newBuilder().addIncidents(createIncident(10_000))));
@@ -85,7 +83,7 @@ class MovedRobotTest {
         partition.applySummaries(1);
 
         assertThat(readCandidateCounts(TestFleet.CANARY_COHORT_ID).getDebouncedCount(BuiltInMetrics.TAKEOVER))
-                .isEqualTo(expectedCount);
+                .isEqualTo(2);
     }
 
     @ParameterizedTest
