@@ -82,6 +82,17 @@ public final class ApiException extends RuntimeException {
                 exception instanceof IllegalArgumentException ? ErrorCode.INVALID : ErrorCode.INTERNAL, message);
     }
 
+    /**
+     * Returns this failure as the result of an operation whose earlier steps have taken effect. That is no refusal.
+     *
+     * @param effect a sentence that names what has changed
+     */
+    public ApiException withEarlierEffect(String effect) {
+        return new ApiException(
+                code.isRefusal() ? ErrorCode.OUTCOME_UNKNOWN : code,
+                effect + ". The next step failed: " + getMessage());
+    }
+
     public ErrorCode code() {
         return code;
     }

@@ -11,6 +11,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,10 +26,16 @@ final class RolloutMetrics {
     private static final Logger LOGGER = LoggerFactory.getLogger(RolloutMetrics.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    /** A robot that never returns keeps its rollback unconfirmed for good, so a scrape reads only some such rollouts. */
+    private static final int MAX_RECHECK_COUNT = 8;
+
     private final ControllerApi controller;
     private final PrometheusMeterRegistry registry;
     /** By rollout id, the revision at which every robot had confirmed its rollbacks. That is final, so it is not read again. */
     private final Map<String, Long> confirmedRevisions = new HashMap<>();
+
+    /** Likewise for rollbacks that only absent robots have not confirmed, in the order of their last reads. */
+    private final Map<String, Long> dormantRevisions = new LinkedHashMap<>();
 
     private final Map<String, MultiGauge> gauges = new HashMap<>();
     private final Map<String, List<MultiGauge.Row<?>>> rows = new HashMap<>();
@@ -62,13 +69,19 @@ final class RolloutMetrics {
 
     private void addRollouts(List<RolloutStatus> rollouts, Function<RolloutStatus, String> labeler) {
         Map<RolloutStatus, CompletableFuture<RolloutProgress>> progressReads = new HashMap<>();
+        dormantRevisions
+                .keySet()
+                .removeAll(dormantRevisions.keySet().stream()
+                        .limit(MAX_RECHECK_COUNT)
+                        .toList());
         for (RolloutStatus rollout : rollouts) {
             if (rollout.state().isActive()) {
                 addActiveRollout(rollout, Tags.of("rollout", labeler.apply(rollout)));
             }
             if (rollout.state().isActive()
                     || (rollout.rolledBackCohortCount() > 0
-                            && confirmedRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision())) {
+                            && confirmedRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision()
+                            && dormantRevisions.getOrDefault(rollout.id(), 0L) != rollout.revision())) {
                 progressReads.put(
                         rollout,
                         controller
@@ -78,8 +91,10 @@ final class RolloutMetrics {
             }
         }
         progressReads.forEach((rollout, read) -> readValue(read).ifPresent(progress -> {
-            if (progress.countPendingReverts() == 0) {
+            if (progress.unrevertedCount() + progress.remainingCount() + progress.revokedCount() == 0) {
                 confirmedRevisions.put(rollout.id(), rollout.revision());
+            } else if (progress.countPendingReverts() == 0 && !rollout.state().isActive()) {
+                dormantRevisions.put(rollout.id(), rollout.revision());
             }
             Tags tags = Tags.of("rollout", labeler.apply(rollout));
             addValue("koru.rollout.desired.robots", tags, progress.desiredCandidateCount());

@@ -38,6 +38,8 @@ class ApiServerTest {
             POST | /v1/rollouts/a/advance     | {}                                         | expected_revision: a value is required
             POST | /v1/rollouts/a/advance     | {"expected_revision": 1, "override": true} | override requires a reason
             POST | /v1/rollouts/a/rollback?c=1 | {}                                        | not in the query string
+            POST | /v1/rollouts               | {"name": "a", "model": "m", "stages": [{"percent": 100, "require_approval": ""}]} | stages[0].require_approval: expected true or false
+            POST | /v1/rollouts               | {"name": "a", "model": "m", "watch_seconds": " "} | watch_seconds: expected an integer
             GET  | /v1/rollouts/a%20b         | ''                                         | name must be
             GET  | /v1/decisions?limit=x      | ''                                         | limit: expected an integer
             GET  | /v1/decisions?limti=1      | ''                                         | limti: unknown field
@@ -128,6 +130,19 @@ class ApiServerTest {
             assertThat(node.send("GET", "/metrics", token, "").body())
                     .contains("koru_site_connected_robots{site=\"#1\"} 2.0")
                     .doesNotContain("bonn");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 503", "true, 200"})
+    void probesAnswerHeadLikeGet(boolean ready, int expectedStatus) throws Exception {
+        try (ApiServer server = StubNode.startServer(null, () -> ready)) {
+            for (String path : List.of("/readyz", "/startupz")) {
+                assertThat(StubNode.sendRequest(
+                                        "HEAD", URI.create("https://127.0.0.1:" + server.getPort() + path), null, "")
+                                .statusCode())
+                        .isEqualTo(expectedStatus);
+            }
         }
     }
 

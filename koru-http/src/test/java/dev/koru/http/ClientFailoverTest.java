@@ -10,14 +10,19 @@ import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.LearnedEndpoints;
 import dev.koru.api.endpoint.AccessEndpoints;
+import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.fleet.Robot;
 import dev.koru.api.json.Json;
+import dev.koru.api.model.ModelInfo;
+import dev.koru.api.model.RecallRequest;
 import dev.koru.security.ClusterAuthority;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -25,10 +30,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientFailoverTest {
     private static final String METHOD = "EnrollmentApi.revokeRobot";
+    private static final String RECALL_METHOD = "ModelApi.recallModel";
     private static final Robot ROBOT = new Robot(1, "r1", 0, true);
 
     private final StubNode first = new StubNode();
@@ -77,6 +85,46 @@ class ClientFailoverTest {
 
         assertThat(second.getMutations()).hasSize(2).doesNotHaveDuplicates();
         assertThat(first.getMutations()).hasSize(3).containsAll(second.getMutations());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reachesAListedLeaderWithoutARouteThroughAFollower(boolean listsLeaderFirst) throws Exception {
+        try (FreezableRelay leader = new FreezableRelay(second.getUrl())) {
+            first.setFailure(METHOD, ApiException.notLeader(leader.getUrl()));
+            // The client connects before the follower does.
+            leader.rejectNextConnection();
+            KoruClient cutOffClient = listsLeaderFirst
+                    ? StubNode.connect("admin", leader.getUrl(), first.getUrl())
+                    : StubNode.connect("admin", first.getUrl(), leader.getUrl());
+
+            assertThat(revokeRobot(cutOffClient)).isEqualTo(ROBOT);
+        }
+        assertThat(first.getMutations()).hasSizeGreaterThan(1);
+        assertThat(second.getMutations()).hasSize(1);
+    }
+
+    @Test
+    void revertingResponseDoesNotKeepARevertFromTheOtherControllers() {
+        first.setFailure(RECALL_METHOD, new ApiException(ErrorCode.REVERTING, "reverting, not yet saved"));
+        ModelInfo recalled = new ModelInfo("m", "", 1, Instant.EPOCH, "admin", false, true);
+        second.setAnswer(RECALL_METHOD, arguments -> recalled);
+
+        assertThat(recallModel(client)).isEqualTo(recalled);
+        assertThat(second.getMutations()).hasSize(1).isEqualTo(first.getMutations());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NO_MAJORITY, REVERTING", "OUTCOME_UNKNOWN, REVERTING", "FORBIDDEN, OUTCOME_UNKNOWN"})
+    void revertingResponseEndsTheCallAfterOneRound(ErrorCode secondCode, ErrorCode expectedCode) {
+        first.setFailure(RECALL_METHOD, new ApiException(ErrorCode.REVERTING, "reverting, not yet saved"));
+        second.setFailure(RECALL_METHOD, new ApiException(secondCode, "failed"));
+
+        assertThat(catchThrowableOfType(
+                                ApiException.class, () -> recallModel(client.withRetryTimeout(Duration.ofMinutes(1))))
+                        .code())
+                .isEqualTo(expectedCode);
+        assertThat(first.getMutations()).hasSize(1);
     }
 
     @Test
@@ -170,6 +218,11 @@ class ClientFailoverTest {
         HttpResponse<String> response = first.send("POST", "/v1/robots/revoke", "admin", "{\"robot_id\": \"r1\"}");
         assertThat(Json.MAPPER.readValue(response.body(), Robot.class)).isEqualTo(ROBOT);
         assertThat(second.getMutations()).hasSize(1).isEqualTo(first.getMutations());
+    }
+
+    private static ModelInfo recallModel(KoruClient client) {
+        return client.call(
+                ModelEndpoints.RECALL_MODEL.forName("m"), Json.MAPPER.convertValue(Map.of(), RecallRequest.class));
     }
 
     private static Robot revokeRobot(KoruClient client) {

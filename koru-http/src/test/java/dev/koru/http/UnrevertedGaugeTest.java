@@ -13,6 +13,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,18 +23,12 @@ import org.junit.jupiter.api.Test;
 
 class UnrevertedGaugeTest {
     private final List<String> queriedIds = new ArrayList<>();
+    private final Map<String, Map<String, Integer>> countsById =
+            new HashMap<>(Map.of("r0", Map.of("unreverted_count", 3)));
+    private final RolloutMetrics metrics = createMetrics();
 
     @Test
     void publishesAnOldRollbackUntilItIsConfirmedAndSkipsConfirmedOnes() {
-        RolloutApi rollouts = createStub(
-                RolloutApi.class,
-                (method, arguments) -> CompletableFuture.completedFuture(
-                        method.equals("getProgress") ? readProgress((String) arguments[0]) : listRollouts()));
-        RobotApi robots =
-                createStub(RobotApi.class, (method, arguments) -> CompletableFuture.completedFuture(List.of()));
-        RolloutMetrics metrics = new RolloutMetrics(
-                createStub(ControllerApi.class, (method, arguments) -> method.equals("robots") ? robots : rollouts),
-                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
         metrics.scrapeMetrics(false);
         queriedIds.clear();
 
@@ -43,10 +38,40 @@ class UnrevertedGaugeTest {
         assertThat(metrics.scrapeMetrics(false)).doesNotContain("picker");
     }
 
+    @Test
+    void publishesARobotThatReturnsWithTheModelAfterItsLeaseHasExpired() {
+        listRollouts()
+                .forEach(rollout ->
+                        countsById.put(rollout.id(), Map.of("unreverted_count", 1, "expired_lease_count", 1)));
+        metrics.scrapeMetrics(false);
+        queriedIds.clear();
+        metrics.scrapeMetrics(false);
+        assertThat(queriedIds).hasSize(8);
+
+        countsById.put("r7", Map.of("unreverted_count", 1));
+        metrics.scrapeMetrics(false);
+        metrics.scrapeMetrics(false);
+
+        for (int scrapeIndex = 0; scrapeIndex < 3; scrapeIndex++) {
+            assertThat(metrics.scrapeMetrics(false)).contains("koru_rollout_unreverted_robots{rollout=\"r7\"} 1.0");
+        }
+    }
+
+    private RolloutMetrics createMetrics() {
+        RolloutApi rollouts = createStub(
+                RolloutApi.class,
+                (method, arguments) -> CompletableFuture.completedFuture(
+                        method.equals("getProgress") ? readProgress((String) arguments[0]) : listRollouts()));
+        RobotApi robots =
+                createStub(RobotApi.class, (method, arguments) -> CompletableFuture.completedFuture(List.of()));
+        return new RolloutMetrics(
+                createStub(ControllerApi.class, (method, arguments) -> method.equals("robots") ? robots : rollouts),
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+    }
+
     private RolloutProgress readProgress(String rolloutId) {
         queriedIds.add(rolloutId);
-        return Json.MAPPER.convertValue(
-                Map.of("unreverted_count", rolloutId.equals("r0") ? 3 : 0), RolloutProgress.class);
+        return Json.MAPPER.convertValue(countsById.getOrDefault(rolloutId, Map.of()), RolloutProgress.class);
     }
 
     private static List<RolloutStatus> listRollouts() {

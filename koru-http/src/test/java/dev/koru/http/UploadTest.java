@@ -8,22 +8,32 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.RequestBody;
+import dev.koru.api.csv.InventoryCsv;
+import dev.koru.api.endpoint.FleetEndpoints;
 import dev.koru.api.endpoint.ModelEndpoints;
 import dev.koru.api.fleet.FleetSummary;
+import dev.koru.api.fleet.ImportOptions;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.InventoryRow;
+import dev.koru.api.json.Json;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.ModelRegistration;
 import dev.koru.api.model.ModelUpload;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +128,36 @@ class UploadTest {
         }
 
         assertThat(upload.received.toByteArray()).isEqualTo(content);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(120)
+    void chunkedUploadWhoseSourceFailsIsNotCompleted(boolean viaFollower) throws Exception {
+        node.setAnswer(
+                "FleetApi.importInventory", arguments -> FleetSummary.of(((InventoryImport) arguments[1]).robots()));
+        byte[] rows = InventoryCsv.format(IntStream.range(0, 5000)
+                .mapToObj(index -> new InventoryRow("r" + index, "Bonn", "rev-a", "pick"))
+                .toList());
+        InputStream failingInput = InputStream.nullInputStream();
+        failingInput.close();
+        RequestBody body = new RequestBody(
+                RequestBody.UNKNOWN_SIZE, () -> new SequenceInputStream(new ByteArrayInputStream(rows), failingInput));
+        try (StubNode follower = new StubNode()) {
+            follower.setFailure("AccessApi.confirmToken", ApiException.notLeader(node.getUrl()));
+            KoruClient uploader = StubNode.connect("operator", (viaFollower ? follower : node).getUrl());
+
+            assertThatThrownBy(() -> uploader.upload(
+                            FleetEndpoints.IMPORT_INVENTORY,
+                            Json.MAPPER.convertValue(Map.of(), ImportOptions.class),
+                            body))
+                    .hasMessageContaining("Stream closed");
+
+            while (!node.send("GET", "/metrics", null, "").body().contains("method=\"POST\"")) {
+                Thread.sleep(50);
+            }
+        }
+        assertThat(node.getMutations()).isEmpty();
     }
 
     private ModelInfo uploadModel(int sizeBytes) {

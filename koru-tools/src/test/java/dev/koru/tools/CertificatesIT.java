@@ -38,6 +38,26 @@ class CertificatesIT {
     }
 
     @Test
+    void presentsTheCompanyCertificateForAHostNameWithoutADot() throws Exception {
+        CertificateAuthority company = CertificateAuthority.create("Short names");
+        Files.writeString(
+                cluster.resolvePath("short.crt"),
+                Pem.formatCertificate(company.root().certificate()));
+        LocalNode node = cluster.getServers().listNodes().get(0);
+        company.issueIdentity("api", List.of("localhost"), Duration.ofDays(90))
+                .save(node.layout().getCredentialsDirectory(), "api");
+        try {
+            cluster.runCommand(
+                    "cluster status --ca-certificate ./short.crt --endpoint https://localhost:"
+                            + node.spec().basePort(),
+                    0);
+        } finally {
+            Files.delete(node.layout().getCredentialsDirectory().resolve("api.crt"));
+            Files.delete(node.layout().getCredentialsDirectory().resolve("api.key"));
+        }
+    }
+
+    @Test
     void servesClientsOfTheCompanyAndOfTheClusterAuthorityOnOnePort() throws Exception {
         CertificateAuthority company = CertificateAuthority.create("Company");
         Files.writeString(

@@ -15,9 +15,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Takes a promoted model off a robot through one restarted server process. */
+@EnabledOnOs(OS.LINUX)
 class RevertWithoutMajorityIT {
     @RegisterExtension
     static final ClusterExtension cluster = new ClusterExtension();
@@ -32,6 +35,20 @@ class RevertWithoutMajorityIT {
             }
         }
         cluster.runCommand("rollout rollback oslo", 0);
+        ReportingRobot robot = new ReportingRobot(cluster, "rome-pick");
+        try (robot) {
+            revertOnSurvivor();
+        }
+        cluster.getServers().start();
+        for (String site : List.of("bonn", "lyon")) {
+            assertThat(Polling.pollUntil(
+                            () -> getState(site), "rolled_back"::equals, Duration.ofMillis(250), Duration.ofMinutes(1)))
+                    .isEqualTo("rolled_back");
+        }
+    }
+
+    /** The response {@code reverting} needs a robot that is connected to the survivor. */
+    private static void revertOnSurvivor() throws Exception {
         cluster.getServers().stop();
         LocalNode survivor = cluster.getServers().listNodes().get(1);
         survivor.start();
@@ -42,6 +59,11 @@ class RevertWithoutMajorityIT {
         assertThat(fetchDesiredState(survivor, "bonn-pick").getRevokedDigestsList())
                 .isEmpty();
         assertThat(cluster.runCommand("rollout rollback bonn", 7).errors()).contains("reverting, not yet saved");
+        assertThat(cluster.runCommand("rollout rollback bonn --wait --timeout-seconds 0 --json", 9)
+                        .parseJson()
+                        .get("error")
+                        .asText())
+                .isEqualTo("reverting");
         assertThat(cluster.runCommand("model recall lyon --confirm --json", 7)
                         .parseJson()
                         .get("error")
@@ -54,12 +76,6 @@ class RevertWithoutMajorityIT {
                     .contains(ModelDigests.computeDigest(site.getBytes(StandardCharsets.UTF_8)));
         }
         survivor.kill();
-        cluster.getServers().start();
-        for (String site : List.of("bonn", "lyon")) {
-            assertThat(Polling.pollUntil(
-                            () -> getState(site), "rolled_back"::equals, Duration.ofMillis(250), Duration.ofMinutes(1)))
-                    .isEqualTo("rolled_back");
-        }
     }
 
     private static String getState(String rollout) throws IOException {

@@ -2,8 +2,10 @@ package dev.koru.api.client;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -20,6 +22,13 @@ final class AttemptFailures {
 
     void addFailure(Destination destination, ApiException failure) {
         failures.merge(destination, failure, (earlier, later) -> earlier.code().isRefusal() ? later : earlier);
+    }
+
+    /** Returns whether a follower has named one of {@code servers} as the leader. */
+    boolean namesLeader(Set<URI> servers) {
+        return failures.values().stream()
+                .map(ApiException::leaderUrl)
+                .anyMatch(leader -> leader != null && servers.contains(leader));
     }
 
     /** Returns the result of a request whose last attempt failed with {@code failure}, which is not retryable. */

@@ -1,6 +1,7 @@
 package dev.koru.api.client;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.endpoint.Endpoint;
 import java.net.URI;
 import java.time.Duration;
@@ -12,8 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -33,12 +32,6 @@ final class AttemptRace<R> {
     private static final long CONNECT_DELAY_MILLIS = 250;
     /** The delay once a server has the request. It is longer, so that clients add little load to a slow server. */
     private static final long RESPONSE_DELAY_MILLIS = 1500;
-
-    private static final Executor EXECUTOR = Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "api-attempt");
-        thread.setDaemon(true);
-        return thread;
-    });
 
     /** The blocking steps of an attempt. Both throw {@link ApiException}. */
     interface Sender<R> {
@@ -63,6 +56,8 @@ final class AttemptRace<R> {
     private boolean closed;
     private @Nullable Winner<R> winner;
     private @Nullable ApiException finalFailure;
+    /** It does not end the round, because its sender may be cut off from a majority that can save the request. */
+    private @Nullable ApiException revertingResponse;
 
     AttemptRace(
             List<URI> servers,
@@ -98,6 +93,9 @@ final class AttemptRace<R> {
         }
         if (winner == null && finalFailure != null) {
             throw failures.concludeWith(finalFailure);
+        }
+        if (winner == null && revertingResponse != null) {
+            throw revertingResponse;
         }
         return Optional.ofNullable(winner);
     }
@@ -139,7 +137,7 @@ final class AttemptRace<R> {
 
     private <T> void startStep(Destination destination, Supplier<T> step, Consumer<T> onResult) {
         runningCount++;
-        CompletableFuture.supplyAsync(step, EXECUTOR)
+        CompletableFuture.supplyAsync(step, ClientThreads.POOL)
                 .whenComplete((result, failure) -> events.add(() -> {
                     runningCount--;
                     if (failure == null) {
@@ -151,7 +149,10 @@ final class AttemptRace<R> {
     }
 
     private void onFailure(Destination destination, ApiException failure) {
-        if (failure.code().isRetryable()) {
+        if (failure.code() == ErrorCode.REVERTING) {
+            failures.addFailure(destination, failure);
+            revertingResponse = failure;
+        } else if (failure.code().isRetryable()) {
             failures.addFailure(destination, failure);
             URI leader = failure.leaderUrl();
             if (leader != null && unresolvedServers.remove(leader)) {

@@ -7,6 +7,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Repeats rounds of attempts on every address of every endpoint, until one answers or the retry timeout passes. Blocking
  * and thread-safe.
  *
- * <p>If the leader is not among the configured endpoints, as behind a load balancer, followers forward the requests.
+ * <p>If the leader is not among the configured endpoints, as behind a load balancer, or if the client cannot connect to
+ * it, followers forward the requests.
  */
 final class FailoverTransport {
     /** It doubles with each round. */
@@ -29,8 +33,11 @@ final class FailoverTransport {
     private final List<URI> servers;
     private final Optional<LearnedEndpoints> learned;
     private final Duration extraDelay;
+    /** The servers whose latest attempt did not get a connection. */
+    private final Set<URI> unreachableServers = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable Destination preferredDestination;
-    private volatile boolean hasUnlistedLeader;
+    private volatile boolean needsForwarding;
 
     FailoverTransport(
             HttpsTransport transport, List<URI> servers, Optional<LearnedEndpoints> learned, Duration extraDelay) {
@@ -93,7 +100,10 @@ final class FailoverTransport {
                 // The first attempt of a slow request can outlast the whole retry timeout.
                 startNanos = System.nanoTime();
             }
-            if (System.nanoTime() - startNanos >= retryTimeout.toNanos()) {
+            // A follower may have named the leader before the connection to it failed, and was then not asked to
+            // forward.
+            boolean hasUntriedRoute = roundIndex == 0 && failures.namesLeader(unreachableServers);
+            if (!hasUntriedRoute && System.nanoTime() - startNanos >= retryTimeout.toNanos()) {
                 throw failures.summarizeFailures();
             }
             if (readTimeout.compareTo(MAX_READ_TIMEOUT) < 0) {
@@ -107,25 +117,52 @@ final class FailoverTransport {
         return new AttemptRace.Sender<>() {
             @Override
             public List<Destination> resolveDestinations(URI server) {
-                return transport.resolveDestinations(server);
+                try {
+                    return transport.resolveDestinations(server);
+                } catch (ApiException failure) {
+                    unreachableServers.add(server);
+                    throw failure;
+                }
             }
 
             @Override
             public R sendRequest(Destination destination, BooleanSupplier sendPermission) {
-                if (!hasUnlistedLeader) {
+                if (!needsForwarding) {
                     try {
-                        return transport.send(destination, request, readTimeout, sendPermission);
+                        return sendOnce(destination, request, readTimeout, sendPermission);
                     } catch (ApiException failure) {
                         URI leader = failure.leaderUrl();
-                        if (leader == null || servers.contains(leader)) {
+                        if (leader == null || (servers.contains(leader) && !unreachableServers.contains(leader))) {
                             throw failure;
                         }
-                        hasUnlistedLeader = true;
-                        learned.ifPresent(endpoints -> endpoints.addEndpoint(leader));
+                        if (!servers.contains(leader)) {
+                            needsForwarding = true;
+                            learned.ifPresent(endpoints -> endpoints.addEndpoint(leader));
+                        }
                     }
                 }
-                return transport.send(destination, request.withForwarding(), readTimeout, sendPermission);
+                R response = sendOnce(destination, request.withForwarding(), readTimeout, sendPermission);
+                // A listed leader that has merely failed does not get here, so its successor is called directly.
+                needsForwarding = true;
+                return response;
             }
         };
+    }
+
+    private <R> R sendOnce(
+            Destination destination, ApiRequest<R> request, Duration readTimeout, BooleanSupplier sendPermission) {
+        AtomicBoolean connected = new AtomicBoolean();
+        try {
+            return transport.send(
+                    destination, request, readTimeout, CallWatchdog.SILENCE_TIMEOUT.plus(extraDelay), () -> {
+                        connected.set(true);
+                        unreachableServers.remove(destination.server());
+                        return sendPermission.getAsBoolean();
+                    });
+        } finally {
+            if (!connected.get()) {
+                unreachableServers.add(destination.server());
+            }
+        }
     }
 }

@@ -1,7 +1,10 @@
 package dev.koru.api.client;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import dev.koru.api.ApiException;
+import dev.koru.api.CountingInputStream;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
 import dev.koru.api.endpoint.ApiHeaders;
@@ -20,10 +23,13 @@ import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLHandshakeException;
@@ -34,14 +40,26 @@ import org.jspecify.annotations.Nullable;
  * Sends one request to one node. Blocking and thread-safe.
  *
  * <p>It uses {@link HttpsURLConnection} because its explicit connect step separates failures that had no effect from
- * failures with an unknown outcome.
+ * failures with an unknown outcome. A {@link CallWatchdog} ends a call to a server that has stopped responding.
  */
 public final class HttpsTransport {
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
     private final SSLSocketFactory tls;
     private final EnvironmentProxySelector proxies;
-    private final Map<Destination, DestinationSocketFactory> socketFactories = new ConcurrentHashMap<>();
+    /** The factories that no call uses, the most recently used one first. */
+    private final Map<Destination, Deque<DestinationSocketFactory>> idleFactories = new ConcurrentHashMap<>();
+
+    @FunctionalInterface
+    private interface ConnectionSource {
+        HttpsURLConnection prepare() throws IOException;
+
+        default HttpsURLConnection connect() throws IOException {
+            HttpsURLConnection connection = prepare();
+            connection.connect();
+            return connection;
+        }
+    }
 
     public HttpsTransport(ServerTrust trust, ProxySettings proxySettings) {
         tls = trust.createTlsContext().getSocketFactory();
@@ -65,33 +83,91 @@ public final class HttpsTransport {
 
     /** Returns the decoded response, or throws {@link ApiException}. */
     public <R> R send(URI server, ApiRequest<R> request, Duration readTimeout) {
-        return send(new Destination(server, null), request, readTimeout, () -> true);
+        return send(new Destination(server, null), request, readTimeout, CallWatchdog.SILENCE_TIMEOUT, () -> true);
     }
 
     /** Connects, and then sends the request only if {@code sendPermission} returns true. */
-    <R> R send(Destination destination, ApiRequest<R> request, Duration readTimeout, BooleanSupplier sendPermission) {
-        HttpsURLConnection connection;
+    <R> R send(
+            Destination destination,
+            ApiRequest<R> request,
+            Duration readTimeout,
+            Duration silenceTimeout,
+            BooleanSupplier sendPermission) {
+        return callWithSockets(destination, sockets -> {
+            HttpsURLConnection connection = connectInTime(destination, sockets, request, readTimeout, silenceTimeout);
+            if (!sendPermission.getAsBoolean()) {
+                sockets.closeSockets();
+                throw new ApiException(ErrorCode.UNAVAILABLE, "the request to " + destination + " was cancelled");
+            }
+            CallWatchdog watchdog = new CallWatchdog(
+                            silenceTimeout, () -> isResponsive(destination, silenceTimeout), sockets::closeSockets)
+                    .start();
+            try (watchdog) {
+                writeBody(connection, sockets, request.body(), watchdog);
+                watchdog.recordEndOfRequest();
+                return readResponse(connection, request.endpoint(), watchdog);
+            } catch (IOException e) {
+                sockets.closeSockets();
+                throw new ApiException(
+                        request.endpoint().kind().isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
+                        "no valid response from " + destination + ": "
+                                + watchdog.findAbortReason().orElseGet(e::getMessage));
+            }
+        });
+    }
+
+    /** Lends {@code call} a factory that no other call uses. */
+    private <R> R callWithSockets(Destination destination, Function<DestinationSocketFactory, R> call) {
+        Deque<DestinationSocketFactory> idle =
+                idleFactories.computeIfAbsent(destination, key -> new ConcurrentLinkedDeque<>());
+        DestinationSocketFactory sockets =
+                requireNonNullElseGet(idle.pollFirst(), () -> new DestinationSocketFactory(tls, destination));
         try {
-            connection = connectWithEitherCertificate(destination, request, readTimeout);
+            return call.apply(sockets);
+        } finally {
+            if (!sockets.isClosed()) {
+                idle.addFirst(sockets);
+            }
+        }
+    }
+
+    /** Any status will do, so a node that is overloaded or lacks a majority counts as responsive. */
+    private boolean isResponsive(Destination destination, Duration timeout) {
+        return callWithSockets(destination, sockets -> {
+            try {
+                HttpsURLConnection connection = connectWithEitherCertificate(
+                        sockets, () -> prepareConnection(destination.server().resolve("/healthz"), sockets, timeout));
+                if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
+                    connection.getInputStream().close();
+                } else {
+                    sockets.closeSockets();
+                }
+                return true;
+            } catch (IOException e) {
+                sockets.closeSockets();
+                return false;
+            }
+        });
+    }
+
+    private HttpsURLConnection connectInTime(
+            Destination destination,
+            DestinationSocketFactory sockets,
+            ApiRequest<?> request,
+            Duration readTimeout,
+            Duration silenceTimeout) {
+        CallWatchdog watchdog = new CallWatchdog(silenceTimeout, () -> false, sockets::closeSockets).start();
+        try (watchdog) {
+            return connectWithEitherCertificate(
+                    sockets, () -> prepareRequest(destination.server(), sockets, request, readTimeout));
         } catch (IOException e) {
             String route = proxies.findProxy(destination.server())
                     .map(proxy -> " through the proxy " + proxy)
                     .orElse("");
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
-                    "cannot connect to " + destination + route + ": " + describeConnectFailure(e));
-        }
-        if (!sendPermission.getAsBoolean()) {
-            connection.disconnect();
-            throw new ApiException(ErrorCode.UNAVAILABLE, "the request to " + destination + " was cancelled");
-        }
-        try {
-            writeBody(connection, request.body());
-            return readResponse(connection, request.endpoint());
-        } catch (IOException e) {
-            connection.disconnect();
-            ErrorCode code = request.endpoint().kind().isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN;
-            throw new ApiException(code, "no valid response from " + destination + ": " + e.getMessage());
+                    "cannot connect to " + destination + route + ": "
+                            + watchdog.findAbortReason().orElseGet(() -> describeConnectFailure(e)));
         }
     }
 
@@ -109,38 +185,41 @@ public final class HttpsTransport {
     }
 
     /** A node that presents a company certificate also has one from the cluster's CA, which this client may trust. */
-    private HttpsURLConnection connectWithEitherCertificate(
-            Destination destination, ApiRequest<?> request, Duration readTimeout) throws IOException {
-        DestinationSocketFactory factory =
-                socketFactories.computeIfAbsent(destination, key -> new DestinationSocketFactory(tls, key));
+    private static HttpsURLConnection connectWithEitherCertificate(
+            DestinationSocketFactory sockets, ConnectionSource source) throws IOException {
         try {
-            return connect(destination.server(), factory, request, readTimeout);
+            return source.connect();
         } catch (SSLHandshakeException failure) {
             if (!(failure.getCause() instanceof CertificateException)) {
                 throw failure;
             }
             try {
-                factory.setRequestsNodeCertificate(true);
-                return connect(destination.server(), factory, request, readTimeout);
+                sockets.setRequestsNodeCertificate(true);
+                return source.connect();
             } catch (IOException secondFailure) {
-                factory.setRequestsNodeCertificate(false);
+                sockets.setRequestsNodeCertificate(false);
                 failure.addSuppressed(secondFailure);
                 throw failure;
             }
         }
     }
 
-    private HttpsURLConnection connect(
-            URI server, SSLSocketFactory socketFactory, ApiRequest<?> request, Duration readTimeout)
+    private HttpsURLConnection prepareConnection(URI url, SSLSocketFactory socketFactory, Duration readTimeout)
             throws IOException {
-        HttpsURLConnection connection = (HttpsURLConnection) server.resolve(request.target())
-                .toURL()
-                .openConnection(proxies.select(server).get(0));
+        HttpsURLConnection connection = (HttpsURLConnection)
+                url.toURL().openConnection(proxies.select(url).get(0));
         connection.setAuthenticator(proxies.getAuthenticator());
         connection.setSSLSocketFactory(socketFactory);
         connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
         connection.setReadTimeout(Math.toIntExact(readTimeout.toMillis()));
         connection.setInstanceFollowRedirects(false);
+        return connection;
+    }
+
+    private HttpsURLConnection prepareRequest(
+            URI server, SSLSocketFactory socketFactory, ApiRequest<?> request, Duration readTimeout)
+            throws IOException {
+        HttpsURLConnection connection = prepareConnection(server.resolve(request.target()), socketFactory, readTimeout);
         connection.setRequestMethod(request.endpoint().kind().getMethod());
         if (!request.allowsForwarding()) {
             connection.setRequestProperty(ApiHeaders.NO_FORWARD, "true");
@@ -159,25 +238,39 @@ public final class HttpsTransport {
             connection.setRequestProperty(
                     "Content-Type", request.endpoint().kind().getBodyContentType());
         }
-        connection.connect();
         return connection;
     }
 
-    private static void writeBody(HttpsURLConnection connection, @Nullable RequestBody body) throws IOException {
+    /** Closing the output ends a chunked body, which the server would take as complete. So a failure leaves it open. */
+    private static void writeBody(
+            HttpsURLConnection connection,
+            DestinationSocketFactory sockets,
+            @Nullable RequestBody body,
+            CallWatchdog watchdog)
+            throws IOException {
         if (body != null) {
-            try (InputStream input = body.source().open();
-                    OutputStream output = connection.getOutputStream()) {
+            try (InputStream input = trackProgress(body.source().open(), watchdog)) {
+                OutputStream output = connection.getOutputStream();
                 input.transferTo(output);
+                output.close();
+            } catch (RuntimeException e) {
+                sockets.closeSockets();
+                throw e;
             }
         }
     }
 
+    private static InputStream trackProgress(InputStream input, CallWatchdog watchdog) {
+        return new CountingInputStream(input, byteCount -> watchdog.recordProgress());
+    }
+
     @SuppressWarnings("unchecked") // R is byte[] exactly if the endpoint's response class is byte[].
-    private static <R> R readResponse(HttpsURLConnection connection, Endpoint<?, R> endpoint) throws IOException {
+    private static <R> R readResponse(HttpsURLConnection connection, Endpoint<?, R> endpoint, CallWatchdog watchdog)
+            throws IOException {
         if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
             throw readError(connection);
         }
-        try (InputStream input = connection.getInputStream()) {
+        try (InputStream input = trackProgress(connection.getInputStream(), watchdog)) {
             if (endpoint.responseClass() == byte[].class) {
                 byte[] content = input.readAllBytes();
                 if (content.length < connection.getContentLengthLong()) {

@@ -1,10 +1,14 @@
 package dev.koru.api.json;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import dev.koru.api.ApiException;
 import dev.koru.api.CountingInputStream;
 import dev.koru.api.Validation;
@@ -33,6 +37,18 @@ public final class Yaml {
      * @throws ApiException if the content is invalid; the message names the file, the field and the cause
      */
     public static <T> T read(Path file, Class<T> type) throws IOException {
+        return readDocument(file, type, false);
+    }
+
+    /**
+     * Like {@link #read}, for a document that users generate from templates and send to the cluster. It also refuses every
+     * blank value, as an unset variable leaves it, because the default would silently drop a safeguard.
+     */
+    public static <T> T readRequest(Path file, Class<T> type) throws IOException {
+        return readDocument(file, type, true);
+    }
+
+    private static <T> T readDocument(Path file, Class<T> type, boolean refusesBlankValues) throws IOException {
         try {
             String document = YamlExpander.expandDocument(readText(file));
             T value = MAPPER.readValue(document, type);
@@ -40,9 +56,31 @@ public final class Yaml {
                 throw ApiException.invalid(file + ": the document is empty");
             }
             checkEmptyValues(file, MAPPER.readTree(document));
+            if (refusesBlankValues) {
+                checkBlankValues(file, document);
+            }
             return value;
         } catch (JsonProcessingException e) {
             throw ApiException.invalid(file + ": " + MappingErrors.describe(e));
+        }
+    }
+
+    /** The text of an explicit {@code null} is not blank. */
+    private static void checkBlankValues(Path file, String document) throws IOException {
+        try (JsonParser parser = YAMLFactory.builder()
+                .disable(YAMLParser.Feature.EMPTY_STRING_AS_NULL)
+                .build()
+                .createParser(document)) {
+            while (parser.nextToken() != null) {
+                if (parser.hasToken(JsonToken.VALUE_STRING) && parser.getText().isBlank()) {
+                    throw ApiException.invalid(file + ": "
+                            + parser.getParsingContext()
+                                    .pathAsPointer()
+                                    .toString()
+                                    .substring(1)
+                            + " has no value; remove it to use the default");
+                }
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.rollout.RolloutSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,32 @@ class YamlTest {
         assertThatThrownBy(() -> readHooks(items))
                 .isInstanceOf(ApiException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            stages: [{percent: 100, require_approval: ""}]  | stages/0/require_approval
+            stages: [{percent: 100, require_approval: ' '}] | stages/0/require_approval
+            stages: [{percent: 100, pilot_sites: }]         | stages/0/pilot_sites
+            selector: {exclude: [{sites: [a], tasks: }]}    | selector/exclude/0/tasks
+            critical_events:                                | critical_events
+            freeze_windows: # * makes the expander rewrite  | freeze_windows
+            watch_seconds: ""                               | watch_seconds
+            """)
+    void refusesABlankValueInARequest(String line, String expectedPath) throws IOException {
+        Path file = Files.writeString(directory.resolve("spec.yaml"), "name: a\nmodel: m\n" + line + "\n");
+
+        assertThatThrownBy(() -> Yaml.readRequest(file, RolloutSpec.class))
+                .hasMessageEndingWith(": " + expectedPath + " has no value; remove it to use the default");
+    }
+
+    @Test
+    void readsAWrittenRequestWithItsExplicitNulls() throws IOException {
+        Path file = directory.resolve("spec.yaml");
+        RolloutSpec spec = RolloutSpec.of("a", "m", List.of(), null);
+        Yaml.write(file, spec);
+
+        assertThat(Yaml.readRequest(file, RolloutSpec.class)).isEqualTo(spec);
     }
 
     @Test

@@ -34,7 +34,7 @@ public final class PolicyCommand {
         @Override
         protected void execute(KoruClient client) throws IOException {
             output.printResult(
-                    client.call(PolicyEndpoints.SET_POLICY, Yaml.read(file, Policy.class)),
+                    client.call(PolicyEndpoints.SET_POLICY, Yaml.readRequest(file, Policy.class)),
                     policy -> "Saved the policy.");
         }
     }

@@ -1,5 +1,6 @@
 package dev.koru.cli.common;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.PageQuery;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
@@ -21,10 +22,10 @@ public final class FleetNames {
         this.client = client;
     }
 
-    /** Returns the name of the model with this digest or digest prefix, or the short digest if it is not registered. */
+    /** Returns the name of the model with this digest or digest prefix, or the short digest if no name is available. */
     public String formatModel(@Nullable String digest) {
         if (models == null) {
-            models = client.call(ModelEndpoints.LIST_MODELS, PageQuery.ALL).items();
+            models = fetchModels();
         }
         return models.stream()
                 .filter(model ->
@@ -56,6 +57,18 @@ public final class FleetNames {
                 ids.size() + " cohorts are named " + Validation.quote(nameOrId)
                         + "; 'koru fleet cohorts' lists their ids");
         return ids.get(0);
+    }
+
+    /** An outage while a result is printed must not change the outcome of the command. */
+    private List<ModelInfo> fetchModels() {
+        try {
+            return client.call(ModelEndpoints.LIST_MODELS, PageQuery.ALL).items();
+        } catch (ApiException e) {
+            if (!e.code().isRetryable()) {
+                throw e;
+            }
+            return List.of();
+        }
     }
 
     private Map<Integer, String> getCohortNames() {

@@ -1,5 +1,6 @@
 package dev.koru.cli.model;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.RequestBody;
@@ -94,8 +95,12 @@ final class RegisterCommand extends ApiCommand {
                 new ModelRegistration(name, digest, content.sizeBytes(), signature, knownGood, confirm, listingBytes),
                 content);
         if (!labels.isEmpty()) {
-            registered = client.withIdempotencyKey(UUID.randomUUID().toString())
-                    .call(ModelEndpoints.LABEL_MODEL.forName(name), labelRequest);
+            try {
+                registered = client.withIdempotencyKey(UUID.randomUUID().toString())
+                        .call(ModelEndpoints.LABEL_MODEL.forName(name), labelRequest);
+            } catch (ApiException e) {
+                throw e.withEarlierEffect("model " + name + " is registered; 'koru model label' sets its labels");
+            }
         }
         output.printResult(registered, model -> "Registered model " + model.name() + " with digest " + model.digest());
     }

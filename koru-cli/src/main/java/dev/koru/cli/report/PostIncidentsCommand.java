@@ -1,5 +1,6 @@
 package dev.koru.cli.report;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.csv.IncidentCsv;
 import dev.koru.api.endpoint.ReportEndpoints;
@@ -32,7 +33,15 @@ final class PostIncidentsCommand extends ApiCommand {
         for (int offset = 0; offset < incidents.size(); offset += IncidentBatch.MAX_INCIDENT_COUNT) {
             List<Incident> batch =
                     incidents.subList(offset, Math.min(incidents.size(), offset + IncidentBatch.MAX_INCIDENT_COUNT));
-            total = total.addSummary(client.call(ReportEndpoints.POST_INCIDENTS, new IncidentBatch(batch)));
+            try {
+                total = total.addSummary(client.call(ReportEndpoints.POST_INCIDENTS, new IncidentBatch(batch)));
+            } catch (ApiException e) {
+                throw total.countedCount() == 0
+                        ? e
+                        : e.withEarlierEffect(
+                                "the first %d of %d rows are posted, and %d new incidents count; posting the file again counts none twice"
+                                        .formatted(offset, incidents.size(), total.countedCount()));
+            }
         }
         output.printResult(
                 total,

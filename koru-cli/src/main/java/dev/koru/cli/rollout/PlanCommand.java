@@ -27,7 +27,7 @@ final class PlanCommand extends ApiCommand {
     @Override
     protected void execute(KoruClient client) throws IOException {
         output.printResult(
-                client.rollouts().planRollout(Yaml.read(file, RolloutSpec.class)),
+                client.rollouts().planRollout(Yaml.readRequest(file, RolloutSpec.class)),
                 plan -> formatPlan(plan, new FleetNames(client)));
     }
 

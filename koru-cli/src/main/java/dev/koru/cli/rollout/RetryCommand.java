@@ -30,7 +30,7 @@ final class RetryCommand extends DecisionCommand {
 
     @Override
     protected void execute(KoruClient client) throws IOException, InterruptedException {
-        RolloutSpec spec = specFile == null ? null : Yaml.read(specFile, RolloutSpec.class);
+        RolloutSpec spec = specFile == null ? null : Yaml.readRequest(specFile, RolloutSpec.class);
         RolloutStatus status = client.call(
                 RolloutEndpoints.RETRY_ROLLOUT.forName(rollout), new RetryRequest(name, reason.getText(), spec));
         setExitCode(wait.reportRollout(client, status, RolloutWatcher.Goal.ENDED, output));

@@ -2,6 +2,7 @@ package dev.koru.cli.rollout;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
+import dev.koru.api.ErrorResponse;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutState;
@@ -52,10 +53,7 @@ final class RollbackCommand extends DecisionCommand {
             checkCoverage(status);
             return;
         }
-        Optional<RolloutStatus> saved;
-        do {
-            saved = trySaveRollback(client, body);
-        } while (saved.isEmpty() && wait.watcher.awaitMajority(client, output));
+        Optional<RolloutStatus> saved = awaitSavedRollback(client, body);
         setExitCode(
                 saved.isEmpty()
                         ? ExitCodes.WAIT_TIMEOUT
@@ -63,17 +61,28 @@ final class RollbackCommand extends DecisionCommand {
         saved.ifPresent(this::checkCoverage);
     }
 
-    /** Returns empty if robots are reverting, but no majority has saved the rollback yet. */
-    private Optional<RolloutStatus> trySaveRollback(KoruClient client, RollbackRequest body) {
+    /** Repeats a rollback that may be in force until a majority has saved it. Returns empty if the timeout passes. */
+    private Optional<RolloutStatus> awaitSavedRollback(KoruClient client, RollbackRequest body)
+            throws InterruptedException {
+        ApiException unsaved = null;
         try {
-            return Optional.of(client.rollouts().rollBack(rollout, body));
+            do {
+                try {
+                    return Optional.of(client.rollouts().rollBack(rollout, body));
+                } catch (ApiException e) {
+                    if (e.code() == ErrorCode.REVERTING || e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                        unsaved = e;
+                    } else if (unsaved == null || !e.code().isRetryable()) {
+                        throw e;
+                    }
+                    output.printProgress(e.getMessage());
+                }
+            } while (wait.watcher.awaitMajority(client, output));
         } catch (ApiException e) {
-            if (e.code() != ErrorCode.REVERTING) {
-                throw e;
-            }
-            output.printProgress(String.valueOf(e.getMessage()));
-            return Optional.empty();
+            throw unsaved == null ? e : e.withEarlierEffect("an earlier attempt may have reverted robots");
         }
+        output.printResult(ErrorResponse.of(unsaved), ErrorResponse::message);
+        return Optional.empty();
     }
 
     /** A rollback omits the cohorts that it would leave without a model. */

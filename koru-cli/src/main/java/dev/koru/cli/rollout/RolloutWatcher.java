@@ -4,6 +4,7 @@ import dev.koru.api.ApiException;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.rollout.RolloutState;
+import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.OutputOptions;
 import dev.koru.cli.common.TextFormats;
@@ -36,10 +37,13 @@ final class RolloutWatcher {
         REVERTED;
 
         boolean isReached(RolloutReport report) {
-            RolloutState state = report.status().state();
-            return (this == REVERTED || state == RolloutState.ROLLED_BACK)
+            return awaitsRevert(report)
                     ? report.hasNoPendingReverts()
-                    : !state.isActive();
+                    : !report.status().state().isActive();
+        }
+
+        boolean awaitsRevert(RolloutReport report) {
+            return this == REVERTED || report.status().state() == RolloutState.ROLLED_BACK;
         }
     }
 
@@ -47,28 +51,27 @@ final class RolloutWatcher {
         return timeoutSeconds != null;
     }
 
-    /** Prints each change and the final status, and returns the exit code. */
-    int watchRollout(KoruClient client, String rollout, Goal goal, OutputOptions output) throws InterruptedException {
-
-        RolloutReport report = RolloutReport.fetchReport(client, rollout);
-        printIfChanged(RolloutText.formatProgressLine(report), output);
+    /** Prints each change since {@code initialStatus} and the final status, and returns the exit code. */
+    int watchRollout(KoruClient client, RolloutStatus initialStatus, Goal goal, OutputOptions output)
+            throws InterruptedException {
+        KoruClient pollingClient = client.withRetryTimeout(Duration.ZERO);
+        RolloutReport report = refreshReport(pollingClient, new RolloutReport(initialStatus, null), output);
         while (!goal.isReached(report) && hasTimeLeft()) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
-            Optional<RolloutReport> fetched =
-                    tryFetch(() -> RolloutReport.fetchReport(client.withRetryTimeout(Duration.ZERO), rollout), output);
-            fetched.ifPresent(current -> printIfChanged(RolloutText.formatProgressLine(current), output));
-            report = fetched.orElse(report);
+            report = refreshReport(pollingClient, report, output);
         }
-        output.printResult(report, result -> RolloutText.formatReport(result, client));
+        output.printResult(report, result -> RolloutText.formatReport(result, pollingClient));
         if (!goal.isReached(report)) {
             printTimeout(output);
             return ExitCodes.WAIT_TIMEOUT;
         }
         RolloutText.listWarnings(report).forEach(warning -> output.printProgress("warning: " + warning));
-        if (goal == Goal.REVERTED) {
-            return report.isRevertComplete() ? ExitCodes.SUCCESS : ExitCodes.REVERT_INCOMPLETE;
+        if (goal.awaitsRevert(report) && !report.isRevertComplete()) {
+            return ExitCodes.REVERT_INCOMPLETE;
         }
-        return report.status().state() == RolloutState.PROMOTED ? ExitCodes.SUCCESS : ExitCodes.ROLLED_BACK;
+        return goal == Goal.REVERTED || report.status().state() == RolloutState.PROMOTED
+                ? ExitCodes.SUCCESS
+                : ExitCodes.ROLLED_BACK;
     }
 
     /** Returns false if the timeout passes before the controllers have a majority. */
@@ -82,6 +85,14 @@ final class RolloutWatcher {
         }
         printTimeout(output);
         return false;
+    }
+
+    /** Returns {@code previous} during an outage. */
+    private RolloutReport refreshReport(KoruClient client, RolloutReport previous, OutputOptions output) {
+        Optional<RolloutReport> fetched = tryFetch(
+                () -> RolloutReport.fetchReport(client, previous.status().id()), output);
+        fetched.ifPresent(current -> printIfChanged(RolloutText.formatProgressLine(current), output));
+        return fetched.orElse(previous);
     }
 
     private <R> Optional<R> tryFetch(Supplier<R> request, OutputOptions output) {

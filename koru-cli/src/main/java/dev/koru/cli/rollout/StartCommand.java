@@ -26,7 +26,7 @@ final class StartCommand extends ApiCommand {
 
     @Override
     protected void execute(KoruClient client) throws IOException, InterruptedException {
-        RolloutStatus status = startOrReattach(client, Yaml.read(file, RolloutSpec.class));
+        RolloutStatus status = startOrReattach(client, Yaml.readRequest(file, RolloutSpec.class));
         setExitCode(wait.reportRollout(client, status, RolloutWatcher.Goal.ENDED, output));
     }
 

@@ -1,5 +1,6 @@
 package dev.koru.cli.rollout;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cli.common.ExitCodes;
@@ -23,7 +24,11 @@ final class WaitOptions {
     int reportRollout(KoruClient client, RolloutStatus status, RolloutWatcher.Goal goal, OutputOptions output)
             throws InterruptedException {
         if (isEnabled()) {
-            return watcher.watchRollout(client, status.id(), goal, output);
+            try {
+                return watcher.watchRollout(client, status, goal, output);
+            } catch (ApiException e) {
+                throw e.withEarlierEffect("the decision on rollout " + status.name() + " is saved");
+            }
         }
         output.printResult(status, RolloutText::formatStatus);
         return ExitCodes.SUCCESS;

@@ -76,6 +76,6 @@ record RevertRequest(Replica replica, Command command) {
                         "reverting, not yet saved: the gateways deliver the order now, and the controllers save it once they have a majority")
                 : new ApiException(
                         ErrorCode.OUTCOME_UNKNOWN,
-                        "neither a majority nor a gateway has stored the order; this controller keeps sending it until it restarts");
+                        "neither a majority nor a gateway with robots has stored the order; this controller keeps sending it until it restarts");
     }
 }

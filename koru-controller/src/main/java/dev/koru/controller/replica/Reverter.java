@@ -48,7 +48,7 @@ public final class Reverter {
     /**
      * An order that is not settled yet.
      *
-     * @param storage completes once a gateway has fsynced the order
+     * @param storage completes once a gateway with robots, or every gateway, has fsynced the order
      * @param settlement completes with the first applied state that has settled it
      */
     public record PendingOrder(

@@ -169,11 +169,18 @@ public final class NodeService {
         subscribers.remove(session);
     }
 
+    /**
+     * A gateway without robots is no evidence of a revert: it may be cut off together with this replica, while the other
+     * gateways serve the fleet. A gateway acknowledges each repetition of the order, so a robot that connects later counts.
+     */
     private void recordStoredOrder(NodeSession sender, long orderId) {
-        replica.getReverter()
-                .findOrder(orderId)
-                .ifPresent(pending -> pending.storage().complete(null));
-        receipts.addReceipt(orderId, sender.getPeerName());
+        boolean reachedEveryGateway = receipts.addReceipt(orderId, sender.getPeerName());
+        Contact contact = subscribers.get(sender);
+        if (reachedEveryGateway || (contact != null && contact.heartbeat.getConnectedRobotCount() > 0)) {
+            replica.getReverter()
+                    .findOrder(orderId)
+                    .ifPresent(pending -> pending.storage().complete(null));
+        }
     }
 
     private void sendToGateways(ControllerResponse response) {

@@ -29,7 +29,8 @@ final class OrderReceipts {
         this.listener = listener;
     }
 
-    void addReceipt(long orderId, String gatewayName) {
+    /** Returns whether every gateway has now acknowledged the order. */
+    boolean addReceipt(long orderId, String gatewayName) {
         Set<String> missingNames = missingNamesByOrderId.computeIfAbsent(orderId, this::startTimeout);
         if (missingNamesByOrderId.size() > MAX_ORDER_COUNT) {
             missingNamesByOrderId.remove(
@@ -38,6 +39,7 @@ final class OrderReceipts {
         if (missingNames.remove(gatewayName) && missingNames.isEmpty()) {
             reportDelivery(orderId, missingNames);
         }
+        return missingNames.isEmpty();
     }
 
     private Set<String> startTimeout(long orderId) {

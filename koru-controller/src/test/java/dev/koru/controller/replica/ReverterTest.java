@@ -85,6 +85,20 @@ class ReverterTest {
     }
 
     @Test
+    void outcomeIsUnknownWhileOnlyAGatewayWithoutRobotsHasStoredTheOrder() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        gateway.connectedRobotCount = 0;
+        restartAlone(follower);
+        MutationContext context = cluster.createContext();
+
+        assertFails(ErrorCode.OUTCOME_UNKNOWN, "with robots", () -> cluster.await(requestRollback(follower, context)));
+        gateway.assertOrderForRelease();
+
+        gateway.connectedRobotCount = 1;
+        assertFails(ErrorCode.REVERTING, "not yet saved", () -> cluster.await(requestRollback(follower, context)));
+    }
+
+    @Test
     void restartedReplicaDeliversTheRollbackAtTheEndOfItsLog() {
         NodeContext gatewayContext = cluster.startProcess("gateway");
         cluster.await(cluster.requestRollback(follower));
@@ -257,6 +271,8 @@ class ReverterTest {
         private final ControllerClient client;
         private ClusterView view = ClusterView.EMPTY;
 
+        int connectedRobotCount = 1;
+
         ScriptedGateway() {
             this(cluster.startProcess("gateway"));
         }
@@ -289,7 +305,9 @@ class ReverterTest {
 
         @Override
         public NodeHeartbeat createHeartbeat() {
-            return NodeHeartbeat.newBuilder().setConnectedRobotCount(0).build();
+            return NodeHeartbeat.newBuilder()
+                    .setConnectedRobotCount(connectedRobotCount)
+                    .build();
         }
 
         void assertOrderForRelease() {

@@ -2,7 +2,9 @@ package dev.koru.http.route;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -15,9 +17,13 @@ public final class HealthRoutes {
             Function<Context, String> metrics,
             BooleanSupplier readiness,
             BooleanSupplier catchUp) {
-        routes.get("/healthz", context -> context.result("ok\n"));
-        routes.get("/readyz", context -> sendCheck(context, readiness.getAsBoolean(), "ready"));
-        routes.get("/startupz", context -> sendCheck(context, catchUp.getAsBoolean(), "caught up"));
+        // Without a handler of its own, HEAD gets 200 whatever the check says.
+        for (HandlerType method : List.of(HandlerType.GET, HandlerType.HEAD)) {
+            routes.addHttpHandler(method, "/healthz", context -> context.result("ok\n"));
+            routes.addHttpHandler(method, "/readyz", context -> sendCheck(context, readiness.getAsBoolean(), "ready"));
+            routes.addHttpHandler(
+                    method, "/startupz", context -> sendCheck(context, catchUp.getAsBoolean(), "caught up"));
+        }
         routes.get(
                 "/metrics",
                 context -> context.contentType("text/plain; version=0.0.4; charset=utf-8")

@@ -3,6 +3,10 @@ package dev.koru.http.route;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.koru.api.ApiException;
 import dev.koru.api.CountingInputStream;
@@ -20,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the parameters of a request within the limits of its endpoint. */
 final class RequestDecoder {
+    /** An empty string, as an unset template variable leaves it, must not become {@code false} or a default. */
+    private static final ObjectMapper BODY_MAPPER = Json.configure(JsonMapper.builder()
+            .withCoercionConfigDefaults(
+                    config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail)));
+
     private RequestDecoder() {}
 
     /** Returns the request body, which throws {@link ApiException} once it exceeds the limit of {@code kind}. */
@@ -58,7 +67,7 @@ final class RequestDecoder {
                 context.queryParamMap().isEmpty(),
                 "this endpoint takes its parameters in a JSON body, not in the query string");
         byte[] json = body.readAllBytes();
-        Q request = json.length == 0 ? Json.MAPPER.readValue("{}", type) : Json.MAPPER.readValue(json, type);
+        Q request = json.length == 0 ? BODY_MAPPER.readValue("{}", type) : BODY_MAPPER.readValue(json, type);
         Validation.require(request != null, "the request body must be a JSON object");
         return request;
     }

@@ -1,0 +1,141 @@
+package dev.koru.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
+import dev.koru.api.client.ApiRequest;
+import dev.koru.api.client.HttpsTransport;
+import dev.koru.api.client.RequestBody;
+import dev.koru.api.client.ServerTrust;
+import dev.koru.api.endpoint.ClusterEndpoints;
+import dev.koru.api.endpoint.Endpoint;
+import dev.koru.api.endpoint.ModelEndpoints;
+import dev.koru.api.endpoint.ReportEndpoints;
+import dev.koru.api.endpoint.RolloutEndpoints;
+import dev.koru.api.json.Json;
+import dev.koru.api.model.ModelRegistration;
+import dev.koru.runtime.ProxySettings;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A request of any kind ends soon after its server freezes, directly and through a follower. */
+class FrozenServerTest {
+    /** It exceeds the socket buffers, so its sender blocks. */
+    private static final RequestBody UPLOAD = RequestBody.ofBytes(new byte[48 << 20]);
+
+    private final StubNode leader = new StubNode();
+    private final StubNode follower = new StubNode();
+    private final FreezableRelay relay = new FreezableRelay(leader.getUrl());
+    private final HttpsTransport transport =
+            new HttpsTransport(ServerTrust.of(StubNode.AUTHORITY.getTrustRoots().node()), new ProxySettings(Map.of()));
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final Semaphore arrivals = new Semaphore(0);
+    private final CompletableFuture<Optional<?>> tokenLookup = new CompletableFuture<>();
+
+    FrozenServerTest() throws IOException {
+        leader.setAnswer("AccessApi.findToken", arguments -> {
+            arrivals.release();
+            return tokenLookup.join();
+        });
+        follower.setFailure("AccessApi.findToken", ApiException.notLeader(relay.getUrl()));
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        tokenLookup.complete(Optional.empty());
+        relay.close();
+        threads.shutdown();
+        follower.close();
+        leader.close();
+    }
+
+    @Test
+    void everyKindOfRequestEndsIfTheLeaderFreezes() throws Exception {
+        var direct = sendEveryKind(relay.getUrl());
+        var forwarded = sendEveryKind(follower.getUrl());
+
+        relay.freeze();
+        CompletableFuture<ErrorCode> handshake = sendRequest(relay.getUrl(), Endpoint.Kind.MODEL_UPLOAD);
+
+        for (Endpoint.Kind kind : Endpoint.Kind.values()) {
+            ErrorCode expected = kind.isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN;
+            assertThat(direct.get(kind).get(90, TimeUnit.SECONDS))
+                    .as("direct %s", kind)
+                    .isEqualTo(expected);
+            assertThat(forwarded.get(kind).get(90, TimeUnit.SECONDS))
+                    .as("forwarded %s", kind)
+                    .isEqualTo(expected);
+        }
+        assertThat(handshake.get(90, TimeUnit.SECONDS)).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void slowRequestToAResponsiveServerOutlastsTheSilenceTimeout() throws Exception {
+        CompletableFuture<ErrorCode> result = sendRequest(follower.getUrl(), Endpoint.Kind.SLOW_READ);
+        assertThat(arrivals.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
+
+        tokenLookup.completeOnTimeout(Optional.empty(), 13, TimeUnit.SECONDS);
+
+        assertThat(result.get(90, TimeUnit.SECONDS)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
+    /** Returns once the leader has received every request. */
+    private Map<Endpoint.Kind, CompletableFuture<ErrorCode>> sendEveryKind(URI server) throws InterruptedException {
+        Map<Endpoint.Kind, CompletableFuture<ErrorCode>> results = new EnumMap<>(Endpoint.Kind.class);
+        for (Endpoint.Kind kind : Endpoint.Kind.values()) {
+            results.put(kind, sendRequest(server, kind));
+            assertThat(arrivals.tryAcquire(60, TimeUnit.SECONDS)).as("%s", kind).isTrue();
+        }
+        return results;
+    }
+
+    private CompletableFuture<ErrorCode> sendRequest(URI server, Endpoint.Kind kind) {
+        return CompletableFuture.runAsync(
+                        () -> transport.send(server, createRequest(kind), Duration.ofMinutes(11)), threads)
+                .handle((result, failure) ->
+                        ApiException.classifyFailure(failure).code());
+    }
+
+    private static ApiRequest<?> createRequest(Endpoint.Kind kind) {
+        ApiRequest<?> request = switch (kind) {
+            case READ -> encodeDefaults(ClusterEndpoints.GET_SETTINGS);
+            case SLOW_READ -> encodeDefaults(ClusterEndpoints.CREATE_BACKUP);
+            case EXPORT -> encodeDefaults(ReportEndpoints.QUERY_REPORTS);
+            case ACTION -> encodeDefaults(ClusterEndpoints.CHANGE_SETTINGS);
+            case REVERT -> encodeDefaults(RolloutEndpoints.ROLL_BACK.forName("a"));
+            case SLOW_ACTION -> encodeDefaults(ClusterEndpoints.REMOVE_NODE.forName("a"));
+            case REPAIR -> encodeDefaults(ClusterEndpoints.REJOIN_NODE.forName("a"));
+            case CSV_UPLOAD -> encodeDefaults(ReportEndpoints.IMPORT_HISTORY);
+            case MODEL_UPLOAD ->
+                ApiRequest.encode(
+                        ModelEndpoints.REGISTER_MODEL,
+                        new ModelRegistration("m", "a".repeat(64), UPLOAD.sizeBytes(), "a+b/c=", false),
+                        UPLOAD,
+                        "admin",
+                        "key");
+        };
+        assertThat(request.endpoint().kind()).isEqualTo(kind);
+        return new ApiRequest<>(request.endpoint(), request.target(), request.body(), "admin", "key", true);
+    }
+
+    private static <Q> ApiRequest<?> encodeDefaults(Endpoint<Q, ?> endpoint) {
+        return ApiRequest.encode(
+                endpoint,
+                Json.MAPPER.convertValue(Map.of(), endpoint.requestType()),
+                endpoint.kind().isUpload() ? UPLOAD : null,
+                "admin",
+                "key");
+    }
+}
