@@ -1,5 +1,6 @@
 package dev.koru.controller.gate;
 
+import dev.koru.gate.rollout.Conditions;
 import dev.koru.protocol.wire.ObservedModels;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.EventLoop;
@@ -7,7 +8,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What each partition last published. Call it on the replica's event loop. */
@@ -28,6 +31,13 @@ public final class PartitionTracker {
     public Optional<Long> findDataAgeMillis(int partitionId) {
         return Optional.ofNullable(dataTimesMillis.get(partitionId))
                 .map(timeMillis -> eventLoop.getTimeMillis() - timeMillis);
+    }
+
+    Set<Integer> listFreshPartitionIds() {
+        return dataTimesMillis.entrySet().stream()
+                .filter(entry -> eventLoop.getTimeMillis() - entry.getValue() <= Conditions.MAX_DATA_AGE_MILLIS)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the age of the least current partition, or empty if one has published nothing. */

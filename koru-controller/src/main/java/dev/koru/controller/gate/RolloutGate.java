@@ -147,7 +147,8 @@ final class RolloutGate implements AutoCloseable {
                 !paused && !Rollouts.isAwaitingApproval(rollout),
                 paused,
                 Rollouts.hasUnacknowledgedRollback(rollout),
-                frozenSiteIds);
+                frozenSiteIds,
+                inputs.partitions().listFreshPartitionIds());
     }
 
     Optional<Long> findDataAgeMillis() {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,13 @@ public final class FleetCounts {
     public boolean isUnpromoted(int cohortId, long modelId) {
         return partitions.values().stream()
                 .anyMatch(partition -> partition.hasCohort(cohortId) && partition.isUnpromoted(modelId));
+    }
+
+    /** Returns whether one of {@code partitionIds} publishes the cohort. */
+    public boolean isInPartitions(int cohortId, Set<Integer> partitionIds) {
+        return partitionIds.stream()
+                .map(partitions::get)
+                .anyMatch(partition -> partition != null && partition.hasCohort(cohortId));
     }
 
     /** Returns when the oldest posted incident occurred that a partition has yet to filter; {@link Long#MAX_VALUE} if none has any. */

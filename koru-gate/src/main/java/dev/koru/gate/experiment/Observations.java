@@ -10,6 +10,7 @@ import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Layout;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** The current counts of a rollout's cohorts, by the indexes of its {@link Layout}. */
 public final class Observations {
@@ -99,6 +100,11 @@ public final class Observations {
 
     public ModelCounts getCandidate(int cohort) {
         return cohorts[cohort].getModel(candidateModelId);
+    }
+
+    /** See {@link FleetCounts#isInPartitions}. */
+    public boolean isInPartitions(int cohort, Set<Integer> partitionIds) {
+        return counts.isInPartitions(layout.getCohortId(cohort), partitionIds);
     }
 
     /** See {@link FleetCounts#isUnpromoted}. */

@@ -11,14 +11,26 @@ import java.util.Set;
  * @param paused also stops a swap from redrawing its arms
  * @param rollbackUnacknowledged a cohort was rolled back, and no operator has chosen to continue
  * @param frozenSiteIds sites in a freeze window; no step there assigns the candidate
+ * @param freshPartitionIds the partitions whose own data is fresh. It matters only if {@code dataAgeMillis} is not
  */
 public record Conditions(
         long dataAgeMillis,
         boolean advanceAllowed,
         boolean paused,
         boolean rollbackUnacknowledged,
-        Set<Integer> frozenSiteIds) {
-    static final long MAX_DATA_AGE_MILLIS = 5000;
+        Set<Integer> frozenSiteIds,
+        Set<Integer> freshPartitionIds) {
+    public static final long MAX_DATA_AGE_MILLIS = 5000;
+
+    /** Creates conditions in which all partitions have the same age. */
+    public Conditions(
+            long dataAgeMillis,
+            boolean advanceAllowed,
+            boolean paused,
+            boolean rollbackUnacknowledged,
+            Set<Integer> frozenSiteIds) {
+        this(dataAgeMillis, advanceAllowed, paused, rollbackUnacknowledged, frozenSiteIds, Set.of());
+    }
 
     boolean isFrozen(Layout layout, int cohort) {
         return !frozenSiteIds.isEmpty()

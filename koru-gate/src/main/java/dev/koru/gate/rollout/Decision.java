@@ -71,6 +71,10 @@ final class Decision {
         return conditions.isFrozen(context.layout, cohort);
     }
 
+    boolean hasFreshData(int cohort) {
+        return conditions.isDataFresh() || context.observations.isInPartitions(cohort, conditions.freshPartitionIds());
+    }
+
     /** Returns whether a probe or swap may assign either model to {@code cohort} now. */
     boolean canRedraw(int cohort) {
         return !isFrozen(cohort) && context.hasSwitchesForDraw(cohort);

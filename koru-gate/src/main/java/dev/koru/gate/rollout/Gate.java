@@ -115,7 +115,7 @@ public final class Gate implements AutoCloseable {
 
     /**
      * Does the same as the leader, and returns a step if there is anything to save. After a step, it returns none until
-     * {@link #restore} has been called. Stale data can roll back or start a probe, but never advances or clears.
+     * {@link #restore} has been called. Stale data can roll back or start a probe, but never advances or clears: a probe continues among the cohorts whose data is fresh.
      *
      * @param seed fresh randomness for the draws that the step may hold
      */
@@ -132,6 +132,8 @@ public final class Gate implements AutoCloseable {
             if (!decision.isFinal()) {
                 advanceStage(decision);
             }
+        } else if (!decision.isFinal()) {
+            probes.advanceProbes(decision);
         }
         Optional<GateStep> step = decision.buildStep(saved.stepCount());
         stepPending = step.isPresent();

@@ -183,6 +183,10 @@ final class IncidentProbe extends Probe {
                             && decision.canRedraw(cohort))
                     .forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         }
+        // Nothing would show what the candidate does to these.
+        streamSample()
+                .filter(cohort -> !decision.hasFreshData(cohort) && decision.canRedraw(cohort))
+                .forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         revertFrozenCohorts(decision);
         super.startPeriod(decision);
     }

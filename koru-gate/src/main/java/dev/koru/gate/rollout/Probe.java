@@ -6,6 +6,7 @@ import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.ProbeRecord;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,9 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
 
     private static final long REDRAW_INTERVAL_MILLIS = 60_000;
 
+    /** A period waits this long for the data of a partition, and is then discarded. */
+    private static final long STALE_DATA_TIMEOUT_MILLIS = 60_000;
+
     enum Outcome {
         OPEN,
         HARM,
@@ -33,6 +37,7 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     final ProbeRecord.Builder state;
     final Experiment experiment;
     private final int number;
+    private long staleSinceMillis = Long.MAX_VALUE;
 
     Probe(RolloutContext context, int number, ProbeRecord.Builder state) {
         this.context = context;
@@ -63,6 +68,15 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     abstract boolean scorePeriod(RandomGenerator random);
 
     Outcome advanceProbe(Decision decision) {
+        if (lacksData(decision)) {
+            staleSinceMillis = Math.min(staleSinceMillis, context.getTimeMillis());
+            if (context.getTimeMillis() - STALE_DATA_TIMEOUT_MILLIS >= staleSinceMillis) {
+                staleSinceMillis = Long.MAX_VALUE;
+                startPeriod(decision);
+            }
+            return Outcome.OPEN;
+        }
+        staleSinceMillis = Long.MAX_VALUE;
         if (experiment.isDrawn()) {
             if (!awaitPeriodEnd()) {
                 return Outcome.OPEN;
@@ -85,6 +99,16 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
         return Outcome.OPEN;
     }
 
+    /** A period needs the data of all its cohorts, and a draw that of any. */
+    private boolean lacksData(Decision decision) {
+        if (decision.getConditions().isDataFresh()) {
+            return false;
+        }
+        return experiment.isDrawn()
+                ? !Arrays.stream(experiment.getPeriod().getDraw().getCohorts()).allMatch(decision::hasFreshData)
+                : streamSample().noneMatch(decision::hasFreshData);
+    }
+
     boolean hasTimedOut() {
         return getElapsedMillis() >= TIMEOUT_MILLIS;
     }
@@ -95,7 +119,7 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
 
     void startPeriod(Decision decision) {
         int[] cohorts = streamSample()
-                .filter(cohort -> decision.canRedraw(cohort) && isActive(cohort))
+                .filter(cohort -> decision.canRedraw(cohort) && decision.hasFreshData(cohort) && isActive(cohort))
                 .toArray();
         if (cohorts.length == 0) {
             experiment.endPeriod();

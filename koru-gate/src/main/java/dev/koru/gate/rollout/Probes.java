@@ -97,7 +97,9 @@ final class Probes {
             });
         }
         releaseWaitingCohorts(decision);
-        if (context.getTimeMillis() >= nextScheduleCheckMillis && !decision.isFinal()) {
+        if (context.getTimeMillis() >= nextScheduleCheckMillis
+                && decision.getConditions().isDataFresh()
+                && !decision.isFinal()) {
             nextScheduleCheckMillis = context.getTimeMillis() + Detectors.WINDOW_MILLIS;
             startScheduledProbe(decision);
         }
