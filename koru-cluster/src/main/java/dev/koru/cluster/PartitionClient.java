@@ -171,16 +171,20 @@ public final class PartitionClient {
                 connection.close();
             } else if (connection.isOpen() && !probePending) {
                 probePending = true;
-                connection.send(
-                        IngestRequest.newBuilder().setPartitionId(partitionId).build());
+                sendRequest(IngestRequest.newBuilder());
             }
         }
 
         void transmit(long requestId, PendingRequest request) {
-            connection.send(request.factory
-                    .get()
-                    .setRequestId(requestId)
-                    .setPartitionId(partitionId)
+            sendRequest(request.factory.get().setRequestId(requestId));
+        }
+
+        /** The survivors of a generation that a forced recovery replaced may still form a majority of their own. */
+        private void sendRequest(IngestRequest.Builder request) {
+            long generation = SitePartitions.getPartition(context.directory().getTopology(), partitionId)
+                    .getRecoveredGeneration();
+            connection.send(request.setPartitionId(partitionId)
+                    .setMinGeneration(Math.max(request.getMinGeneration(), generation))
                     .build());
         }
 

@@ -119,6 +119,19 @@ public final class GroupAdmin {
         }
     }
 
+    /** Returns whether the node has or had a log of the group, even a corrupt or discarded one. */
+    public static boolean hasLog(Disk disk, String groupName) throws IOException {
+        if (!disk.exists(groupName)) {
+            return false;
+        }
+        GroupDirectory directory = new GroupDirectory(disk, groupName);
+        try {
+            return readStoredGeneration(directory) > 0 || directory.hasDiscardedLog();
+        } catch (CorruptDataException e) {
+            return true;
+        }
+    }
+
     /**
      * Returns the lowest generation from {@code minimum} on that no other of {@code nodeNames} can select. Replicas that
      * are recovered separately into one generation would take their different logs for the same one.

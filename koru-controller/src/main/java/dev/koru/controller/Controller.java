@@ -227,7 +227,7 @@ public final class Controller {
     private static void startGeneration(
             Disk nodeDisk, String nodeName, ControllerState backup, SurvivingState survivor, Instant time)
             throws IOException {
-        ControllerState state = survivor.updateNodes(backup);
+        ControllerState state = survivor.updateBackup(backup);
         List<String> controllerNames = listControllers(state);
         if (!controllerNames.contains(nodeName)) {
             throw new IllegalArgumentException(

@@ -5,21 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.koru.api.ErrorCode;
+import dev.koru.api.access.EnrollmentRequest;
+import dev.koru.api.access.RenewalRequest;
+import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.RecallRequest;
+import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.RolloutState;
+import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.runtime.Disk;
+import dev.koru.security.Identity;
+import dev.koru.security.Pem;
 import dev.koru.testkit.SimulatedDisk;
+import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerRestoreTest {
     private static final Instant TIME = Instant.parse("2030-01-01T00:00:00Z");
@@ -112,6 +123,83 @@ class ControllerRestoreTest {
                 () -> cluster.mutate((api, context) -> api.cluster().removeNode(context, "c1")));
         assertThat(cluster.call(api -> api.cluster().getStatus()).warnings())
                 .anyMatch(warning -> warning.endsWith("koru cluster recover --controller"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void robotRenewsTheKeyThatItEnrolledAfterTheBackup(boolean isLogLost) throws IOException {
+        // Certificates get no earlier time than their authority's.
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name)
+                .setWallClockOffset(Duration.between(Simulation.START_TIME, TIME.minusSeconds(3600))));
+        String replacedPem = enrollRobot();
+        cluster.runSeconds(5);
+        byte[] backup = createBackup();
+        cluster.runSeconds(5);
+        String currentPem = enrollRobot();
+        cluster.runSeconds(1);
+        if (isLogLost) {
+            cluster.getMachine("c1").kill();
+            cluster.getMachine("c1").getDisk().wipe();
+        }
+
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+
+        assertThat(renewCertificate(renewCertificate(currentPem))).isNotEmpty();
+        assertFails(ErrorCode.FORBIDDEN, "was replaced or reset", () -> renewCertificate(replacedPem));
+        cluster.mutate(
+                (api, context) -> api.enrollment().resetEnrollment(context, new RobotRevocation("robot-7", null)));
+        assertFails(ErrorCode.FORBIDDEN, "was replaced or reset", () -> renewCertificate(currentPem));
+    }
+
+    private String enrollRobot() {
+        EnrollmentRequest request = new EnrollmentRequest(
+                "robot-7", Pem.formatPublicKey(Identity.generateKeyPair().getPublic()));
+        return cluster.mutate((api, context) -> api.enrollment().enrollRobot(context, request))
+                .certificatePem();
+    }
+
+    private String renewCertificate(String pem) {
+        return cluster.call(api -> api.enrollment().renewCertificate(new RenewalRequest(pem)))
+                .certificatePem();
+    }
+
+    @Test
+    void gateRollsBackAPromotedModelAfterARestoreAndItsBaseline() throws IOException {
+        promoteRelease();
+        restoreBackup("c1", createBackup());
+        cluster.startController("c1");
+        cluster.runSeconds(60);
+
+        setBaseline("v2");
+        assertThat(cluster.getReleaseStatus().watchedUntil()).isNotNull();
+        cluster.getEdge()
+                .setTakeoverFactors(cohortId ->
+                        cluster.getEdge().getDesiredDigest(cohortId).equals(ControllerCluster.getDigest("v2"))
+                                ? 30
+                                : 1);
+
+        cluster.awaitRelease(status -> status.state() == RolloutState.ROLLED_BACK);
+    }
+
+    @Test
+    void baselineOfAnotherModelEndsTheWatch() throws IOException {
+        promoteRelease();
+        restoreBackup("c1", createBackup());
+        cluster.startController("c1");
+        assertThat(cluster.getReleaseStatus().watchedUntil()).isNotNull();
+
+        setBaseline("v1");
+
+        assertThat(cluster.getReleaseStatus().watchedUntil()).isNull();
+    }
+
+    private void promoteRelease() {
+        RolloutStatus status = cluster.startRelease();
+        while (status.state() != RolloutState.PROMOTED) {
+            AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
+            status = cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, "release", request));
+        }
     }
 
     private void setBaseline(String model) {

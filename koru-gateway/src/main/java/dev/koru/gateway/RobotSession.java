@@ -161,7 +161,7 @@ final class RobotSession {
         if (!standby || !isDegraded(nowMillis)) {
             receiveTimeMillis = nowMillis;
         }
-        if (!standby) {
+        if (!standby && !hasEarlierGeneration()) {
             forwarder.forwardFrame(frame, blockTotals, awaitedStamp == null, nowMillis);
         }
         if (frame.hasStatus()) {
@@ -302,8 +302,15 @@ final class RobotSession {
         return !standby && shard.getPauseDetector().hasPausedSince(pauseCutoffMillis);
     }
 
+    /** A rebuild may have replaced this gateway's partitions. The session closes if the view reaches the robot's generation. */
+    private boolean hasEarlierGeneration() {
+        return awaitedStamp != null
+                && awaitedStamp.getGeneration() > shard.getView().getGeneration();
+    }
+
     private boolean isDegraded(long nowMillis) {
-        return !shard.getServices().confirmer().hasMajority()
+        return hasEarlierGeneration()
+                || !shard.getServices().confirmer().hasMajority()
                 || !forwarder.getPartition().isHealthy(nowMillis)
                 || (shard.getServices().isolation().isIsolated()
                         && forwarder.getPartition().isSilent(nowMillis));

@@ -44,9 +44,12 @@ public final class IngestNode {
         format(dataDisk, nodeName, topology, 1);
     }
 
-    /** Creates empty replicas in {@code generation}. */
+    /** Creates empty replicas in {@code generation}, and skips those that an interrupted call has created. */
     public static void format(Disk dataDisk, String nodeName, Topology topology, long generation) throws IOException {
         for (int partitionId : listAssignedPartitions(topology, nodeName)) {
+            if (readGeneration(dataDisk, partitionId) == generation) {
+                continue;
+            }
             GroupAdmin.formatGroup(
                     openLogDirectory(dataDisk),
                     PartitionHost.toGroupName(partitionId),
@@ -54,6 +57,16 @@ public final class IngestNode {
                     topology.getPartitions(partitionId).getNodeNamesList(),
                     generation);
         }
+    }
+
+    /** Returns whether {@code dataDisk} has or had the log of any partition. */
+    public static boolean hasLog(Disk dataDisk) throws IOException {
+        for (int partitionId : listStoredPartitions(dataDisk)) {
+            if (GroupAdmin.hasLog(openLogDirectory(dataDisk), PartitionHost.toGroupName(partitionId))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the ids of the partitions that have a replica in {@code dataDisk}. */

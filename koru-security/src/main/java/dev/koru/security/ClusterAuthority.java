@@ -1,7 +1,6 @@
 package dev.koru.security;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -9,10 +8,6 @@ import java.util.List;
 /** The root keys of a cluster, stored under {@code authority} and {@code operator} in the cluster directory. */
 public record ClusterAuthority(CertificateAuthority nodes, CertificateAuthority robots, Identity operator) {
     public static final Duration ROBOT_VALIDITY = Duration.ofDays(365);
-    /** With the backdating, this is below Apple's limit of 825 days. */
-    private static final Duration NODE_VALIDITY = Duration.ofDays(820);
-
-    private static final String DIRECTORY_NAME = "authority";
 
     public static ClusterAuthority create() {
         return new ClusterAuthority(
@@ -22,18 +17,20 @@ public record ClusterAuthority(CertificateAuthority nodes, CertificateAuthority 
     }
 
     public static ClusterAuthority load(Path clusterDirectory) throws IOException {
-        Path directory = clusterDirectory.resolve(DIRECTORY_NAME);
+        CertificateIssuer issuer = CertificateIssuer.load(clusterDirectory);
         return new ClusterAuthority(
-                new CertificateAuthority(Identity.load(directory, TrustRoots.NODE_FILE_NAME)),
-                new CertificateAuthority(Identity.load(directory, TrustRoots.ROBOT_FILE_NAME)),
+                issuer.nodes(),
+                issuer.robots(),
                 Credentials.loadOperator(clusterDirectory).identity());
     }
 
     public void save(Path clusterDirectory) throws IOException {
-        Path directory = clusterDirectory.resolve(DIRECTORY_NAME);
-        nodes.root().save(directory, TrustRoots.NODE_FILE_NAME);
-        robots.root().save(directory, TrustRoots.ROBOT_FILE_NAME);
-        getOperatorCredentials().save(Credentials.getOperatorDirectory(clusterDirectory));
+        getIssuer().save(clusterDirectory);
+        operator.save(Credentials.getOperatorDirectory(clusterDirectory), Credentials.IDENTITY_FILE_NAME);
+    }
+
+    public CertificateIssuer getIssuer() {
+        return new CertificateIssuer(nodes, robots, operator.certificate());
     }
 
     /** Returns new root certificates for the same keys. */
@@ -44,27 +41,8 @@ public record ClusterAuthority(CertificateAuthority nodes, CertificateAuthority 
                 new CertificateAuthority(operator).reissueRoot().root());
     }
 
-    /** Writes the credentials of a node that is reached under {@code hosts}. It keeps the node's key if there is one. */
-    public void saveNodeCredentials(Path directory, String nodeName, List<String> hosts, boolean isController)
-            throws IOException {
-        Identity identity;
-        if (Files.exists(directory.resolve(Credentials.IDENTITY_FILE_NAME + ".key"))) {
-            Identity previous = Identity.load(directory, Credentials.IDENTITY_FILE_NAME);
-            identity = new Identity(
-                    previous.privateKey(),
-                    nodes.issueCertificate(nodeName, previous.certificate().getPublicKey(), hosts, NODE_VALIDITY));
-        } else {
-            identity = nodes.issueIdentity(nodeName, hosts, NODE_VALIDITY);
-        }
-        nodes.issueHostAuthority("Koru API CA", hosts).root().save(directory, ApiCertificates.AUTHORITY_FILE_NAME);
-        new Credentials(identity, getTrustRoots()).save(directory);
-        if (isController) {
-            robots.root().save(directory, TrustRoots.ROBOT_FILE_NAME);
-        }
-    }
-
     public TrustRoots getTrustRoots() {
-        return new TrustRoots(nodes.root().certificate(), robots.root().certificate(), operator.certificate());
+        return getIssuer().getTrustRoots();
     }
 
     public Credentials getOperatorCredentials() {
@@ -72,7 +50,7 @@ public record ClusterAuthority(CertificateAuthority nodes, CertificateAuthority 
     }
 
     public Credentials issueNodeCredentials(String nodeName, String host) {
-        return new Credentials(nodes.issueIdentity(nodeName, List.of(host), NODE_VALIDITY), getTrustRoots());
+        return getIssuer().issueNodeCredentials(nodeName, host);
     }
 
     public Credentials issueRobotCredentials(String robotName) {

@@ -1,6 +1,7 @@
 package dev.koru.security;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** What one node, robot or operator needs for mutual TLS. */
@@ -14,6 +15,11 @@ public record Credentials(Identity identity, TrustRoots trustRoots) {
     /** Loads the operator's credentials, whose key signs models and suspend orders. */
     public static Credentials loadOperator(Path clusterDirectory) throws IOException {
         return load(getOperatorDirectory(clusterDirectory));
+    }
+
+    /** Returns false while the operator key is offline. */
+    public static boolean hasOperatorKey(Path clusterDirectory) {
+        return Files.exists(getOperatorDirectory(clusterDirectory).resolve(IDENTITY_FILE_NAME + ".key"));
     }
 
     static Path getOperatorDirectory(Path clusterDirectory) {

@@ -9,6 +9,7 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.json.Yaml;
 import dev.koru.runtime.LocalDisk;
+import dev.koru.security.CertificateIssuer;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.SecretFiles;
 import dev.koru.security.TrustRoots;
@@ -55,7 +56,9 @@ public record ClusterDirectory(Path root) {
         String adminToken = TokenSecrets.generateSecret();
         NodeConfig.Bootstrap bootstrap =
                 new NodeConfig.Bootstrap(TokenSecrets.computeDigest(adminToken), Instant.now());
-        ClusterDirectory directory = createKeys(root, ClusterAuthority.create(), adminToken);
+        ClusterAuthority authority = ClusterAuthority.create();
+        ClusterDirectory directory = createKeys(root, authority.getIssuer(), adminToken);
+        authority.save(root);
         for (NodeSpec node : spec.nodes()) {
             NodeDirectoryLayout layout = directory.writeNode(description, node);
             layout.writeConfig(layout.readConfig().withBootstrap(bootstrap));
@@ -67,12 +70,12 @@ public record ClusterDirectory(Path root) {
         return directory;
     }
 
-    /** Creates a directory with keys and no nodes. Refuses a directory that has any content. */
-    public static ClusterDirectory createKeys(Path root, ClusterAuthority authority, String adminToken)
+    /** Creates a directory with the keys of {@code issuer} and no nodes. Refuses a directory that has any content. */
+    public static ClusterDirectory createKeys(Path root, CertificateIssuer issuer, String adminToken)
             throws IOException {
         Validation.require(
                 LocalDisk.open(root).listNames().isEmpty(), root + " is not empty; a cluster is formatted only once");
-        authority.save(root);
+        issuer.save(root);
         ClusterDirectory directory = new ClusterDirectory(root);
         directory.writeAdminToken(adminToken);
         return directory;
@@ -183,7 +186,7 @@ public record ClusterDirectory(Path root) {
     }
 
     private void writeCredentials(Description description, NodeSpec node) throws IOException {
-        ClusterAuthority.load(root)
+        CertificateIssuer.load(root)
                 .saveNodeCredentials(
                         getNodeLayout(node.name()).getCredentialsDirectory(),
                         node.name(),

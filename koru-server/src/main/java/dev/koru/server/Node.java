@@ -1,5 +1,6 @@
 package dev.koru.server;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.ControllerApi;
 import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
@@ -7,9 +8,11 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.cluster.AnnouncementListener;
 import dev.koru.cluster.NodeContext;
+import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.ClusterBootstrap;
 import dev.koru.controller.Controller;
 import dev.koru.controller.ControllerOptions;
+import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.Generations;
 import dev.koru.gateway.Gateway;
 import dev.koru.ingest.IngestNode;
@@ -36,6 +39,9 @@ public final class Node {
 
     /** Applies instead while the controllers have no leader. */
     private static final Duration LEADER_SEARCH_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Exists while a format is unfinished, so that it can be repeated. */
+    private static final String FORMAT_MARKER_NAME = "format-in-progress";
 
     private final NodeContext context;
     private final MeterRegistry registry;
@@ -72,7 +78,14 @@ public final class Node {
         NodeSpec node = config.node();
         Topology topology = config.knownCluster().toTopology();
         claimDisk(disk, config);
-        if (node.roles().contains(NodeRole.CONTROLLER)) {
+        Disk logDirectory = Replica.openLogDirectory(disk);
+        if (!disk.exists(FORMAT_MARKER_NAME)
+                && (GroupAdmin.hasLog(logDirectory, Replica.GROUP_NAME) || IngestNode.hasLog(disk))) {
+            throw ApiException.conflict("the disk of node " + node.name() + " is not empty: it has or had a log");
+        }
+        disk.replaceFile(FORMAT_MARKER_NAME, new byte[0]);
+        if (node.roles().contains(NodeRole.CONTROLLER)
+                && GroupAdmin.readGeneration(logDirectory, Replica.GROUP_NAME) == 0) {
             Controller.format(
                     disk,
                     node.name(),
@@ -85,6 +98,8 @@ public final class Node {
         if (node.roles().contains(NodeRole.INGEST)) {
             IngestNode.format(disk, node.name(), topology);
         }
+        disk.delete(FORMAT_MARKER_NAME);
+        disk.sync();
     }
 
     public ControllerApi startController(CertificateAuthority robotAuthority) throws IOException {

@@ -45,11 +45,7 @@ public final class NodeRecovery implements Closeable {
             throw ApiException.invalid("node.yaml has no bootstrap section, so node " + nodeName
                     + " joins a running cluster and needs no format");
         }
-        try {
-            Node.format(disk, config, bootstrap);
-        } catch (IllegalStateException e) {
-            throw ApiException.conflict("the disk of node " + nodeName + " is not empty. " + e.getMessage());
-        }
+        Node.format(disk, config, bootstrap);
     }
 
     public void restoreController(Path backupFile) throws IOException {
@@ -60,14 +56,14 @@ public final class NodeRecovery implements Closeable {
                 disk, nodeName, new ByteArrayInputStream(StateCodec.encodeState(backup.state())), Instant.now());
     }
 
-    public void recoverController() throws IOException {
-        Controller.recover(disk, nodeName, Instant.now());
-    }
-
-    public void recoverPartitions(Collection<Integer> partitionIds) throws IOException {
+    /** Recovers the decision log, if {@code includesController}, and the partitions. A refusal changes none of them. */
+    public void recoverGroups(boolean includesController, Collection<Integer> partitionIds) throws IOException {
         List<Integer> storedIds = IngestNode.listStoredPartitions(disk);
         Validation.require(
                 storedIds.containsAll(partitionIds), "node " + nodeName + " stores only the partitions " + storedIds);
+        if (includesController) {
+            Controller.recover(disk, nodeName, Instant.now());
+        }
         Topology topology =
                 TopologyCache.readTopology(disk).orElse(config.knownCluster().toTopology());
         for (int partitionId : partitionIds) {

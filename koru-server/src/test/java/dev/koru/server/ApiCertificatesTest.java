@@ -40,7 +40,7 @@ class ApiCertificatesTest {
 
     @BeforeEach
     void saveCredentials() throws IOException {
-        AUTHORITY.saveNodeCredentials(directory, "node-1", List.of("10.0.0.1", "koru.example.com"), false);
+        AUTHORITY.getIssuer().saveNodeCredentials(directory, "node-1", List.of("10.0.0.1", "koru.example.com"), false);
     }
 
     @Test
@@ -73,7 +73,7 @@ class ApiCertificatesTest {
     void reissuedCertificatesKeepTheKeysAndChainToThePreviousRoot() throws Exception {
         Identity previous = Credentials.load(directory).identity();
 
-        AUTHORITY.reissueRoots().saveNodeCredentials(directory, "node-1", List.of("balancer"), false);
+        AUTHORITY.reissueRoots().getIssuer().saveNodeCredentials(directory, "node-1", List.of("balancer"), false);
 
         assertThat(Credentials.load(directory).identity().privateKey()).isEqualTo(previous.privateKey());
         validateChain(ApiCertificates.load(directory, now).node().chain());

@@ -2,19 +2,30 @@ package dev.koru.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.client.ClientProfile;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.consensus.GroupAdmin;
+import dev.koru.controller.ClusterBootstrap;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.ModelRecord;
+import dev.koru.controller.replica.Replica;
+import dev.koru.controller.state.Generations;
+import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.LocalDisk;
+import dev.koru.server.backup.ClusterRebuilder;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeConfig;
 import dev.koru.server.config.NodeDirectoryLayout;
 import dev.koru.server.local.LocalCluster;
+import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +33,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -141,7 +155,7 @@ class ClusterDirectoryTest {
         }
 
         try (NodeRecovery recovery = new NodeRecovery(layout)) {
-            recovery.recoverController();
+            recovery.recoverGroups(true, List.of(0));
         }
 
         assertThat(listFiles(layout.root()))
@@ -157,7 +171,7 @@ class ClusterDirectoryTest {
 
         try (NodeRecovery recovery = new NodeRecovery(layout)) {
             for (int attempt = 0; attempt < 5; attempt++) {
-                recovery.recoverPartitions(List.of(0));
+                recovery.recoverGroups(false, List.of(0));
                 generations.add(IngestNode.readGeneration(LocalDisk.open(layout.getDataDirectory()), 0));
             }
         }
@@ -169,6 +183,88 @@ class ClusterDirectoryTest {
         try (Stream<Path> files = Files.walk(directory)) {
             return files.toList();
         }
+    }
+
+    @Test
+    void refusedFormatAndRecoveryChangeNoGroup() throws IOException {
+        NodeDirectoryLayout layout = ClusterDirectory.create(root, SPEC).getNodeLayout("first");
+        Disk disk = LocalDisk.open(layout.getDataDirectory());
+        disk.delete("controller");
+
+        try (NodeRecovery recovery = new NodeRecovery(layout)) {
+            assertThatThrownBy(recovery::formatDisk).hasMessageContaining("is not empty");
+            assertThatThrownBy(() -> recovery.recoverGroups(true, List.of(0))).hasMessageContaining("no replica");
+        }
+
+        assertThat(IngestNode.readGeneration(disk, 0)).isOne();
+    }
+
+    @Test
+    void formatCanBeRepeatedAfterAPowerLossAtAnyWrite() throws IOException {
+        NodeConfig config = NodeConfig.create("a", FIRST, SPEC);
+        for (int operationCount = 0; ; operationCount++) {
+            SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(operationCount));
+            disk.losePowerAfter(operationCount);
+            if (catchThrowable(() -> Node.format(disk.getRoot(), config, "token", Instant.EPOCH)) == null) {
+                return;
+            }
+            disk.losePower();
+
+            try {
+                Node.format(disk.getRoot(), config, "token", Instant.EPOCH);
+            } catch (ApiException alreadyComplete) {
+                assertThat(alreadyComplete.code()).isEqualTo(ErrorCode.CONFLICT);
+            }
+
+            assertThat(IngestNode.readGeneration(disk.getRoot(), 0)).isOne();
+            assertThat(GroupAdmin.readGeneration(Replica.openLogDirectory(disk.getRoot()), Replica.GROUP_NAME))
+                    .isOne();
+        }
+    }
+
+    @Test
+    void nodesAndDrillsNeedNoOperatorKey() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(root.resolve("cluster"), SPEC);
+        Files.delete(directory.root().resolve("operator/identity.key"));
+        ClusterRebuilder rebuilder = ClusterRebuilder.open(directory, writeBackup(directory, List.of()));
+
+        assertThat(directory
+                        .addNode(new NodeSpec("second", "127.0.0.1", 7020, ALL_ROLES))
+                        .hasConfig())
+                .isTrue();
+        assertThat(rebuilder.createDrill(root.resolve("drill")).cluster().nodes())
+                .hasSize(1);
+        assertThat(rebuilder.rebuildCluster(SPEC.nodes()).cluster().nodes()).isEqualTo(SPEC.nodes());
+    }
+
+    @Test
+    void drillRefusesAnArchiveWithoutTheFileOfAModel() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(root.resolve("cluster"), SPEC);
+        Path backup = writeBackup(
+                directory,
+                List.of(ModelRecord.newBuilder()
+                        .setManifest(ModelManifest.newBuilder().setName("v1").setDigest("a".repeat(64)))
+                        .build()));
+
+        assertThatThrownBy(() -> ClusterRebuilder.open(directory, backup).createDrill(root.resolve("drill")))
+                .hasMessageContainingAll("is damaged", "of model v1");
+    }
+
+    /** Writes an archive whose state lists {@code models}, without their files. */
+    private Path writeBackup(ClusterDirectory directory, List<ModelRecord> models) throws IOException {
+        ControllerState state = Generations.createInitialState(
+                ClusterBootstrap.createDefaultSettings(
+                        directory.readDescription().clusterId()),
+                SPEC.toTopology(),
+                "digest",
+                Instant.EPOCH);
+        Path file = root.resolve("backup");
+        try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(file))) {
+            archive.putNextEntry(new ZipEntry("controller-state"));
+            archive.write(StateCodec.encodeState(
+                    state.toBuilder().addAllModels(models).build()));
+        }
+        return file;
     }
 
     @Test

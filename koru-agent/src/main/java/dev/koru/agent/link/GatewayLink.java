@@ -362,7 +362,9 @@ public final class GatewayLink {
             if (attempts.remove(session)) {
                 onFirstDirective(session, message.getDirectiveUpdate().getQuiet());
             } else if (session == active) {
-                listener.onMessage(message, session.isCurrent());
+                if (!message.hasAcknowledgement() || !session.isSuperseded()) {
+                    listener.onMessage(message, session.isCurrent());
+                }
                 checkActiveHealth(wasHealthy != session.isHealthy());
             } else if (session == standby && message.hasGrant()) {
                 // It answers a request from before the failover, and its nonce is valid on any connection.
@@ -380,6 +382,8 @@ public final class GatewayLink {
             // Both connections deliver each order.
             if (update.hasDirective() || !listener.listHeldOrders().containsAll(update.getRevertOrdersList())) {
                 listener.onDirectiveUpdate(update);
+                long generation = listener.createHello().getHighestStamp().getGeneration();
+                streamSessions().forEach(session -> session.setRobotGeneration(generation));
             }
             if (update.hasAddresses()) {
                 addressListId = update.getAddresses().getListId();

@@ -59,6 +59,8 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
     private boolean degraded;
     private boolean current;
     private boolean timedOut;
+    private long gatewayGeneration;
+    private long robotGeneration;
 
     GatewaySession(
             EventLoop eventLoop, Network network, NodeAddress address, ResponseTimeout responseTimeout, Owner owner) {
@@ -108,12 +110,21 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
         return current;
     }
 
+    /** Returns whether a restore or a rebuild has replaced the gateway's cluster, so that what it stores is lost. */
+    boolean isSuperseded() {
+        return gatewayGeneration < robotGeneration;
+    }
+
+    void setRobotGeneration(long generation) {
+        robotGeneration = generation;
+    }
+
     boolean isOverdue() {
         return overdue;
     }
 
     boolean isHealthy() {
-        return current && !degraded && !overdue;
+        return current && !isSuperseded() && !degraded && !overdue;
     }
 
     boolean hasTimedOut() {
@@ -130,6 +141,7 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
                 .setAcknowledgeOnRequest(true)
                 .addAllHeldOrders(takeUnsentOrders(heldOrders))
                 .build();
+        robotGeneration = hello.getHighestStamp().getGeneration();
         awaitingDirective = true;
         connection.send(RobotMessage.newBuilder().setHello(hello).build());
         expectResponse();
@@ -182,6 +194,7 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
             degraded = update.getDegraded();
             if (update.hasDirective()) {
                 awaitingDirective = false;
+                gatewayGeneration = update.getDirective().getStamp().getGeneration();
                 current = !Stamps.isOlder(update.getDirective().getStamp(), hello.getHighestStamp());
             }
             update.getRevertOrdersList().forEach(order -> exchangedOrderIds.add(order.getOrderId()));

@@ -1,10 +1,14 @@
 package dev.koru.api.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Authorizes a repair that works without a majority, where a controller cannot know whether the token was revoked.
+ * A repair that works without a leader. Unless a majority of the controllers answers to confirm the token, it must be signed.
  *
  * @param authoritySignature the Base64 signature of the request's path by the key of the node authority
  */
-public record RepairRequest(@Nullable String authoritySignature) {}
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record RepairRequest(@Nullable String authoritySignature) {
+    public static final RepairRequest UNSIGNED = new RepairRequest(null);
+}

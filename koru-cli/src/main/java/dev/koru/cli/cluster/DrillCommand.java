@@ -30,11 +30,14 @@ final class DrillCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        ClusterRebuilder rebuilder =
+                ClusterRebuilder.open(new ClusterDirectory(clusterDirectory.getDirectory()), backupFile);
         output.printResult(
-                ClusterRebuilder.open(new ClusterDirectory(clusterDirectory.getDirectory()), backupFile)
-                        .createDrill(drillDirectory),
-                description -> "The backup is intact. To inspect it, run: koru cluster start --cluster-directory "
+                rebuilder.createDrill(drillDirectory),
+                description -> rebuilder.backup().describeOmittedModels()
+                        + "The backup is intact. To inspect it, run: koru cluster start --cluster-directory "
                         + drillDirectory);
+
         return ExitCodes.SUCCESS;
     }
 }

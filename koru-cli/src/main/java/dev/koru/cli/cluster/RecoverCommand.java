@@ -42,10 +42,7 @@ final class RecoverCommand implements Callable<Integer> {
                 controller || !partitionIds.isEmpty(),
                 "name what lost its majority: --controller, --partitions or both");
         try (NodeRecovery recovery = new NodeRecovery(nodeDirectory.getLayout())) {
-            recovery.recoverPartitions(partitionIds);
-            if (controller) {
-                recovery.recoverController();
-            }
+            recovery.recoverGroups(controller, partitionIds);
         }
         output.printResult(
                 new Result(controller, partitionIds),

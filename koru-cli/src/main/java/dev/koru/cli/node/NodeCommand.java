@@ -1,6 +1,7 @@
 package dev.koru.cli.node;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorCode;
 import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.ClusterStatus;
@@ -10,12 +11,12 @@ import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.endpoint.Endpoint;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.ConnectionOptions;
-import dev.koru.security.ClusterAuthority;
+import dev.koru.security.CertificateIssuer;
 import dev.koru.security.Identity;
 import dev.koru.security.Signatures;
 import dev.koru.server.ClusterDirectory;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -168,15 +169,15 @@ public final class NodeCommand {
     private static ClusterStatus sendRepair(
             KoruClient client, ConnectionOptions connection, Endpoint<RepairRequest, ClusterStatus> endpoint)
             throws IOException {
-        Identity authority;
         try {
-            authority = ClusterAuthority.load(connection.getClusterDirectory())
-                    .nodes()
-                    .root();
-        } catch (NoSuchFileException e) {
-            throw ApiException.invalid("this command needs the keys of the cluster directory, but " + e.getFile()
-                    + " does not exist; pass --cluster-directory");
+            return client.call(endpoint, RepairRequest.UNSIGNED);
+        } catch (ApiException refusal) {
+            Path directory = connection.getClusterDirectory();
+            if (refusal.code() != ErrorCode.NO_MAJORITY || !CertificateIssuer.existsIn(directory)) {
+                throw refusal;
+            }
+            Identity authority = CertificateIssuer.load(directory).nodes().root();
+            return client.call(endpoint, new RepairRequest(Signatures.signRepair(endpoint.path(), authority)));
         }
-        return client.call(endpoint, new RepairRequest(Signatures.signRepair(endpoint.path(), authority)));
     }
 }

@@ -87,6 +87,11 @@ public final class GroupDirectory {
         renameFiles();
     }
 
+    public boolean hasDiscardedLog() throws IOException {
+        return directory.listNames().stream()
+                .anyMatch(name -> name.startsWith(DISCARDED_PREFIX) && !name.endsWith(METADATA_NAME));
+    }
+
     private void renameFiles() throws IOException {
         List<String> names = directory.listNames();
         List<String> dataNames = names.stream()

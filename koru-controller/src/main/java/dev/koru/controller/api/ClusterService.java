@@ -33,7 +33,6 @@ import dev.koru.protocol.wire.PartitionStatus;
 import dev.koru.protocol.wire.PartitionStatusQuery;
 import dev.koru.protocol.wire.ReplicaStatus;
 import dev.koru.protocol.wire.Topology;
-import dev.koru.security.Signatures;
 import dev.koru.transfer.ModelStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -140,6 +139,7 @@ public final class ClusterService implements ClusterApi {
                 nodeName == null
                         ? ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES
                         : ClusterEndpoints.OVERRIDE_RESTART_RULE.forName(nodeName),
+                context,
                 request,
                 repairs -> repairs.overrideRestartRule(context.actor(), nodeName));
     }
@@ -149,6 +149,7 @@ public final class ClusterService implements ClusterApi {
             MutationContext context, String nodeName, RepairRequest request) {
         return repairReplicas(
                 ClusterEndpoints.REJOIN_NODE.forName(nodeName),
+                context,
                 request,
                 repairs -> repairs.rejoinNode(context.actor(), nodeName));
     }
@@ -214,17 +215,19 @@ public final class ClusterService implements ClusterApi {
 
     /** The heartbeats are read before the logs, so a current log is never behind them. */
     private CompletableFuture<ClusterStatus> repairReplicas(
-            Endpoint<?, ?> endpoint, RepairRequest request, Function<ReplicaRepairs, CompletableFuture<?>> repair) {
-        String signature = request.authoritySignature();
-        if (signature == null || !Signatures.isAuthenticRepair(endpoint.path(), signature, nodeContext.trustRoots())) {
-            return CompletableFuture.failedFuture(
-                    ApiException.forbidden("authority_signature is not the node authority's signature of "
-                            + endpoint.path() + "; run 'koru node' with this cluster's directory"));
-        }
+            Endpoint<?, ?> endpoint,
+            MutationContext context,
+            RepairRequest request,
+            Function<ReplicaRepairs, CompletableFuture<?>> repair) {
         Topology topology = nodeContext.directory().getTopology();
         return requests.callOnReplica(observer)
                 .thenCompose(local -> NodeReplicas.queryNodes(nodes, topology)
-                        .thenCompose(cluster -> repair.apply(new ReplicaRepairs(nodes, topology, cluster, local))))
+                        .thenCompose(cluster -> requests.callOnReplica(() -> {
+                            new RepairAuthorizer(nodeContext, requests.getReplica(), cluster)
+                                    .checkRequest(endpoint.path(), context.actor(), request.authoritySignature());
+                            return new ReplicaRepairs(nodes, topology, cluster, local);
+                        })))
+                .thenCompose(repairs -> repair.apply(repairs))
                 .thenCompose(repaired -> queryStatus());
     }
 

@@ -17,6 +17,7 @@ import dev.koru.controller.proto.GatewayAddresses;
 import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Enrollments;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.security.CertificateAuthority;
@@ -73,6 +74,7 @@ public final class EnrollmentService implements EnrollmentApi {
         return CompletableFuture.supplyAsync(
                         () -> verifyCertificate(request.certificatePem()), requests.getBulkWorker())
                 .thenCompose(certificate -> requests.readState()
+                        .thenCompose(state -> recoverEnrollment(state, certificate))
                         .thenApply(state -> issueCertificate(
                                 state, Identity.getSubjectName(certificate), certificate.getPublicKey())));
     }
@@ -86,7 +88,7 @@ public final class EnrollmentService implements EnrollmentApi {
     @Override
     public CompletableFuture<Robot> resetEnrollment(MutationContext context, RobotRevocation request) {
         Command.Builder command =
-                requests.createDecision(context, "robot.reset_enrollment", request.robotId(), request.reason());
+                requests.createDecision(context, Enrollments.RESET_ACTION, request.robotId(), request.reason());
         return changeRobot(
                 request.robotId(),
                 robot -> command.setChangeAccess(ChangeAccess.newBuilder().setResetEnrollmentRobotId(robot.id())));
@@ -120,6 +122,34 @@ public final class EnrollmentService implements EnrollmentApi {
                 .thenCompose(state -> requests.saveCommand(
                         commandFactory.apply(robotIndex.getCurrentOrRetiredRobot(state, robotName))))
                 .thenApply(saved -> robotIndex.getCurrentOrRetiredRobot(saved, robotName));
+    }
+
+    /** Saves the key of {@code certificate} if a restore has lost its enrollment. */
+    private CompletableFuture<ControllerState> recoverEnrollment(ControllerState state, X509Certificate certificate) {
+        String robotName = Identity.getSubjectName(certificate);
+        int robotId = getUnrevokedRobot(state, robotName).id();
+        String keyDigest = ModelDigests.computeDigest(certificate.getPublicKey().getEncoded());
+        long fingerprint = Enrollments.toFingerprint(keyDigest);
+        long issueMillis = certificate
+                .getNotBefore()
+                .toInstant()
+                .plus(CertificateAuthority.BACKDATING)
+                .toEpochMilli();
+        boolean isSaved =
+                Enrollments.isEnrolled(state, robotId) && Enrollments.isRenewable(state, robotId, fingerprint);
+        if (isSaved
+                || !FeatureLevels.hasThirdLevel(state.getSettings())
+                || !Enrollments.wasIssuedInLostHistory(state, robotId, issueMillis)) {
+            return CompletableFuture.completedFuture(state);
+        }
+        return requests.saveCommand(Commands.createCommand(Commands.SYSTEM_ACTOR)
+                .setOperation(Commands.createOperation(
+                        AuditLog.ENROLL_ACTION, robotName, Enrollments.DETAIL_PREFIX + keyDigest))
+                .setChangeAccess(ChangeAccess.newBuilder()
+                        .setEnroll(ChangeAccess.Enroll.newBuilder()
+                                .setRobotId(robotId)
+                                .setKeyFingerprint(fingerprint)
+                                .setIssueEpochMillis(issueMillis))));
     }
 
     /** An expired certificate is accepted, so that a robot returns from storage with its old key. */

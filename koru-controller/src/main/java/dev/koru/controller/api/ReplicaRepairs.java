@@ -55,21 +55,13 @@ record ReplicaRepairs(NodeCaller nodes, Topology topology, List<NodeReplicas> cl
 
     /** Refuses the override unless a voter that answered has {@code seen}, and at most half of the voters lack it. */
     private void checkLogsContain(Stamp seen, String witnessName) {
-        List<ReplicaStatus> voters = cluster.stream()
-                .flatMap(node -> node.controller().stream())
-                .filter(replica -> replica.getState() == ReplicaStatus.State.STATE_ACTIVE
-                        || replica.getState() == ReplicaStatus.State.STATE_RECOVERING)
-                .toList();
+        List<NodeReplicas> voters =
+                cluster.stream().filter(NodeReplicas::hasVotingController).toList();
         List<String> outdatedNames = voters.stream()
-                .filter(replica -> Stamps.isOlder(
-                        Stamp.newBuilder()
-                                .setGeneration(replica.getGeneration())
-                                .setEpoch(replica.getLastTerm())
-                                .setIndex(replica.getLastIndex())
-                                .build(),
-                        seen))
-                .map(ReplicaStatus::getNodeName)
+                .filter(voter -> Stamps.isOlder(voter.getLastControllerStamp(), seen))
+                .map(voter -> voter.node().getName())
                 .toList();
+
         if (voters.isEmpty()) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE, "no voting controller has answered; see 'koru cluster status'");

@@ -125,6 +125,25 @@ public record NodeReplicas(
         return streamReplicas().anyMatch(replica -> replica.getHaltReason().startsWith(LogStatus.SUPERSEDED_REASON));
     }
 
+    /** Returns whether the controller replica is a voter that has answered. */
+    public boolean hasVotingController() {
+        return controller
+                .map(ReplicaStatus::getState)
+                .filter(state ->
+                        state == ReplicaStatus.State.STATE_ACTIVE || state == ReplicaStatus.State.STATE_RECOVERING)
+                .isPresent();
+    }
+
+    /** Returns the position of the last entry in the controller's log, or zero if it has not answered. */
+    public Stamp getLastControllerStamp() {
+        ReplicaStatus replica = controller.orElse(ReplicaStatus.getDefaultInstance());
+        return Stamp.newBuilder()
+                .setGeneration(replica.getGeneration())
+                .setEpoch(replica.getLastTerm())
+                .setIndex(replica.getLastIndex())
+                .build();
+    }
+
     public boolean hasAnswered() {
         return controller.isPresent() || !partitions.isEmpty();
     }

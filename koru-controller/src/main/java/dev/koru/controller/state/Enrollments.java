@@ -8,16 +8,21 @@ import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.EnrollmentPage;
+import dev.koru.controller.proto.Operation;
 import dev.koru.protocol.wire.FleetTable;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 
 /** The key with which each robot is enrolled, stored as the first 64 bits of its SHA-256 digest. */
 public final class Enrollments {
     /** Precedes the digest of the key in the audit record of an enrollment. */
     public static final String DETAIL_PREFIX = "public key SHA-256 ";
 
+    public static final String RESET_ACTION = "robot.reset_enrollment";
+
+    private static final Set<String> KEY_ACTIONS = Set.of(AuditLog.ENROLL_ACTION, RESET_ACTION);
     private static final int PAGE_SIZE = 1024;
     /** The robot has never enrolled, or did so before keys were recorded. */
     private static final long UNKNOWN_KEY = 0;
@@ -45,10 +50,52 @@ public final class Enrollments {
         return enrolled == fingerprint || enrolled == UNKNOWN_KEY;
     }
 
+    /**
+     * Returns whether a certificate of that time stems from the decisions that a restore has lost, and so is later than the
+     * robot's stored key. An enrollment or a reset after that restore is later still.
+     */
+    public static boolean wasIssuedInLostHistory(ControllerState state, int robotId, long issueMillis) {
+        String robotName = state.getInventory().getTable().getRobotNames(robotId);
+        boolean wasLost = false;
+        long latestMillis = 0;
+        long nextSequence = 1;
+        for (AuditRecord record : AuditLog.streamRecords(state).toList()) {
+            Operation operation = record.getOperation();
+            long recordMillis = record.getOrigin().getEpochMillis();
+            // A gap in the sequence stands for expired enrollments.
+            wasLost &= record.getSequence() == nextSequence
+                    && !(KEY_ACTIONS.contains(operation.getAction())
+                            && operation.getTarget().equals(robotName));
+            wasLost |= operation.getAction().equals(Generations.RECOVERY_ACTION)
+                    && latestMillis < issueMillis
+                    && issueMillis <= recordMillis;
+            latestMillis = Math.max(latestMillis, recordMillis);
+            nextSequence = record.getSequence() + 1;
+        }
+        return wasLost;
+    }
+
+    /** Returns the access state of {@code earlier} with the keys of {@code later}, a successor that has the same robot ids. */
+    static AccessState copyKeys(ControllerState later, ControllerState earlier) {
+        AccessState.Builder access = earlier.getAccess().toBuilder();
+        for (int robotId = 0; robotId < earlier.getInventory().getTable().getRobotNamesCount(); robotId++) {
+            long fingerprint = getFingerprint(later.getAccess(), robotId);
+            if (fingerprint != getFingerprint(earlier.getAccess(), robotId)) {
+                setFingerprint(access, robotId, fingerprint);
+            }
+        }
+        return access.build();
+    }
+
     static void enrollRobot(Transaction transaction, AccessState.Builder access, ChangeAccess.Enroll command) {
         ControllerState state = transaction.getPreviousState();
         int robotId = command.getRobotId();
-        if (isEnrolled(state, robotId)
+        if (command.hasIssueEpochMillis()) {
+            if (!isRenewable(state, robotId, command.getKeyFingerprint())
+                    && !wasIssuedInLostHistory(state, robotId, command.getIssueEpochMillis())) {
+                throw ApiException.conflict("the robot's key has changed meanwhile");
+            }
+        } else if (isEnrolled(state, robotId)
                 && getFingerprint(state.getAccess(), robotId) != command.getKeyFingerprint()
                 && AccessControl.findToken(state, transaction.getOrigin().getActor())
                         .filter(AccessControl::isAdmin)

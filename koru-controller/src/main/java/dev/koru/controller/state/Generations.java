@@ -19,6 +19,8 @@ import java.util.List;
 
 /** Creates the first state of a generation. */
 public final class Generations {
+    static final String RECOVERY_ACTION = "cluster.recover";
+
     private static final String ADMIN_TOKEN_NAME = "admin";
 
     private Generations() {}
@@ -58,7 +60,7 @@ public final class Generations {
         String detail = reason + "; the known-good models at that index were " + listKnownGoodNames(lastKnownState);
         Command command = Commands.createCommand(createOrigin(time))
                 .setOperation(Commands.createOperation(
-                        "cluster.recover", lastKnownState.getSettings().getClusterId(), detail))
+                        RECOVERY_ACTION, lastKnownState.getSettings().getClusterId(), detail))
                 .setReason(reason)
                 .build();
         Transaction transaction = new Transaction(lastKnownState, command);

@@ -54,7 +54,8 @@ final class ModelControl {
         }
         state.setModels(index, model);
         if (command.getBaseline()) {
-            assignBaseline(state.setDefaultModelDigest(digest), digest, cohortId -> true);
+            state.setDefaultModelDigest(digest);
+            assignBaseline(transaction, digest, cohortId -> true);
         }
     }
 
@@ -66,7 +67,7 @@ final class ModelControl {
             throw ApiException.conflict(
                     "every selected cohort has a known-good model or has revoked this one; use a rollout");
         }
-        assignBaseline(state, command.getDigest(), Cohorts.toSet(command.getCohortIdsList())::get);
+        assignBaseline(transaction, command.getDigest(), Cohorts.toSet(command.getCohortIdsList())::get);
     }
 
     static void labelModel(Transaction transaction, LabelModel command) {
@@ -127,7 +128,8 @@ final class ModelControl {
     }
 
     /** A baseline is not gated, so it never replaces a known-good model and is never a rejected or unproven candidate. */
-    private static void assignBaseline(ControllerState.Builder state, String digest, IntPredicate cohortFilter) {
+    private static void assignBaseline(Transaction transaction, String digest, IntPredicate cohortFilter) {
+        ControllerState.Builder state = transaction.getState();
         ModelManifest manifest = Models.getUsableModel(state, digest);
         Optional<RolloutRecord> latest = Rollouts.findLatest(state, digest);
         if (latest.isPresent()
@@ -152,6 +154,9 @@ final class ModelControl {
                 lineage -> acceptsBaseline(lineage, digest)
                         ? ClearedHistories.resumeHistory(lineage, digest, interruptedRolloutId)
                         : lineage);
+        if (transaction.hasThirdLevel()) {
+            RolloutReconciler.reconcileRollouts(transaction);
+        }
     }
 
     private static boolean acceptsBaseline(Lineage lineage, String digest) {

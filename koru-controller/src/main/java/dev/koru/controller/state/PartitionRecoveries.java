@@ -35,6 +35,11 @@ public final class PartitionRecoveries {
         }
         state.putPartitionGenerations(recovery.getPartitionId(), recovery.getGeneration())
                 .setPartitionRecoveryStamp(state.getStamp());
+        if (transaction.hasThirdLevel()) {
+            Topology.Builder topology = state.getTopology().toBuilder();
+            topology.getPartitionsBuilder(recovery.getPartitionId()).setRecoveredGeneration(recovery.getGeneration());
+            state.setTopology(topology);
+        }
         FleetTable table = state.getInventory().getTable();
         // Level 2 compares the clocks of two machines. A start needs an answer from every partition, so a recovery that
         // is

@@ -57,12 +57,25 @@ final class RolloutReconciler {
             Arms.clearArms(reconciled, changed);
             state.setRollouts(index, reconciled);
         }
-        if (revertible.isEmpty()) {
+        if (revertible.isEmpty() && !isAwaitingBaseline(transaction, rollout)) {
             GateStepControl.endWatch(
                     transaction.withReason("No cohort that has a fallback runs the model any longer."),
                     index,
                     reconciled);
         }
+    }
+
+    /**
+     * Returns whether a restore has cleared a history that a baseline can resume with the rollout's promotion. A restore is no
+     * log entry, so it needs no feature level.
+     */
+    private static boolean isAwaitingBaseline(Transaction transaction, RolloutRecord rollout) {
+        ControllerState.Builder resumed = transaction.getState().clone();
+        boolean isRestore = resumed.getStamp().getGeneration()
+                != transaction.getPreviousState().getStamp().getGeneration();
+        Lineages.changeAllCohorts(resumed, ClearedHistories::getLastKnownLineage);
+        return (isRestore || transaction.hasThirdLevel())
+                && !Rollouts.getRevertibleCohorts(resumed, rollout).isEmpty();
     }
 
     /** Returns the digest of the model that the old arm of the rollout at {@code index} runs. */

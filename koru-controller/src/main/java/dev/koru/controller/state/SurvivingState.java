@@ -14,8 +14,13 @@ import java.time.Instant;
  * @param state the result of that log, or the default instance if the node has none
  */
 public record SurvivingState(ControllerState state) {
+    /** Returns {@code backup} with the present nodes and enrollments. */
+    public ControllerState updateBackup(ControllerState backup) {
+        return updateEnrollments(updateTopology(backup));
+    }
+
     /** Returns {@code backup} with the nodes that run now, unless the log is older than the backup. */
-    public ControllerState updateNodes(ControllerState backup) {
+    private ControllerState updateTopology(ControllerState backup) {
         if (!Stamps.isOlder(backup.getStamp(), state.getStamp())) {
             return backup;
         }
@@ -25,13 +30,26 @@ public record SurvivingState(ControllerState state) {
         for (int id = 0; id < Math.min(topology.getPartitionsCount(), current.getPartitionsCount()); id++) {
             topology.getPartitionsBuilder(id)
                     .clearNodeNames()
-                    .addAllNodeNames(current.getPartitions(id).getNodeNamesList());
+                    .addAllNodeNames(current.getPartitions(id).getNodeNamesList())
+                    .setRecoveredGeneration(current.getPartitions(id).getRecoveredGeneration());
         }
         boolean hasPlacement = topology.getPartitionsCount() <= current.getPartitionsCount();
         // Those nodes support the level that they have committed.
         return Upgrades.raiseLevel(backup, FeatureLevels.getCommittedLevel(state.getSettings())).toBuilder()
                 .setTopology(hasPlacement ? topology.build() : PartitionPlacement.rebalancePartitions(topology.build()))
                 .build();
+    }
+
+    /** Returns {@code backup} with the robots' present keys, unless the log is of an earlier state or another generation. */
+    private ControllerState updateEnrollments(ControllerState backup) {
+        boolean isSuccessor =
+                state.getStamp().getGeneration() == backup.getStamp().getGeneration()
+                        && Stamps.isOlder(backup.getStamp(), state.getStamp());
+        return isSuccessor
+                ? backup.toBuilder()
+                        .setAccess(Enrollments.copyKeys(state, backup))
+                        .build()
+                : backup;
     }
 
     /** Returns the first state of a generation with the log's revocations, as if a gateway had returned them. */

@@ -120,6 +120,11 @@ class ClusterServiceTest {
 
         byte[] page = cluster.call(api -> api.cluster().readBackupFile(query));
         assertThat(page).isNotEmpty().isEqualTo(Arrays.copyOf(ControllerCluster.createContent("v1"), page.length));
+        cluster.runSeconds(5);
+        assertThat(Controller.openModelStore(
+                                cluster.getMachine(leader).getDisk().getRoot())
+                        .contains(query.digest()))
+                .isTrue();
 
         String follower = ControllerCluster.listOthers(leader).get(0);
         cluster.isolateController(follower);

@@ -4,6 +4,10 @@ import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
+import dev.koru.api.MutationContext;
+import dev.koru.api.access.Role;
+import dev.koru.api.access.TokenRequest;
+import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.cluster.ClusterApi;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.RepairRequest;
@@ -63,14 +67,13 @@ class ReplicaRepairsTest {
     }
 
     @Test
-    void repairsNeedTheAuthoritysSignatureOfTheSameRequest() {
+    void repairsRefuseSignaturesOfOtherKeysAndRequests() {
         restartWithoutThirdNode();
         ClusterApi api = cluster.getApi("c1").cluster();
         RepairRequest operatorRequest = new RepairRequest(Signatures.signRepair(
                 ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES.path(), ControllerCluster.AUTHORITY.operator()));
 
-        for (RepairRequest request :
-                List.of(new RepairRequest(null), new RepairRequest("?"), operatorRequest, Repairs.signRejoin("c1"))) {
+        for (RepairRequest request : List.of(new RepairRequest("?"), operatorRequest, Repairs.signRejoin("c1"))) {
             assertFails(
                     ErrorCode.FORBIDDEN,
                     "authority_signature",
@@ -83,6 +86,36 @@ class ReplicaRepairsTest {
 
         cluster.runSeconds(5);
         assertThat(cluster.await(api.getStatus()).majorityAvailable()).isFalse();
+    }
+
+    @Test
+    void unsignedOverrideNeedsATokenThatTheMostAdvancedLogOfAMajorityAccepts() {
+        cluster.mutate((api, context) -> api.access()
+                .createToken(
+                        context,
+                        new TokenRequest("former", Role.ADMIN, TokenSecrets.computeDigest("former"), null, null)));
+        cluster.runSeconds(1);
+        cluster.getMachine("c1").kill();
+        cluster.mutate((api, context) -> api.access().revokeToken(context, "former"));
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+
+        cluster.startController("c1");
+        cluster.runSeconds(5);
+        assertFails(ErrorCode.NO_MAJORITY, "needs authority_signature", () -> sendUnsignedOverride("c1", "former"));
+
+        cluster.startController("c2");
+        cluster.runSeconds(5);
+        assertFails(ErrorCode.NOT_LEADER, "not the leader", () -> sendUnsignedOverride("c1", "former"));
+        assertFails(ErrorCode.UNAUTHENTICATED, "", () -> sendUnsignedOverride("c2", "former"));
+
+        sendUnsignedOverride("c2", "admin");
+        assertThat(cluster.awaitLeader()).isEqualTo("c2");
+    }
+
+    private void sendUnsignedOverride(String nodeName, String actor) {
+        cluster.await(cluster.getApi(nodeName)
+                .cluster()
+                .overrideRestartRule(new MutationContext(actor, "key"), null, RepairRequest.UNSIGNED));
     }
 
     @Test

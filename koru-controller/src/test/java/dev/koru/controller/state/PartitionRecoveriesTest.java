@@ -22,5 +22,7 @@ class PartitionRecoveriesTest {
                 PartitionRecoveries.createCommand(state, partitionId, 400).orElseThrow());
 
         assertThat(Rollouts.isActive(state.getRollouts(0))).isEqualTo(expectedActive);
+        assertThat(state.getTopology().getPartitions(partitionId).getRecoveredGeneration())
+                .isEqualTo(featureLevel == 3 ? 400 : 0);
     }
 }

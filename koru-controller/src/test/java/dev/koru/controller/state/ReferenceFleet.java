@@ -102,6 +102,10 @@ final class ReferenceFleet {
             return listModels().size() > 1 && history.get(0).release == release;
         }
 
+        boolean canRevertAfterBaseline(Release release) {
+            return listLastKnownModels().size() > 1 && listLastKnownEntries().get(0).release == release;
+        }
+
         void returnToFallback() {
             String model = getKnownGood();
             while (getKnownGood().equals(model)) {
@@ -392,12 +396,21 @@ final class ReferenceFleet {
                 release.exposed.forEach(cohortId -> cohorts.get(cohortId).lastWithdrawn = null);
                 release.withdrawn.addAll(release.exposed);
             }
-            release.endWith(release.state.isActive() ? RolloutState.ROLLED_BACK : release.state);
+            release.arms.clear();
+            if (release.state.isActive()) {
+                release.endWith(RolloutState.ROLLED_BACK);
+            }
         }
         for (Group cohort : cohorts) {
             cohort.cleared = new ArrayList<>(cohort.listLastKnownEntries());
             cohort.history.clear();
         }
+        releases.forEach(release -> release.watched &= canRevertAfterBaseline(release));
+    }
+
+    private boolean canRevertAfterBaseline(Release release) {
+        return release.members.stream()
+                .anyMatch(cohortId -> cohorts.get(cohortId).canRevertAfterBaseline(release));
     }
 
     boolean deleteModel(String model) {
@@ -545,8 +558,7 @@ final class ReferenceFleet {
                                                 .listModels()
                                                 .get(1)
                                                 .equals(oldArmModels.get(cohortId))));
-                release.watched = release.members.stream()
-                        .anyMatch(cohortId -> cohorts.get(cohortId).canRevert(release));
+                release.watched = canRevertAfterBaseline(release);
             }
         }
         return true;

@@ -12,7 +12,7 @@ import dev.koru.netty.SystemEnvironment;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.ControllerResponse;
-import dev.koru.security.ClusterAuthority;
+import dev.koru.security.CertificateIssuer;
 import dev.koru.security.Credentials;
 import dev.koru.server.ClusterDirectory;
 import java.io.IOException;
@@ -30,7 +30,7 @@ public record AdminTokenRecovery(ClusterDirectory directory) {
     /** Blocks until a majority has saved a new token, and then writes it to the cluster directory. */
     public Result createToken() throws IOException, InterruptedException {
         ClusterDirectory.Description description = directory.readDescription();
-        Credentials credentials = ClusterAuthority.load(directory.root())
+        Credentials credentials = CertificateIssuer.load(directory.root())
                 .issueNodeCredentials(RecoveryHandler.AUTHORITY_PEER_NAME, SystemEnvironment.LOOPBACK_HOST);
         String secret = TokenSecrets.generateSecret();
         List<ControllerRequest> request = List.of(ControllerRequest.newBuilder()

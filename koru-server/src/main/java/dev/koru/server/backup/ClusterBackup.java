@@ -25,9 +25,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -84,6 +84,16 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         return new ClusterBackup(file, state, isArchive);
     }
 
+    /** Returns a sentence that names the models whose files this backup does not contain by design, or the empty string. */
+    public String describeOmittedModels() {
+        List<String> names = Models.listStoredModels(state).stream()
+                .map(ModelManifest::getName)
+                .toList();
+        return hasModels || names.isEmpty()
+                ? ""
+                : "The backup has only the controller state, without the files of the models " + names + ".\n";
+    }
+
     /** Verifies the model files and stores them on the disk of a controller. */
     public void copyModels(Disk nodeDisk) throws IOException {
         if (!hasModels) {
@@ -91,10 +101,16 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
         }
         ModelStore store = Controller.openModelStore(nodeDisk);
         try (ZipFile archive = new ZipFile(file.toFile())) {
-            for (ZipEntry entry : Collections.list(archive.entries())) {
-                if (entry.getName().startsWith(MODEL_ENTRY_PREFIX)) {
-                    store.importModel(
-                            entry.getName().substring(MODEL_ENTRY_PREFIX.length()), archive.getInputStream(entry));
+            Set<String> copiedDigests = new HashSet<>();
+            for (ModelManifest model : Models.listStoredModels(state)) {
+                for (String digest : Releases.getFileSizes(model).keySet()) {
+                    ZipEntry entry = archive.getEntry(MODEL_ENTRY_PREFIX + digest);
+                    if (entry == null) {
+                        throw new ZipException("it lacks file " + digest + " of model " + model.getName());
+                    }
+                    if (copiedDigests.add(digest)) {
+                        store.importModel(digest, archive.getInputStream(entry));
+                    }
                 }
             }
         } catch (DigestMismatchException | ZipException e) {

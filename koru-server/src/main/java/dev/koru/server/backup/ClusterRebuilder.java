@@ -9,7 +9,9 @@ import dev.koru.controller.state.Generations;
 import dev.koru.ingest.IngestNode;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.LocalDisk;
+import dev.koru.security.CertificateIssuer;
 import dev.koru.security.ClusterAuthority;
+import dev.koru.security.Credentials;
 import dev.koru.server.ClusterDirectory;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeDirectoryLayout;
@@ -63,14 +65,22 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
     public ClusterDirectory.Description createDrill(Path root) throws IOException {
         ClusterAuthority fresh = ClusterAuthority.create();
         String adminToken = TokenSecrets.generateSecret();
-        // The operator key stays, because it has signed the models.
+        // The operator certificate stays, because its key has signed the models.
         ClusterDirectory drill = ClusterDirectory.createKeys(
                 root,
-                new ClusterAuthority(
+                new CertificateIssuer(
                         fresh.nodes(),
                         fresh.robots(),
-                        ClusterAuthority.load(directory.root()).operator()),
+                        CertificateIssuer.load(directory.root()).operator()),
                 adminToken);
+        if (Credentials.hasOperatorKey(directory.root())) {
+            new ClusterAuthority(
+                            fresh.nodes(),
+                            fresh.robots(),
+                            Credentials.loadOperator(directory.root()).identity())
+                    .save(root);
+        }
+
         ControllerState state = Generations.createIsolatedCopy(
                 backup.state(), UUID.randomUUID().toString(), TokenSecrets.computeDigest(adminToken));
         ClusterDirectory.Description description =
