@@ -8,6 +8,7 @@
 **Cause.** `TokenScope` checked only the rollout's targets, and nothing for the token that had started it.
 
 **Fix.** It also applies the rollback on trial, and checks every cohort outside the targets whose lineage changes. The
-starter's exemption covers only the targets.
+starter's exemption covers only the original targets. It first covered the copies too, once those joined the watch as targets;
+`TokenHistoryTest` found that.
 
 **Test.** `TokenScopeTest.rollsBackNoSiteThatCopiedThePromotion`, and `TokenHistoryTest`.

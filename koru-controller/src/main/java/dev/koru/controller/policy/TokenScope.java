@@ -16,6 +16,7 @@ import dev.koru.controller.state.Models;
 import dev.koru.controller.state.RollbackScope;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
+import dev.koru.controller.state.WatchCopies;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -61,7 +62,7 @@ final class TokenScope {
 
     private static void checkRollback(ControllerState state, TokenRecord token, Command command) {
         RollBack rollback = RollbackScope.resolveCohorts(state, command.getRollBack());
-        BitSet targets = getTargets(state, rollback.getRollout());
+        BitSet targets = WatchCopies.findOriginalTargets(state, Rollouts.getRollout(state, rollback.getRollout()));
         BitSet named = rollback.getCohortIdsCount() == 0
                 ? targets
                 : Cohorts.toSet(rollback.getCohortIdsList().stream()

@@ -86,7 +86,7 @@ public final class RollbackScope {
         BitSet authorized = listed;
         if (isWholeRollout(request)) {
             selected = RollbackControl.findSelectableCohorts(state, rollout);
-            authorized = Rollouts.getTargetCohorts(rollout);
+            authorized = WatchCopies.findOriginalTargets(state, rollout);
         } else if (OrderControl.predatesRestore(state, order)) {
             // A restore can reassign cohort ids, and lose labels.
             selected = Cohorts.unite(

@@ -1,6 +1,7 @@
 package dev.koru.controller.state;
 
 import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import java.util.BitSet;
@@ -20,6 +21,18 @@ public final class WatchCopies {
                 Rollouts.getTargetCohorts(rollout));
         return Cohorts.toSet(
                 copies.stream().filter(cohortId -> state.getInventory().getCohortRobotCounts(cohortId) > 0));
+    }
+
+    /** Returns the targets without the copies that are members. Whoever started the rollout had no rights to those. */
+    public static BitSet findOriginalTargets(ControllerStateOrBuilder state, RolloutRecordOrBuilder rollout) {
+        int rolloutIndex = Rollouts.getIndex(state, Rollouts.formatId(rollout));
+        BitSet targets = Rollouts.getTargetCohorts(rollout);
+        state.getDecisionsList().stream()
+                .filter(decision ->
+                        decision.getKind() == DecisionRecord.Kind.PROMOTE && decision.getRolloutIndex() == rolloutIndex)
+                .forEach(promotion -> targets.andNot(Cohorts.subtract(
+                        Rollouts.getCanaryCohorts(rollout), Cohorts.toSet(promotion.getCohortIdsList()))));
+        return targets;
     }
 
     /** Adds {@code cohortIds} to the targets and to the last stage. */

@@ -46,6 +46,8 @@ class TokenScopeTest {
         fixture.startRollout(starter, "local", "v2", selectSite(LOCAL), 50);
         fixture.promoteRollout("local");
         fixture.importRows(ADMIN, createRows(0, 5, "annex", "rev-0", "pick"));
+        // The gate adds the copy to the targets.
+        fixture.cluster.runSeconds(5);
 
         assertFails(ErrorCode.FORBIDDEN, "annex/rev-0/pick", () -> fixture.rollBack(LOCAL, "local", null));
         assertFails(ErrorCode.FORBIDDEN, "annex", () -> fixture.rollBack(LOCAL, "local", selectSite("annex")));
