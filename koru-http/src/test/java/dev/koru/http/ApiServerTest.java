@@ -1,5 +1,7 @@
 package dev.koru.http;
 
+import dev.koru.api.cluster.SiteCacheAddress;
+import dev.koru.api.cluster.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -40,6 +42,10 @@ class ApiServerTest {
             POST | /v1/rollouts/a/rollback?c=1 | {}                                        | not in the query string
             POST | /v1/rollouts               | {"name": "a", "model": "m", "stages": [{"percent": 100, "require_approval": ""}]} | stages[0].require_approval: expected true or false
             POST | /v1/rollouts               | {"name": "a", "model": "m", "watch_seconds": " "} | watch_seconds: expected an integer
+            POST | /v1/settings               | {"site_caches": [{"robot_id": "c", "address": "[:1]:7400"}]} | the host of a site cache must be
+            POST | /v1/nodes                  | {"name": "n", "host": ":::", "base_port": 7400, "roles": ["gateway"]} | host must be
+            POST | /v1/nodes/a/replace        | {"name": "n", "host": "1::2::3", "base_port": 7400, "roles": ["gateway"]} | host must be
+            POST | /v1/enrollment/gateways    | {"gateways": ["[::1]:7400", "[:::]:7400"]} | but is ':::'
             GET  | /v1/rollouts/a%20b         | ''                                         | name must be
             GET  | /v1/decisions?limit=x      | ''                                         | limit: expected an integer
             GET  | /v1/decisions?limti=1      | ''                                         | limti: unknown field
@@ -52,6 +58,19 @@ class ApiServerTest {
         assertThat(Json.MAPPER.readValue(response.body(), ErrorResponse.class).message())
                 .contains(expectedMessage);
         assertThat(node.getMutations()).isEmpty();
+    }
+
+    @Test
+    void listsAndRemovesASavedSiteCacheWithAMalformedHost() {
+        node.setAnswer(
+                "ClusterApi.changeSettings",
+                arguments -> new Settings(null, null, null, null, List.of(SiteCacheAddress.of("other", ":1", 7400)), null));
+        Settings removal = new Settings(null, null, null, null, List.of(new SiteCacheAddress("cache", "")), null);
+
+        assertThat(StubNode.connect("admin", node.getUrl())
+                        .call(ClusterEndpoints.CHANGE_SETTINGS, removal)
+                        .siteCaches())
+                .containsExactly(new SiteCacheAddress("other", "[:1]:7400"));
     }
 
     @Test

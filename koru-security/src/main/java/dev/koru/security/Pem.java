@@ -1,5 +1,9 @@
 package dev.koru.security;
 
+import org.bouncycastle.jcajce.provider.asymmetric.util.EC5Util;
+import java.security.spec.ECPublicKeySpec;
+import java.security.spec.ECPoint;
+import java.security.interfaces.ECPrivateKey;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
@@ -59,6 +63,18 @@ public final class Pem {
             return decodePublicKey(parseObject(text));
         } catch (IOException e) {
             throw new IllegalArgumentException("expected a PEM elliptic-curve public key", e);
+        }
+    }
+
+    /** Returns the public key that belongs to the private key in {@code privateKeyText}. */
+    public static PublicKey derivePublicKey(String privateKeyText) {
+        ECPrivateKey key = (ECPrivateKey) parsePrivateKey(privateKeyText);
+        ECPoint point = EC5Util.convertPoint(
+                EC5Util.convertSpec(key.getParams()).getG().multiply(key.getS()));
+        try {
+            return KeyFactory.getInstance("EC").generatePublic(new ECPublicKeySpec(point, key.getParams()));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("the private key is not valid for its curve", e);
         }
     }
 

@@ -1,5 +1,9 @@
 package dev.koru.tools;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.access.EnrollmentRequest;
@@ -27,6 +31,41 @@ class AccessCommandsIT {
         cluster.runCommand("fleet revoke riga-tote --token-file ./reader.token", ExitCodes.ACCESS_DENIED);
         cluster.runCommand("token revoke reader", 0);
         cluster.runCommand("fleet cohorts --token-file ./reader.token", ExitCodes.ACCESS_DENIED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "token, token create repeated --role viewer",
+        "expiring, token create expiring --role viewer --valid-days 1",
+        "webhook, webhook create repeated --url http://localhost:1 --events recall",
+        "key, signing-key create repeated"
+    })
+    void repetitionSucceedsOnlyWithTheSavedSecret(String name, String creation) throws Exception {
+        String command = "%1$s --secret-file ./%2$s.secret --idempotency-key %2$s".formatted(creation, name);
+        Path file = cluster.resolvePath(name + ".secret");
+        cluster.runCommand(command, 0);
+        String secret = Files.readString(file);
+        // An expiry has a resolution of one second.
+        Thread.sleep(1100);
+
+        cluster.runCommand(command, 0);
+        assertThat(file).hasContent(secret);
+
+        Files.delete(file);
+        cluster.runCommand(command, ExitCodes.CONFLICT);
+        assertThat(file).doesNotExist();
+
+        Files.writeString(file, "an unrelated file of the user");
+        cluster.runCommand(command + "-2", ExitCodes.INVALID_INPUT);
+        assertThat(file).hasContent("an unrelated file of the user");
+    }
+
+    @Test
+    void generatedSigningKeySignsModels() throws IOException {
+        cluster.runCommand("signing-key create build --secret-file ./build.key", 0);
+        Files.writeString(cluster.resolvePath("signed.bin"), "signed");
+
+        cluster.runCommand("model register ./signed.bin --name signed --signing-key ./build.key", 0);
     }
 
     @Test

@@ -70,6 +70,15 @@ class ReleaseCommandsIT {
     }
 
     @Test
+    void releaseWithADanglingLinkIsRefused() throws IOException {
+        writeFile("linked/picker.onnx", "graph");
+        Files.createSymbolicLink(cluster.resolvePath("linked/weights"), cluster.resolvePath("absent"));
+
+        assertThat(cluster.runCommand("model register ./linked --name linked", 2).errors())
+                .contains("weights is a symbolic link whose target is missing");
+    }
+
+    @Test
     void startReattachesAndRetryTakesANewSpec() throws IOException {
         cluster.createRelease("lyon");
         cluster.runCommand("rollout start ./lyon.yaml", 0);

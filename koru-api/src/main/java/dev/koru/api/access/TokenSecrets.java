@@ -20,6 +20,10 @@ public final class TokenSecrets {
         return "koru_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
     }
 
+    public static boolean isGeneratedSecret(String text) {
+        return text.matches("koru_[A-Za-z0-9_-]{43}");
+    }
+
     /** Returns the SHA-256 of the UTF-8 encoding of {@code secret}, in lowercase hex. */
     public static String computeDigest(String secret) {
         try {

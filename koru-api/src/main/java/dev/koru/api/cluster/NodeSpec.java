@@ -1,5 +1,6 @@
 package dev.koru.api.cluster;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
 import java.net.URI;
 import java.util.List;
@@ -28,6 +29,21 @@ public record NodeSpec(String name, String host, int basePort, List<NodeRole> ro
     }
 
     public static URI createApiUrl(String host, int port) {
-        return URI.create("https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port);
+        return URI.create("https://" + formatAddress(host, port));
+    }
+
+    /** Returns {@code HOST:PORT}. It accepts any host, because earlier releases saved malformed ones. */
+    public static String formatAddress(String host, int port) {
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    }
+
+    /** Checks the host of a new request. Constructors must not, because they also read what was saved. */
+    public static void checkNewHost(String field, String host) {
+        try {
+            createApiUrl(host, 1);
+        } catch (IllegalArgumentException e) {
+            throw ApiException.invalid(
+                    field + " must be a host name or an IP address, but is " + Validation.quote(host));
+        }
     }
 }

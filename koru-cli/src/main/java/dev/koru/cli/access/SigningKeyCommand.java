@@ -72,9 +72,10 @@ public final class SigningKeyCommand {
                 created =
                         registration.apply(Pem.parsePublicKey(Files.readString(requireNonNull(source.publicKeyFile))));
             } else {
-                KeyPair keys = Identity.generateKeyPair();
                 created = source.secretFile.registerSecret(
-                        Pem.formatPrivateKey(keys.getPrivate()), secret -> registration.apply(keys.getPublic()));
+                        connection,
+                        Pem.formatPrivateKey(Identity.generateKeyPair().getPrivate()),
+                        secret -> registration.apply(Pem.derivePublicKey(secret)));
             }
             output.printResult(created, key -> "Created signing key " + key.name());
         }

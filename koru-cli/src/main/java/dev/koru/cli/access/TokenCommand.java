@@ -54,16 +54,15 @@ public final class TokenCommand {
         @Override
         protected void execute(KoruClient client) throws IOException {
             Validation.requireRange("--valid-days", validDays, 1, 3650);
-            Instant expiresAt = validDays == null
-                    ? null
-                    : Instant.now().truncatedTo(ChronoUnit.SECONDS).plus(validDays, ChronoUnit.DAYS);
-            TokenInfo created = secretFile.registerSecret(secret -> client.call(
+            TokenInfo created = secretFile.registerSecret(connection, secret -> client.call(
                     AccessEndpoints.CREATE_TOKEN,
                     new TokenRequest(
                             name,
                             role,
                             TokenSecrets.computeDigest(secret),
-                            expiresAt,
+                            validDays == null
+                                    ? null
+                                    : secretFile.readCreationTime().truncatedTo(ChronoUnit.SECONDS).plus(validDays, ChronoUnit.DAYS),
                             selector.findSelector().orElse(null))));
             output.printResult(
                     created, token -> "Created token " + token.name() + "; its secret is in " + secretFile.getFile());

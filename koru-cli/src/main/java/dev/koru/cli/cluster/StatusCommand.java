@@ -1,5 +1,6 @@
 package dev.koru.cli.cluster;
 
+import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.ClusterStatus.NodeStatus;
@@ -22,7 +23,7 @@ final class StatusCommand extends ApiCommand {
     private static String formatStatus(ClusterStatus status) {
         String nodes = new TextTable<NodeStatus>()
                 .addColumn("NODE", node -> node.node().name())
-                .addColumn("URL", node -> node.node().toUrl())
+                .addColumn("URL", node -> "https://" + NodeSpec.formatAddress(node.node().host(), node.node().basePort()))
                 .addColumn("ROLES", node -> node.node().roles())
                 .addColumn("REACHABLE", NodeStatus::reachable)
                 .addColumn("CONTROLLER", NodeStatus::controllerState)

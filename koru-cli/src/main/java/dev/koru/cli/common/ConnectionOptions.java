@@ -1,5 +1,6 @@
 package dev.koru.cli.common;
 
+import dev.koru.api.client.ConnectionSettings;
 import dev.koru.api.Validation;
 import dev.koru.api.client.ClientProfile;
 import dev.koru.api.client.KoruClient;
@@ -59,16 +60,10 @@ public final class ConnectionOptions {
             description = "How long to retry while there is no leader (default: ${DEFAULT-VALUE}).")
     int retrySeconds;
 
-    private @Nullable ClientProfile profile;
-
     public KoruClient connect() throws IOException {
-        KoruClient client = KoruClient.connect(
-                        getEndpoints(),
-                        ServerTrust.read(
-                                caCertificateFile != null
-                                        ? caCertificateFile
-                                        : Path.of(getProfile().caCertificateFile())),
-                        readToken())
+        ConnectionSettings settings =
+                new ConnectionSettings(getClusterDirectory(), endpoints, caCertificateFile, tokenFile);
+        KoruClient client = KoruClient.connect(settings.readEndpoints(), settings.readTrust(), settings.readToken())
                 .withRetryTimeout(Duration.ofSeconds(retrySeconds));
         if (endpoints == null) {
             client = client.withLearnedEndpoints(
@@ -79,32 +74,5 @@ public final class ConnectionOptions {
 
     public Path getClusterDirectory() {
         return clusterDirectory.getDirectory();
-    }
-
-    public List<URI> getEndpoints() throws IOException {
-        return endpoints != null ? endpoints : getProfile().endpoints();
-    }
-
-    /** Returns the content of {@code client.yaml}, without overrides. */
-    public ClientProfile getProfile() throws IOException {
-        if (profile == null) {
-            Path file = getClusterDirectory().resolve(ClientProfile.FILE_NAME);
-            Validation.require(
-                    Files.exists(file),
-                    file
-                            + " does not exist; run 'koru cluster init', pass --cluster-directory, or pass --endpoint, --ca-certificate and --token-file");
-            profile = ClientProfile.read(getClusterDirectory());
-        }
-        return profile;
-    }
-
-    private String readToken() throws IOException {
-        if (tokenFile != null) {
-            return ClientProfile.readToken(tokenFile);
-        }
-        String token = System.getenv("KORU_TOKEN");
-        return token != null
-                ? token.strip()
-                : ClientProfile.readToken(Path.of(getProfile().tokenFile()));
     }
 }

@@ -35,7 +35,7 @@ final class ReleaseContent {
             return;
         }
         try (Stream<Path> entries = Files.walk(source, FileVisitOption.FOLLOW_LINKS)) {
-            List<Path> relativePaths = entries.filter(Files::isRegularFile)
+            List<Path> relativePaths = entries.filter(path -> !Files.isDirectory(path))
                     .map(source::relativize)
                     .filter(path -> !("/" + path).contains("/."))
                     .limit(MAX_FILE_COUNT + 1)
@@ -82,6 +82,9 @@ final class ReleaseContent {
 
     private void addFile(Path file, Path relativePath, String hardwareRevision, OutputOptions output)
             throws IOException {
+        Validation.require(
+                !Files.isSymbolicLink(file) || Files.exists(file),
+                file + " is a symbolic link whose target is missing or inaccessible");
         Validation.require(
                 Releases.isValidPath(relativePath.toString()),
                 "the name " + Validation.quote(relativePath.toString()) + " has a backslash or a control character");

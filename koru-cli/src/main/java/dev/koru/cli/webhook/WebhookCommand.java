@@ -51,7 +51,7 @@ public final class WebhookCommand {
 
         @Override
         protected void execute(KoruClient client) throws IOException {
-            WebhookInfo created = secretFile.registerSecret(secret ->
+            WebhookInfo created = secretFile.registerSecret(connection, secret ->
                     client.call(WebhookEndpoints.CREATE_WEBHOOK, new WebhookSpec(name, url, secret, format, events)));
             output.printResult(
                     created,

@@ -1,5 +1,6 @@
 package dev.koru.controller.api;
 
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.AccessApi;
@@ -73,17 +74,29 @@ public final class AccessService implements AccessApi {
         Command.Builder command = requests.createCommand(context, "token.create", request.name(), detail)
                 .setCreateToken(token);
         // Selecting refuses a value that no cohort has, which is most likely misspelled.
-        return selector == null
-                ? saveToken(request.name(), command)
+        CompletableFuture<ControllerState> saved = selector == null
+                ? requests.saveCommand(command)
                 : requests.readState()
                         .thenApply(state -> Cohorts.selectCohorts(state.getInventory(), selector))
-                        .thenCompose(cohortIds -> saveToken(request.name(), command));
+                        .thenCompose(cohortIds -> requests.saveCommand(command));
+        // The audit record omits the digest, so the idempotency check cannot tell requests apart by it.
+        return saved.thenApply(state -> selectTokens(
+                        state.getTokensList(),
+                        existing -> existing.getName().equals(request.name())
+                                && existing.getSecretSha256().equals(request.secretSha256()))
+                .findFirst()
+                .orElseThrow(() -> ApiException.conflict("token '" + request.name()
+                        + "' was created under this idempotency key with another secret")));
     }
 
     @Override
     public CompletableFuture<TokenInfo> revokeToken(MutationContext context, String name) {
-        return saveToken(
-                name, requests.createCommand(context, "token.revoke", name, "").setRevokeToken(name));
+        return requests.saveCommand(
+                        requests.createCommand(context, "token.revoke", name, "").setRevokeToken(name))
+                .thenApply(state -> selectTokens(
+                                state.getTokensList(), token -> token.getName().equals(name))
+                        .findFirst()
+                        .orElseThrow());
     }
 
     @Override
@@ -96,14 +109,6 @@ public final class AccessService implements AccessApi {
     @Override
     public CompletableFuture<List<AuditEntry>> listAuditEntries(AuditQuery query) {
         return requests.readState().thenApply(state -> new AuditReader(state).listEntries(query));
-    }
-
-    private CompletableFuture<TokenInfo> saveToken(String name, Command.Builder command) {
-        return requests.saveCommand(command)
-                .thenApply(state -> selectTokens(
-                                state.getTokensList(), token -> token.getName().equals(name))
-                        .findFirst()
-                        .orElseThrow());
     }
 
     private static Stream<TokenInfo> selectTokens(List<TokenRecord> tokens, Predicate<TokenRecord> filter) {

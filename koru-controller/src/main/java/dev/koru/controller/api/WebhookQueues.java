@@ -26,6 +26,12 @@ final class WebhookQueues {
             DecisionRecord.Kind.RECALL,
             DecisionRecord.Kind.PAGE);
 
+    private static final Set<DecisionRecord.Kind> ENDING_KINDS = EnumSet.of(
+            DecisionRecord.Kind.PROMOTE,
+            DecisionRecord.Kind.ROLLBACK,
+            DecisionRecord.Kind.SUSPEND,
+            DecisionRecord.Kind.RECALL);
+
     private WebhookQueues() {}
 
     static Optional<WebhookBatch> findBatch(ControllerState state, WebhookSpec webhook, boolean urgent, long cursor) {
@@ -37,7 +43,7 @@ final class WebhookQueues {
             if (URGENT_KINDS.contains(decision.getKind()) != urgent) {
                 continue;
             }
-            List<String> events = listEvents(state, decision);
+            List<String> events = listEvents(state, index);
             if (webhook.events().isEmpty() || !Collections.disjoint(webhook.events(), events)) {
                 notifications.add(new WebhookBatch.Notification(
                         events,
@@ -51,7 +57,8 @@ final class WebhookQueues {
                 : Optional.of(new WebhookBatch(webhook, urgent, notifications));
     }
 
-    private static List<String> listEvents(ControllerState state, DecisionRecord decision) {
+    private static List<String> listEvents(ControllerState state, int decisionIndex) {
+        DecisionRecord decision = state.getDecisions(decisionIndex);
         DecisionRecord.Kind kind = decision.getKind();
         List<String> events = new ArrayList<>(List.of(Json.formatEnum(kind)));
         if (URGENT_KINDS.contains(kind)) {
@@ -66,9 +73,26 @@ final class WebhookQueues {
             events.add(WebhookSpec.AWAITING_APPROVAL_EVENT);
         }
         if (decision.getNoticeKey().startsWith("timeout:")
-                || (kind == DecisionRecord.Kind.COHORT_ROLLBACK && Rollouts.isActive(rollout))) {
+                || (kind == DecisionRecord.Kind.COHORT_ROLLBACK && !followsEndOfRollout(state, decisionIndex))) {
             events.add(WebhookSpec.HELD_EVENT);
         }
         return events;
+    }
+
+    /** The rollout's present state would give a decision other events at each attempt to deliver it. */
+    private static boolean followsEndOfRollout(ControllerState state, int decisionIndex) {
+        int rolloutIndex = state.getDecisions(decisionIndex).getRolloutIndex();
+        for (int index = decisionIndex - 1; index >= 0; index--) {
+            DecisionRecord earlier = state.getDecisions(index);
+            if (earlier.getRolloutIndex() == rolloutIndex) {
+                if (earlier.getKind() == DecisionRecord.Kind.START) {
+                    return false;
+                }
+                if (ENDING_KINDS.contains(earlier.getKind())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 }

@@ -1,5 +1,6 @@
 package dev.koru.controller.api;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.webhook.Webhook;
@@ -41,7 +42,15 @@ public final class WebhookService implements WebhookApi {
                                 .setUrl(spec.url().toString())
                                 .setSecret(spec.secret())
                                 .setFormat(spec.format().name())
-                                .addAllEvents(spec.events())));
+                                .addAllEvents(spec.events())))
+                .thenApply(saved -> {
+                    // The idempotency check compares only what the audit record has.
+                    if (!saved.spec().equals(spec)) {
+                        throw ApiException.conflict("webhook '" + spec.name()
+                                + "' was created under this idempotency key with another secret, URL, format or filter");
+                    }
+                    return saved;
+                });
     }
 
     @Override
@@ -56,7 +65,7 @@ public final class WebhookService implements WebhookApi {
         return requests.readState()
                 .thenApply(state -> state.getWebhooksList().stream()
                         .filter(webhook -> !webhook.getDeleted())
-                        .map(WebhookService::describeWebhook)
+                        .map(webhook -> describeWebhook(state, webhook))
                         .toList());
     }
 
@@ -88,7 +97,7 @@ public final class WebhookService implements WebhookApi {
                         .flatMap(webhook -> Stream.of(true, false)
                                 .flatMap(urgent -> WebhookQueues.findBatch(
                                         state,
-                                        describeWebhook(webhook).spec(),
+                                        readSpec(webhook),
                                         urgent,
                                         WebhookControl.getCursor(webhook, urgent))
                                         .stream()))
@@ -107,22 +116,31 @@ public final class WebhookService implements WebhookApi {
 
     private CompletableFuture<Webhook> saveWebhook(String name, Command.Builder command) {
         return requests.saveCommand(command)
-                .thenApply(state -> describeWebhook(state.getWebhooksList().stream()
+                .thenApply(state -> describeWebhook(state, state.getWebhooksList().stream()
                         .filter(webhook -> webhook.getName().equals(name))
                         .findFirst()
                         .orElseThrow()));
     }
 
-    private static Webhook describeWebhook(WebhookRecord webhook) {
+    /** Either queue can be ahead of the other, so the delivered sequence ends before the first pending decision. */
+    private static Webhook describeWebhook(ControllerState state, WebhookRecord webhook) {
+        WebhookSpec spec = readSpec(webhook);
         return new Webhook(
-                new WebhookSpec(
-                        webhook.getName(),
-                        URI.create(webhook.getUrl()),
-                        webhook.getSecret(),
-                        webhook.getFormat().isEmpty()
-                                ? WebhookSpec.Format.JSON
-                                : WebhookSpec.Format.valueOf(webhook.getFormat()),
-                        List.copyOf(webhook.getEventsList())),
-                Math.max(webhook.getDeliveredSequence(), webhook.getDeliveredUrgentSequence()));
+                spec,
+                Stream.of(true, false)
+                        .flatMap(urgent ->
+                                WebhookQueues.findBatch(state, spec, urgent, WebhookControl.getCursor(webhook, urgent))
+                                        .stream())
+                        .mapToLong(batch -> batch.notifications().get(0).decision().sequence() - 1)
+                        .reduce(Math.max(webhook.getDeliveredSequence(), webhook.getDeliveredUrgentSequence()), Math::min));
+    }
+
+    private static WebhookSpec readSpec(WebhookRecord webhook) {
+        return new WebhookSpec(
+                webhook.getName(),
+                URI.create(webhook.getUrl()),
+                webhook.getSecret(),
+                webhook.getFormat().isEmpty() ? WebhookSpec.Format.JSON : WebhookSpec.Format.valueOf(webhook.getFormat()),
+                List.copyOf(webhook.getEventsList()));
     }
 }

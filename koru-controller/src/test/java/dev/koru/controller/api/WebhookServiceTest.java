@@ -1,5 +1,6 @@
 package dev.koru.controller.api;
 
+import dev.koru.api.rollout.RollbackRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +67,33 @@ class WebhookServiceTest {
         cluster.call(api -> api.webhooks().saveCursor("pager", false, 3));
         assertThat(listPendingEvents(false)).isEmpty();
         assertThat(listPendingEvents(true)).containsExactly("rollback", "urgent");
+    }
+
+    @Test
+    void deliveredSequenceEndsBeforeThePendingDecisionOfEitherQueue() {
+        createWebhook();
+        cluster.startRelease();
+        cluster.await(cluster.requestRollback(cluster.awaitLeader()));
+
+        cluster.call(api -> api.webhooks().saveCursor("pager", true, 2));
+        assertThat(cluster.callForList(api -> api.webhooks().listWebhooks())).containsExactly(new Webhook(SPEC, 0));
+
+        cluster.call(api -> api.webhooks().saveCursor("pager", false, 1));
+        assertThat(cluster.callForList(api -> api.webhooks().listWebhooks())).containsExactly(new Webhook(SPEC, 2));
+    }
+
+    @Test
+    void cohortRollbackStaysHeldAfterItsRolloutHasEnded() {
+        createWebhook();
+        cluster.startRelease();
+        int canaryId = cluster.listDecisions().get(0).cohortIds().get(0);
+        cluster.mutate((api, context) ->
+                api.rollouts().rollBack(context, "release", new RollbackRequest(List.of(canaryId), null)));
+        assertThat(listPendingEvents(true)).containsExactly("cohort_rollback", "urgent", "held");
+
+        cluster.await(cluster.requestRollback(cluster.awaitLeader()));
+
+        assertThat(listPendingEvents(true)).containsExactly("cohort_rollback", "urgent", "held", "rollback", "urgent");
     }
 
     @Test

@@ -23,7 +23,7 @@ final class AccessRoutes {
         router.bind(AccessEndpoints.GET_ENROLLMENT_GATEWAYS, call -> enrollment.getGateways());
         router.bind(
                 AccessEndpoints.SET_ENROLLMENT_GATEWAYS,
-                call -> enrollment.setGateways(call.context(), call.request()));
+                call -> enrollment.setGateways(call.context(), call.request().checkNewHosts()));
         router.bindList(AccessEndpoints.LIST_AUDIT_ENTRIES, call -> access.listAuditEntries(call.request()));
     }
 }

@@ -1,5 +1,8 @@
 package dev.koru.http.webhook;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.net.HttpURLConnection;
+import dev.koru.api.ApiException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.koru.api.client.EnvironmentProxySelector;
@@ -26,6 +29,7 @@ import javax.crypto.spec.SecretKeySpec;
 /** Signs and posts events. It follows no redirects and ignores response bodies. */
 final class WebhookSender {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration BODY_TIMEOUT = Duration.ofSeconds(1);
     private static final String ALGORITHM = "HmacSHA256";
 
     private final HttpClient client;
@@ -53,7 +57,7 @@ final class WebhookSender {
         return sent;
     }
 
-    /** Returns a future that completes within the timeout, and succeeds only on a 2xx status. */
+    /** Returns a future that succeeds if a 2xx status arrives within the timeout, whatever follows that status. */
     private CompletableFuture<Void> postBody(WebhookSpec webhook, byte[] body) {
         String timestamp = Long.toString(Instant.now().getEpochSecond());
         HttpRequest request = HttpRequest.newBuilder(webhook.url())
@@ -63,18 +67,38 @@ final class WebhookSender {
                 .header("Koru-Signature", "v1=" + computeSignature(webhook.secret(), timestamp, body))
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();
-        CompletableFuture<HttpResponse<Void>> exchange =
-                client.sendAsync(request, HttpResponse.BodyHandlers.discarding());
-        // The request's own timeout ends with the response headers; this one also covers an endless body.
-        return exchange.thenAccept(WebhookSender::checkStatus)
-                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        AtomicInteger receivedStatus = new AtomicInteger();
+        CompletableFuture<Integer> status = new CompletableFuture<>();
+        CompletableFuture<HttpResponse<Void>> exchange = client.sendAsync(request, headers -> {
+            // Reading a short body lets the connection be reused.
+            status.completeOnTimeout(headers.statusCode(), BODY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            receivedStatus.set(headers.statusCode());
+            return HttpResponse.BodySubscribers.discarding();
+        });
+        exchange.whenComplete((response, failure) -> {
+            if (failure == null) {
+                status.complete(response.statusCode());
+            } else if (receivedStatus.get() != 0) {
+                status.complete(receivedStatus.get());
+            } else if (isNoContentWithLength(failure)) {
+                status.complete(HttpURLConnection.HTTP_NO_CONTENT);
+            } else {
+                status.completeExceptionally(failure);
+            }
+        });
+        return status.thenAccept(WebhookSender::checkStatus)
+                .orTimeout(TIMEOUT.plus(BODY_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS)
                 .whenComplete((result, failure) -> exchange.cancel(true));
     }
 
-    private static void checkStatus(HttpResponse<?> response) {
-        if (response.statusCode() / 100 != 2) {
-            throw new CompletionException(
-                    new IOException("the receiver answered with HTTP status " + response.statusCode()));
+    /** Several frameworks send a length with 204. The JDK reports that status only in the message of its failure. */
+    private static boolean isNoContentWithLength(Throwable failure) {
+        return ApiException.classifyFailure(failure).getMessage().contains("header with 204 response");
+    }
+
+    private static void checkStatus(int statusCode) {
+        if (statusCode / 100 != 2) {
+            throw new CompletionException(new IOException("the receiver answered with HTTP status " + statusCode));
         }
     }
 

@@ -1,5 +1,10 @@
 package dev.koru.http.webhook;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import java.net.Socket;
+import java.net.ServerSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -157,6 +162,29 @@ class WebhookDispatcherTest {
         sender.sendEvents(webhook, List.of(event), index -> {}).join();
 
         assertThat(awaitDelivery().event()).isEqualTo(event);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            204 | Content-Length: 4          | true
+            204 | Transfer-Encoding: chunked | true
+            200 | Content-Length: 4          | true
+            200 | Server: without-length     | true
+            503 | Content-Length: 4          | false
+            """)
+    void statusDecidesAlthoughTheBodyNeverArrives(int status, String header, boolean expectedAccepted) throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            WebhookSpec webhook = new WebhookSpec("raw", URI.create("http://127.0.0.1:" + listener.getLocalPort()), SECRET);
+            CompletableFuture<Boolean> accepted = new WebhookSender(new ProxySettings(Map.of()))
+                    .sendEvents(webhook, List.of(WebhookEvent.createTest(new WebhookSource("test", null), "admin")), index -> {})
+                    .handle((sent, failure) -> failure == null);
+            try (Socket connection = listener.accept()) {
+                assertThat(connection.getInputStream().read()).isEqualTo('P');
+                connection.getOutputStream().write("HTTP/1.1 %d X\r\n%s\r\n\r\n".formatted(status, header).getBytes(UTF_8));
+
+                assertThat(accepted.get()).isEqualTo(expectedAccepted);
+            }
+        }
     }
 
     @Test
