@@ -59,7 +59,7 @@ final class ErrorHandler implements IExecutionExceptionHandler, IParameterExcept
 
     private static void printError(CommandLine commandLine, List<String> arguments, ApiException error) {
         commandLine.getErr().println("error: " + error.getMessage());
-        if (arguments.contains("--json")) {
+        if (arguments.contains("--json") || arguments.contains("--json=true")) {
             commandLine.getOut().println(OutputOptions.formatJson(ErrorResponse.of(error)));
         }
     }

@@ -1,12 +1,12 @@
 package dev.koru.http;
 
-import dev.koru.api.cluster.SiteCacheAddress;
-import dev.koru.api.cluster.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
+import dev.koru.api.cluster.Settings;
+import dev.koru.api.cluster.SiteCacheAddress;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.json.Json;
 import dev.koru.api.robot.RobotCounts;
@@ -64,7 +64,8 @@ class ApiServerTest {
     void listsAndRemovesASavedSiteCacheWithAMalformedHost() {
         node.setAnswer(
                 "ClusterApi.changeSettings",
-                arguments -> new Settings(null, null, null, null, List.of(SiteCacheAddress.of("other", ":1", 7400)), null));
+                arguments ->
+                        new Settings(null, null, null, null, List.of(SiteCacheAddress.of("other", ":1", 7400)), null));
         Settings removal = new Settings(null, null, null, null, List.of(new SiteCacheAddress("cache", "")), null);
 
         assertThat(StubNode.connect("admin", node.getUrl())

@@ -1,9 +1,5 @@
 package dev.koru.security;
 
-import org.bouncycastle.jcajce.provider.asymmetric.util.EC5Util;
-import java.security.spec.ECPublicKeySpec;
-import java.security.spec.ECPoint;
-import java.security.interfaces.ECPrivateKey;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
@@ -15,8 +11,12 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPrivateKey;
+import java.security.spec.ECPoint;
+import java.security.spec.ECPublicKeySpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import org.bouncycastle.jcajce.provider.asymmetric.util.EC5Util;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
@@ -69,8 +69,8 @@ public final class Pem {
     /** Returns the public key that belongs to the private key in {@code privateKeyText}. */
     public static PublicKey derivePublicKey(String privateKeyText) {
         ECPrivateKey key = (ECPrivateKey) parsePrivateKey(privateKeyText);
-        ECPoint point = EC5Util.convertPoint(
-                EC5Util.convertSpec(key.getParams()).getG().multiply(key.getS()));
+        ECPoint point =
+                EC5Util.convertPoint(EC5Util.convertSpec(key.getParams()).getG().multiply(key.getS()));
         try {
             return KeyFactory.getInstance("EC").generatePublic(new ECPublicKeySpec(point, key.getParams()));
         } catch (GeneralSecurityException e) {

@@ -1,9 +1,5 @@
 package dev.koru.tools;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.access.EnrollmentRequest;
@@ -11,8 +7,12 @@ import dev.koru.cli.common.ExitCodes;
 import dev.koru.security.Identity;
 import dev.koru.security.Pem;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the commands for tokens against server processes. */
 class AccessCommandsIT {

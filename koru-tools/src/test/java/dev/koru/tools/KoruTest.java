@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KoruTest {
     @TempDir
@@ -66,11 +67,12 @@ class KoruTest {
                 .isEqualTo("{\"robot_count\":3,\"site_count\":1,\"cohort_count\":2}");
     }
 
-    @Test
-    void reportsAMissingFileAsOneLineAndOneJsonObject() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"--json", "--json=true"})
+    void reportsAMissingFileAsOneLineAndOneJsonObject(String option) throws IOException {
         Path file = directory.resolve("missing.csv");
-        CommandResult result = CommandResult.run("fleet", "validate", file.toString(), "--json")
-                .expectExitCode(ExitCodes.INVALID_INPUT);
+        CommandResult result =
+                CommandResult.run("fleet", "validate", file.toString(), option).expectExitCode(ExitCodes.INVALID_INPUT);
         assertThat(result.errors().lines()).containsExactly("error: " + file + ": no such file or directory");
         assertThat(result.parseJson().get("error").asText()).isEqualTo("invalid");
     }

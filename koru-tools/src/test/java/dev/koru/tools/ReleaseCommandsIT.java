@@ -74,7 +74,8 @@ class ReleaseCommandsIT {
         writeFile("linked/picker.onnx", "graph");
         Files.createSymbolicLink(cluster.resolvePath("linked/weights"), cluster.resolvePath("absent"));
 
-        assertThat(cluster.runCommand("model register ./linked --name linked", 2).errors())
+        assertThat(cluster.runCommand("model register ./linked --name linked", 2)
+                        .errors())
                 .contains("weights is a symbolic link whose target is missing");
     }
 

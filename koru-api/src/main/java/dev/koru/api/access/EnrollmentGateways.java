@@ -1,7 +1,7 @@
 package dev.koru.api.access;
 
-import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.Validation;
+import dev.koru.api.cluster.NodeSpec;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -19,8 +19,7 @@ public record SiteCacheAddress(String robotId, String address) {
     }
 
     public static SiteCacheAddress of(String robotId, String host, int basePort) {
-        return new SiteCacheAddress(
-                robotId, NodeSpec.formatAddress(host, basePort));
+        return new SiteCacheAddress(robotId, NodeSpec.formatAddress(host, basePort));
     }
 
     public String parseHost() {

@@ -17,7 +17,6 @@ import dev.koru.security.Signatures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
 import java.security.PublicKey;
 import java.util.Base64;
 import java.util.function.Function;

@@ -12,7 +12,6 @@ import dev.koru.cli.common.SecretFileOption;
 import dev.koru.cli.common.SelectorOptions;
 import dev.koru.cli.common.TextTable;
 import java.io.IOException;
-import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,16 +53,21 @@ public final class TokenCommand {
         @Override
         protected void execute(KoruClient client) throws IOException {
             Validation.requireRange("--valid-days", validDays, 1, 3650);
-            TokenInfo created = secretFile.registerSecret(connection, secret -> client.call(
-                    AccessEndpoints.CREATE_TOKEN,
-                    new TokenRequest(
-                            name,
-                            role,
-                            TokenSecrets.computeDigest(secret),
-                            validDays == null
-                                    ? null
-                                    : secretFile.readCreationTime().truncatedTo(ChronoUnit.SECONDS).plus(validDays, ChronoUnit.DAYS),
-                            selector.findSelector().orElse(null))));
+            TokenInfo created = secretFile.registerSecret(
+                    connection,
+                    secret -> client.call(
+                            AccessEndpoints.CREATE_TOKEN,
+                            new TokenRequest(
+                                    name,
+                                    role,
+                                    TokenSecrets.computeDigest(secret),
+                                    validDays == null
+                                            ? null
+                                            : secretFile
+                                                    .readCreationTime()
+                                                    .truncatedTo(ChronoUnit.SECONDS)
+                                                    .plus(validDays, ChronoUnit.DAYS),
+                                    selector.findSelector().orElse(null))));
             output.printResult(
                     created, token -> "Created token " + token.name() + "; its secret is in " + secretFile.getFile());
         }

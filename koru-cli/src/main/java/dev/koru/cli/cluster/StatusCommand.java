@@ -1,10 +1,10 @@
 package dev.koru.cli.cluster;
 
-import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.ClusterStatus.NodeStatus;
 import dev.koru.api.cluster.ClusterStatus.PartitionStatus;
+import dev.koru.api.cluster.NodeSpec;
 import dev.koru.cli.common.ApiCommand;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.cli.common.TextFormats;
@@ -23,7 +23,11 @@ final class StatusCommand extends ApiCommand {
     private static String formatStatus(ClusterStatus status) {
         String nodes = new TextTable<NodeStatus>()
                 .addColumn("NODE", node -> node.node().name())
-                .addColumn("URL", node -> "https://" + NodeSpec.formatAddress(node.node().host(), node.node().basePort()))
+                .addColumn(
+                        "URL",
+                        node -> "https://"
+                                + NodeSpec.formatAddress(
+                                        node.node().host(), node.node().basePort()))
                 .addColumn("ROLES", node -> node.node().roles())
                 .addColumn("REACHABLE", NodeStatus::reachable)
                 .addColumn("CONTROLLER", NodeStatus::controllerState)

@@ -1,14 +1,10 @@
 package dev.koru.cli.common;
 
 import dev.koru.api.client.ConnectionSettings;
-import dev.koru.api.Validation;
-import dev.koru.api.client.ClientProfile;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.LearnedEndpoints;
-import dev.koru.api.client.ServerTrust;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

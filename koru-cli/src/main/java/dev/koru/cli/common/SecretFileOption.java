@@ -1,15 +1,15 @@
 package dev.koru.cli.common;
 
-import java.io.UncheckedIOException;
-import java.time.Instant;
-import dev.koru.api.Validation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.Validation;
 import dev.koru.api.access.TokenSecrets;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.function.Function;
 import picocli.CommandLine.Option;
 
@@ -30,7 +30,8 @@ public final class SecretFileOption {
     public <T> T registerSecret(ConnectionOptions connection, Function<String, T> registration) throws IOException {
         return registerSecret(connection, TokenSecrets.generateSecret(), secret -> {
             Validation.require(
-                    TokenSecrets.isGeneratedSecret(secret), file + " already exists, and has no secret from this command");
+                    TokenSecrets.isGeneratedSecret(secret),
+                    file + " already exists, and has no secret from this command");
             return registration.apply(secret);
         });
     }

@@ -51,8 +51,10 @@ public final class WebhookCommand {
 
         @Override
         protected void execute(KoruClient client) throws IOException {
-            WebhookInfo created = secretFile.registerSecret(connection, secret ->
-                    client.call(WebhookEndpoints.CREATE_WEBHOOK, new WebhookSpec(name, url, secret, format, events)));
+            WebhookInfo created = secretFile.registerSecret(
+                    connection,
+                    secret -> client.call(
+                            WebhookEndpoints.CREATE_WEBHOOK, new WebhookSpec(name, url, secret, format, events)));
             output.printResult(
                     created,
                     webhook ->

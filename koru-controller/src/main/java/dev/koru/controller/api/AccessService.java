@@ -1,6 +1,5 @@
 package dev.koru.controller.api;
 
-import dev.koru.controller.proto.ControllerState;
 import dev.koru.api.ApiException;
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.AccessApi;
@@ -12,6 +11,7 @@ import dev.koru.api.access.TokenRequest;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.json.Json;
 import dev.koru.controller.proto.Command;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.replica.TokenCache;
 import dev.koru.controller.state.Cohorts;
@@ -85,14 +85,14 @@ public final class AccessService implements AccessApi {
                         existing -> existing.getName().equals(request.name())
                                 && existing.getSecretSha256().equals(request.secretSha256()))
                 .findFirst()
-                .orElseThrow(() -> ApiException.conflict("token '" + request.name()
-                        + "' was created under this idempotency key with another secret")));
+                .orElseThrow(() -> ApiException.conflict(
+                        "token '" + request.name() + "' was created under this idempotency key with another secret")));
     }
 
     @Override
     public CompletableFuture<TokenInfo> revokeToken(MutationContext context, String name) {
-        return requests.saveCommand(
-                        requests.createCommand(context, "token.revoke", name, "").setRevokeToken(name))
+        return requests.saveCommand(requests.createCommand(context, "token.revoke", name, "")
+                        .setRevokeToken(name))
                 .thenApply(state -> selectTokens(
                                 state.getTokensList(), token -> token.getName().equals(name))
                         .findFirst()

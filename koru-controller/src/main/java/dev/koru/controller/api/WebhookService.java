@@ -31,23 +31,24 @@ public final class WebhookService implements WebhookApi {
     @Override
     public CompletableFuture<Webhook> createWebhook(MutationContext context, WebhookSpec spec) {
         return saveWebhook(
-                spec.name(),
-                requests.createCommand(
-                                context,
-                                "webhook.create",
-                                spec.name(),
-                                "host " + spec.url().getHost())
-                        .setCreateWebhook(WebhookRecord.newBuilder()
-                                .setName(spec.name())
-                                .setUrl(spec.url().toString())
-                                .setSecret(spec.secret())
-                                .setFormat(spec.format().name())
-                                .addAllEvents(spec.events())))
+                        spec.name(),
+                        requests.createCommand(
+                                        context,
+                                        "webhook.create",
+                                        spec.name(),
+                                        "host " + spec.url().getHost())
+                                .setCreateWebhook(WebhookRecord.newBuilder()
+                                        .setName(spec.name())
+                                        .setUrl(spec.url().toString())
+                                        .setSecret(spec.secret())
+                                        .setFormat(spec.format().name())
+                                        .addAllEvents(spec.events())))
                 .thenApply(saved -> {
                     // The idempotency check compares only what the audit record has.
                     if (!saved.spec().equals(spec)) {
-                        throw ApiException.conflict("webhook '" + spec.name()
-                                + "' was created under this idempotency key with another secret, URL, format or filter");
+                        throw ApiException.conflict(
+                                "webhook '" + spec.name()
+                                        + "' was created under this idempotency key with another secret, URL, format or filter");
                     }
                     return saved;
                 });
@@ -96,10 +97,7 @@ public final class WebhookService implements WebhookApi {
                         .filter(webhook -> !webhook.getDeleted())
                         .flatMap(webhook -> Stream.of(true, false)
                                 .flatMap(urgent -> WebhookQueues.findBatch(
-                                        state,
-                                        readSpec(webhook),
-                                        urgent,
-                                        WebhookControl.getCursor(webhook, urgent))
+                                        state, readSpec(webhook), urgent, WebhookControl.getCursor(webhook, urgent))
                                         .stream()))
                         .toList());
     }
@@ -116,10 +114,12 @@ public final class WebhookService implements WebhookApi {
 
     private CompletableFuture<Webhook> saveWebhook(String name, Command.Builder command) {
         return requests.saveCommand(command)
-                .thenApply(state -> describeWebhook(state, state.getWebhooksList().stream()
-                        .filter(webhook -> webhook.getName().equals(name))
-                        .findFirst()
-                        .orElseThrow()));
+                .thenApply(state -> describeWebhook(
+                        state,
+                        state.getWebhooksList().stream()
+                                .filter(webhook -> webhook.getName().equals(name))
+                                .findFirst()
+                                .orElseThrow()));
     }
 
     /** Either queue can be ahead of the other, so the delivered sequence ends before the first pending decision. */
@@ -131,8 +131,11 @@ public final class WebhookService implements WebhookApi {
                         .flatMap(urgent ->
                                 WebhookQueues.findBatch(state, spec, urgent, WebhookControl.getCursor(webhook, urgent))
                                         .stream())
-                        .mapToLong(batch -> batch.notifications().get(0).decision().sequence() - 1)
-                        .reduce(Math.max(webhook.getDeliveredSequence(), webhook.getDeliveredUrgentSequence()), Math::min));
+                        .mapToLong(
+                                batch -> batch.notifications().get(0).decision().sequence() - 1)
+                        .reduce(
+                                Math.max(webhook.getDeliveredSequence(), webhook.getDeliveredUrgentSequence()),
+                                Math::min));
     }
 
     private static WebhookSpec readSpec(WebhookRecord webhook) {
@@ -140,7 +143,9 @@ public final class WebhookService implements WebhookApi {
                 webhook.getName(),
                 URI.create(webhook.getUrl()),
                 webhook.getSecret(),
-                webhook.getFormat().isEmpty() ? WebhookSpec.Format.JSON : WebhookSpec.Format.valueOf(webhook.getFormat()),
+                webhook.getFormat().isEmpty()
+                        ? WebhookSpec.Format.JSON
+                        : WebhookSpec.Format.valueOf(webhook.getFormat()),
                 List.copyOf(webhook.getEventsList()));
     }
 }

@@ -1,12 +1,12 @@
 package dev.koru.controller.api;
 
-import dev.koru.api.rollout.RollbackRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.AuditQuery;
 import dev.koru.api.cluster.Settings;
+import dev.koru.api.rollout.RollbackRequest;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.StageSpec;
 import dev.koru.api.webhook.Webhook;

@@ -1,8 +1,8 @@
 package dev.koru.http.route;
 
-import dev.koru.api.cluster.Settings;
-import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.cluster.ClusterApi;
+import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.cluster.Settings;
 import dev.koru.api.endpoint.ClusterEndpoints;
 
 /** Connects the {@link ClusterEndpoints} to the {@link ClusterApi}. */
@@ -25,7 +25,9 @@ final class ClusterRoutes {
         router.bind(
                 ClusterEndpoints.REJOIN_NODE, call -> cluster.rejoinNode(call.context(), call.name(), call.request()));
         router.bind(ClusterEndpoints.GET_SETTINGS, call -> cluster.getSettings());
-        router.bind(ClusterEndpoints.CHANGE_SETTINGS, call -> cluster.changeSettings(call.context(), checkHosts(call.request())));
+        router.bind(
+                ClusterEndpoints.CHANGE_SETTINGS,
+                call -> cluster.changeSettings(call.context(), checkHosts(call.request())));
         router.bind(ClusterEndpoints.CREATE_BACKUP, call -> cluster.createBackup());
         router.bind(ClusterEndpoints.READ_BACKUP_FILE, call -> cluster.readBackupFile(call.request()));
     }

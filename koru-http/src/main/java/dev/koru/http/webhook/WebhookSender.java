@@ -1,15 +1,14 @@
 package dev.koru.http.webhook;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.net.HttpURLConnection;
-import dev.koru.api.ApiException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.client.EnvironmentProxySelector;
 import dev.koru.api.json.Json;
 import dev.koru.api.webhook.WebhookSpec;
 import dev.koru.runtime.ProxySettings;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import javax.crypto.Mac;

@@ -1,10 +1,5 @@
 package dev.koru.http.webhook;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
-import java.net.Socket;
-import java.net.ServerSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +18,8 @@ import dev.koru.runtime.ProxySettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -31,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,6 +39,8 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WebhookDispatcherTest {
     private static final String SECRET = "0123456789abcdef";
@@ -172,15 +172,24 @@ class WebhookDispatcherTest {
             200 | Server: without-length     | true
             503 | Content-Length: 4          | false
             """)
-    void statusDecidesAlthoughTheBodyNeverArrives(int status, String header, boolean expectedAccepted) throws Exception {
+    void statusDecidesAlthoughTheBodyNeverArrives(int status, String header, boolean expectedAccepted)
+            throws Exception {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            WebhookSpec webhook = new WebhookSpec("raw", URI.create("http://127.0.0.1:" + listener.getLocalPort()), SECRET);
+            WebhookSpec webhook =
+                    new WebhookSpec("raw", URI.create("http://127.0.0.1:" + listener.getLocalPort()), SECRET);
             CompletableFuture<Boolean> accepted = new WebhookSender(new ProxySettings(Map.of()))
-                    .sendEvents(webhook, List.of(WebhookEvent.createTest(new WebhookSource("test", null), "admin")), index -> {})
+                    .sendEvents(
+                            webhook,
+                            List.of(WebhookEvent.createTest(new WebhookSource("test", null), "admin")),
+                            index -> {})
                     .handle((sent, failure) -> failure == null);
             try (Socket connection = listener.accept()) {
                 assertThat(connection.getInputStream().read()).isEqualTo('P');
-                connection.getOutputStream().write("HTTP/1.1 %d X\r\n%s\r\n\r\n".formatted(status, header).getBytes(UTF_8));
+                connection
+                        .getOutputStream()
+                        .write("HTTP/1.1 %d X\r\n%s\r\n\r\n"
+                                .formatted(status, header)
+                                .getBytes(UTF_8));
 
                 assertThat(accepted.get()).isEqualTo(expectedAccepted);
             }
