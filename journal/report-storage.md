@@ -62,9 +62,4 @@ The first fix of the last case listed the directory once more before deleting it
 nodes in the group would also fix the first case, but a dead node would then count toward the majority for the whole copy. The price of the
 chosen rule is a warning that lasts until a lost segment expires.
 
-These were reproduced and remain. None loses data.
-
-- An export of a segment that no member has asks the other ingest nodes, and times out if one is frozen. If they are down, it reports the
-  segment as lost.
-- A corrupt, expired and unarchived file keeps a departed replica on disk, and can stay after a peer has archived its own copy.
-- One unreadable file is retried every 10 s, so 33 files that no peer could supply took 325 s.
+Three more cases lost no data. They are in [bugs/unreadable-segments.md](bugs/unreadable-segments.md).

@@ -90,7 +90,7 @@ public record ReportPager(PartitionCaller partitions, Executor worker) {
         }
         if (page.getLostSegmentCount() > 0) {
             throw ApiException.conflict(
-                    "%d report segments of partition %d have no intact replica, so the result would be incomplete; narrow the time range"
+                    "%d report segments of partition %d have no intact copy on a reachable node, so the result would be incomplete; start every ingest node, or narrow the time range"
                             .formatted(page.getLostSegmentCount(), partitionId));
         }
         int nextIndex =

@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.protocol.report.HealthReport;
 import com.google.protobuf.ByteString;
 import dev.koru.cluster.ClusterView;
 import dev.koru.ingest.proto.PartitionEntry;
@@ -53,7 +54,9 @@ final class ReportExporter {
                 throw new IllegalArgumentException("page_token has " + token.size() + " bytes, expected " + SIZE_BYTES);
             }
             ByteBuffer buffer = token.asReadOnlyByteBuffer();
-            return new Cursor(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
+            Cursor cursor = new Cursor(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
+HealthReport.checkRange("the offset in page_token", cursor.offset(), Integer.MAX_VALUE);
+return cursor;
         }
 
         /** Returns the token of another position in this export, or the empty token if that is its end. */

@@ -22,13 +22,17 @@ final class SegmentFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFetcher.class);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration NEW_SEGMENT_TIMEOUT = Duration.ofSeconds(1);
-    private static final long RETRY_DELAY_MILLIS = 5000;
+    /** Below the timeout of a query, so that a frozen node outside the group cannot hide the answer. */
+private static final Duration NON_MEMBER_TIMEOUT = Duration.ofSeconds(3);
+
+private static final long RETRY_DELAY_MILLIS = 5000;
 
     private final ReplicaContext context;
     private final SegmentStore store;
     private final ReplicaStatuses statuses;
     private final PeerClient client;
     private final PeerClient newSegmentClient;
+private final PeerClient nonMemberClient;
     private long nextRepairMillis = Long.MIN_VALUE;
     private boolean closed;
 
@@ -38,16 +42,14 @@ final class SegmentFetcher {
         this.statuses = statuses;
         client = new PeerClient(context, FETCH_TIMEOUT);
         newSegmentClient = new PeerClient(context, NEW_SEGMENT_TIMEOUT);
+nonMemberClient = new PeerClient(context, NON_MEMBER_TIMEOUT);
     }
 
     /** Fetches a segment that was just sealed, which costs less than encoding it. The result is empty on any failure. */
     CompletableFuture<Optional<byte[]>> fetchNewSegment(String nodeName, SegmentId id) {
         return closed
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : newSegmentClient
-                        .sendRequest(nodeName, createRequest(id))
-                        .thenApply(response -> response.filter(IngestResponse::hasSegment)
-                                .map(found -> found.getSegment().toByteArray()));
+                : requestCopy(newSegmentClient, nodeName, id);
     }
 
     /** Starts a pass over the missing segments, unless one is in progress or has just ended. */
@@ -69,8 +71,9 @@ final class SegmentFetcher {
             if (local.isPresent()) {
                 return CompletableFuture.completedFuture(local);
             }
-            Set<String> sources = listSources();
-            return fetchSegment(id, List.copyOf(sources).iterator(), sources)
+            Set<String> sources = new LinkedHashSet<>(listReachablePeers());
+return fetchSegment(id, List.copyOf(sources).iterator(), sources)
+.thenCompose(copy -> copy.isPresent() || closed ? CompletableFuture.completedFuture(copy) : fetchFromNonMembers(id))
                     .thenCompose(copy -> copy.isEmpty()
                                     && statuses.getReplicaNames().stream()
                                             .anyMatch(name ->
@@ -84,6 +87,7 @@ final class SegmentFetcher {
         closed = true;
         client.closeConnections();
         newSegmentClient.closeConnections();
+nonMemberClient.closeConnections();
     }
 
     private void repairNextSegment(Iterator<SegmentId> missing, Set<String> sources) {
@@ -128,7 +132,16 @@ final class SegmentFetcher {
         });
     }
 
-    private static IngestRequest.Builder createRequest(SegmentId id) {
+    private CompletableFuture<Optional<byte[]>> fetchFromNonMembers(SegmentId id) {
+return listNonMembers().stream().map(nodeName -> requestCopy(nonMemberClient, nodeName, id))
+.reduce(CompletableFuture.completedFuture(Optional.empty()), (first, second) -> first.thenCombine(second, (copy, other) -> copy.or(() -> other)));
+}
+
+private static CompletableFuture<Optional<byte[]>> requestCopy(PeerClient peers, String nodeName, SegmentId id) {
+return peers.sendRequest(nodeName, createRequest(id)).thenApply(response -> response.filter(IngestResponse::hasSegment).map(found -> found.getSegment().toByteArray()));
+}
+
+private static IngestRequest.Builder createRequest(SegmentId id) {
         return IngestRequest.newBuilder()
                 .setSegmentQuery(
                         SegmentQuery.newBuilder().setSegmentNumber(id.number()).setGeneration(id.generation()));
@@ -137,11 +150,15 @@ final class SegmentFetcher {
     /** A node that has left the group keeps its files until they are copied, so it is a source of last resort. */
     private Set<String> listSources() {
         Set<String> sources = new LinkedHashSet<>(listReachablePeers());
-        Set<String> replicaNames = statuses.getReplicaNames();
-        context.services().context().directory().getNodeNames(Topology.Node::getIngest).stream()
+        sources.addAll(listNonMembers());
+return sources;
+}
+
+private List<String> listNonMembers() {
+Set<String> replicaNames = statuses.getReplicaNames();
+return context.services().context().directory().getNodeNames(Topology.Node::getIngest).stream()
                 .filter(name -> !replicaNames.contains(name) && !name.equals(context.getNodeName()))
-                .forEach(sources::add);
-        return sources;
+                .toList();
     }
 
     private List<String> listReachablePeers() {

@@ -1,5 +1,6 @@
 package dev.koru.ingest.segment;
 
+import java.util.Comparator;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.runtime.Futures;
@@ -267,7 +268,8 @@ public final class SegmentStore implements SegmentSink {
     }
 
     private CompletableFuture<Void> deleteExpiredDirectory(UnaryOperator<Set<SegmentId>> selectDeletable) {
-        SegmentId oldest = index.findOldestSegment().filter(catalog::isExpired).orElse(null);
+        SegmentId oldest = index.findOldestSegment().filter(catalog::isExpired)
+.or(() -> unreadableIds.stream().filter(catalog::isExpired).min(Comparator.comparingLong(SegmentId::number))).orElse(null);
         if (oldest == null) {
             return CompletableFuture.allOf();
         }
@@ -276,7 +278,7 @@ public final class SegmentStore implements SegmentSink {
         Set<SegmentId> expiredIds = new LinkedHashSet<>(readableIds);
         unreadableIds.stream().filter(isInDirectory).forEach(expiredIds::add);
         Set<SegmentId> deletableIds = selectDeletable.apply(expiredIds);
-        if (!deletableIds.containsAll(readableIds)) {
+        if (deletableIds.isEmpty() || !deletableIds.containsAll(readableIds)) {
             return CompletableFuture.allOf();
         }
         unreadableIds.removeIf(deletableIds::contains);
@@ -290,7 +292,7 @@ public final class SegmentStore implements SegmentSink {
         });
     }
 
-    /** Verifies one checksum per period, from the newest segment to the oldest, and retries one unreadable file. */
+    /** Verifies one checksum per period, from the newest segment to the oldest, and retries unreadable files until one fails. */
     private CompletableFuture<Void> scrubSegments() {
         long nowMillis = worker.eventLoop().getTimeMillis();
         if (nowMillis < nextScrubMillis) {
@@ -309,6 +311,9 @@ public final class SegmentStore implements SegmentSink {
             return CompletableFuture.allOf();
         }
         unreadableIds.add(id);
-        return readSegment(id).thenAccept(content -> content.ifPresent(file -> recordStored(id, file.length)));
+        return readSegment(id).thenCompose(content -> {
+content.ifPresent(file -> recordStored(id, file.length));
+return content.isPresent() ? retryUnreadableSegment() : CompletableFuture.allOf();
+});
     }
 }

@@ -47,7 +47,7 @@ final class PartitionState {
 
     private static final long SILENCE_MASK_MILLIS = 20_000;
     /** A wall clock that steps back by more was wrong, and waiting for it would misdate every report meanwhile. */
-    private static final long MAX_CLOCK_SKEW_MILLIS = 300_000;
+    static final long MAX_CLOCK_SKEW_MILLIS = 300_000;
 
     /** A posted incident can be this old when its retention starts, and needs the cohort that its robot had then. */
     private static final long MAX_ARRIVAL_DELAY_DAYS = 30;
@@ -89,12 +89,14 @@ final class PartitionState {
     /** Keeps the compiler from removing the loads that prefetch robot state. It has no meaning. */
     long prefetchChecksum;
 
-    private final BitSet siteIds = new BitSet();
+    private final TimelineClock timelineClock;
+private final BitSet siteIds = new BitSet();
     private final Map<Integer, List<Integer>> cohortIdsBySite = new HashMap<>();
 
     private PartitionState(
             PartitionSnapshot snapshot, PartitionCounter counter, OpenSegment openSegment, RobotRows rows) {
         incidentKeys = new IncidentKeys(snapshot);
+timelineClock = new TimelineClock(snapshot);
         splits = new SplitState(snapshot);
         featureLevel = Math.max(FeatureLevels.MIN_WRITTEN, snapshot.getFeatureLevel());
         metricTotals = new MetricTotals(snapshot);
@@ -171,6 +173,7 @@ final class PartitionState {
                 .setConfiguration(configuration)
                 .setRobotCount(robotSnapshots.size());
         gateways.writeTo(builder);
+timelineClock.writeTo(builder);
         MessageLite counterSnapshot = counter.createSnapshot();
         Consumer<PartitionSnapshot.Builder> keyWriter = incidentKeys.captureKeys();
         RobotIncidents incidents = robotIncidents.createCopy();
@@ -204,7 +207,10 @@ final class PartitionState {
         epochMillis = entry.getEpochMillis();
         boolean hadThirdLevel = hasThirdLevel();
         featureLevel = Math.max(featureLevel, entry.getFeatureLevel());
-        if (hasThirdLevel() && !hadThirdLevel) {
+        if (hasThirdLevel()) {
+timelineClock.observeEntry(Math.max(clockMillis, entry.getClockMillis()), epochMillis);
+}
+if (hasThirdLevel() && !hadThirdLevel) {
             robots.getRobotsWithSlots().forEach(this::raiseToThirdLevel);
         }
     }
@@ -354,8 +360,9 @@ final class PartitionState {
         return epochMillis + timeMillis - clockMillis;
     }
 
-    long toEpochSeconds(long timeMillis) {
-        return Math.floorDiv(toEpochMillis(timeMillis), 1000);
+    /** Converts a time on the log clock for a timeline. */
+long toEpochSeconds(long timeMillis) {
+return Math.floorDiv(timelineClock.toEpochMillis(timeMillis, toEpochMillis(timeMillis)), 1000);
     }
 
     boolean hasSite(int siteId) {

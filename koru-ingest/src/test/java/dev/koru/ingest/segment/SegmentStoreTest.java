@@ -1,5 +1,6 @@
 package dev.koru.ingest.segment;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.ingest.proto.SegmentRows;
@@ -219,7 +220,37 @@ class SegmentStoreTest {
         assertThat(archiver.getProblem()).isEmpty();
     }
 
-    private Runnable createArchivingMaintenance() {
+    @Test
+void deletesACorruptExpiredFileOnceAPeerHasArchivedItsCopy() throws IOException {
+Runnable maintenance = createArchivingMaintenance();
+SegmentId id = sealSegment(0);
+runSeconds(2, () -> store.runMaintenance(expired -> Set.of()));
+machine.getDisk().corruptFile(path -> true);
+store.setCatalog(store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
+runSeconds(40, maintenance);
+assertThat(files.listAllSegments()).containsExactly(id);
+
+archive.writeSegment(id, SegmentEncoder.encodeSegment(ROWS));
+runSeconds(40, maintenance);
+
+assertThat(files.listAllSegments()).isEmpty();
+}
+
+@Test
+void findsAllFilesAgainWithinOneScrubPeriodOfATransientFailure() {
+List<SegmentId> ids = Collections.nCopies(33, 0).stream().map(this::sealSegment).toList();
+runSeconds(5, () -> store.runMaintenance(expired -> expired));
+machine.getDisk().setErrorProbability(1);
+ids.forEach(id -> simulation.awaitResult(store.readSegment(id), Duration.ofSeconds(1)));
+assertThat(store.getCoverage(1).missingSegments()).isEqualTo(ids);
+
+machine.getDisk().setErrorProbability(0);
+runSeconds(12, () -> store.runMaintenance(expired -> expired));
+
+assertThat(store.getCoverage(1).missingSegments()).isEmpty();
+}
+
+private Runnable createArchivingMaintenance() {
         SegmentArchiver archiver = new SegmentArchiver(store, archive, worker);
         return () -> {
             store.runMaintenance(archiver::confirmArchived);

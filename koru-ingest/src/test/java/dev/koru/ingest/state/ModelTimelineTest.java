@@ -1,5 +1,7 @@
 package dev.koru.ingest.state;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -127,7 +129,20 @@ class ModelTimelineTest {
         assertThat(listChanges()).isEqualTo(expected);
     }
 
-    @Test
+    @ParameterizedTest
+@CsvSource({"9000000000, 100", "1, 10"})
+void followsTheRobotAfterAWrongWallClock(long wrongEpochMillis, long expectedSecond) {
+partition.clockMillis = 10_000;
+sendStatus(7, 0);
+SummaryRow.Builder frame = TestFleet.createSummaryFrame(0, ++statusSequence, 0).setStatus(RobotStatus.newBuilder().setSequence(statusSequence).setRunningModelId(CANDIDATE));
+partition.applyEntry(PartitionEntry.newBuilder().setEpochMillis(wrongEpochMillis).setSummaryBatch(TestFleet.createSummaryBatch(1, frame)));
+partition.clockMillis = 100_000;
+sendStatus(GOOD, 0);
+
+assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(10L, 7L), tuple(expectedSecond, CANDIDATE), tuple(100L, GOOD));
+}
+
+@Test
     void keepsTheLastChanges() {
         for (int index = 1; index <= 200; index++) {
             partition.clockMillis = 1000L * index;

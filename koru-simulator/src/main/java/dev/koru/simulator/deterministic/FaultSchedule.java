@@ -15,8 +15,10 @@ import org.slf4j.LoggerFactory;
 final class FaultSchedule {
     private static final Logger LOG = LoggerFactory.getLogger(FaultSchedule.class);
 
+    private static final String WALL_CLOCK_JUMP = "wall clock jump";
+
     /** More overlapping faults would keep the cluster down, which tests nothing. */
-    private static final int MAX_ACTIVE_WEIGHT = 4;
+private static final int MAX_ACTIVE_WEIGHT = 4;
 
     /** How much of the cluster a fault can disable. Weights that add up to 2 may leave robots without a current gateway. */
     private enum Scope {
@@ -66,7 +68,7 @@ final class FaultSchedule {
                         new Fault("isolated node", Scope.ONE_NODE, catalog::isolateNode),
                         new Fault("split network", Scope.SEVERAL_NODES, catalog::splitNetwork),
                         new Fault("connection reset", Scope.NONE, catalog::resetConnections),
-                        new Fault("wall clock jump", Scope.NONE, catalog::jumpWallClock),
+                        new Fault(WALL_CLOCK_JUMP, Scope.NONE, catalog::jumpWallClock),
                         new Fault("robot crash", Scope.NONE, catalog::crashRobot),
                         new Fault("offline robot", Scope.NONE, catalog::disconnectRobot))
                 .filter(fault -> simulation.getRandom().nextBoolean())
@@ -88,7 +90,11 @@ final class FaultSchedule {
         return outages;
     }
 
-    int getFaultCount() {
+    boolean includesWallClockJumps() {
+return faults.stream().anyMatch(fault -> fault.name().equals(WALL_CLOCK_JUMP));
+}
+
+int getFaultCount() {
         return faultCount;
     }
 
