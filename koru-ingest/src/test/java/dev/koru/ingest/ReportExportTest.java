@@ -1,11 +1,9 @@
 package dev.koru.ingest;
 
-import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
-import dev.koru.ingest.ReportRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricReading;
@@ -15,6 +13,7 @@ import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.protocol.wire.StoredReportPage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -171,24 +170,35 @@ class ReportExportTest {
                 .isEqualTo(100_000);
     }
 
-@Test
-void frozenNodesOutsideTheGroupDoNotHideALostSegment() throws IOException {
-IngestCluster cluster = new IngestCluster(4);
-cluster.fillSegments(1);
-cluster.getAssignedNodes().forEach(name -> cluster.getDisk(name).corruptFile(path -> path.endsWith("0000000003.segment")));
-List.of("d", "e", "f").forEach(name -> cluster.getMachine(name).pause());
-long startMillis = cluster.simulation.getTimeMillis();
+    @Test
+    void frozenNodesOutsideTheGroupDoNotHideALostSegment() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.fillSegments(1);
+        cluster.getAssignedNodes()
+                .forEach(name -> cluster.getDisk(name).corruptFile(path -> path.endsWith("0000000003.segment")));
+        List.of("d", "e", "f").forEach(name -> cluster.getMachine(name).pause());
+        long startMillis = cluster.simulation.getTimeMillis();
 
-assertThat(cluster.exportReports(ReportQuery.newBuilder()).getLostSegmentCount()).isEqualTo(1);
-assertThat(cluster.simulation.getTimeMillis() - startMillis).isLessThan(8000);
-}
+        assertThat(cluster.exportReports(ReportQuery.newBuilder()).getLostSegmentCount())
+                .isEqualTo(1);
+        assertThat(cluster.simulation.getTimeMillis() - startMillis).isLessThan(8000);
+    }
 
-@Test
-void refusesATokenWithANegativeOffset() throws IOException {
-IngestCluster cluster = new IngestCluster(4);
-cluster.fillSegments(1);
-ByteString token = ByteString.copyFrom(ByteBuffer.allocate(32).putLong(1).putLong(0).putLong(-1).putLong(1).array());
+    @Test
+    void refusesATokenWithANegativeOffset() throws IOException {
+        IngestCluster cluster = new IngestCluster(4);
+        cluster.fillSegments(1);
+        ByteString token = ByteString.copyFrom(ByteBuffer.allocate(32)
+                .putLong(1)
+                .putLong(0)
+                .putLong(-1)
+                .putLong(1)
+                .array());
 
-assertThat(cluster.sendRequest(IngestRequest.newBuilder().setReportQuery(ReportQuery.newBuilder().setLimit(1).setPageToken(token))).getErrorMessage()).contains("offset");
-}
+        assertThat(cluster.sendRequest(IngestRequest.newBuilder()
+                                .setReportQuery(
+                                        ReportQuery.newBuilder().setLimit(1).setPageToken(token)))
+                        .getErrorMessage())
+                .contains("offset");
+    }
 }

@@ -1,6 +1,5 @@
 package dev.koru.ingest.replica;
 
-import dev.koru.protocol.report.HealthReport;
 import com.google.protobuf.ByteString;
 import dev.koru.cluster.ClusterView;
 import dev.koru.ingest.proto.PartitionEntry;
@@ -12,6 +11,7 @@ import dev.koru.ingest.segment.SegmentStore;
 import dev.koru.ingest.segment.SegmentSummer;
 import dev.koru.ingest.state.PartitionQueries;
 import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReportPage;
@@ -55,8 +55,8 @@ final class ReportExporter {
             }
             ByteBuffer buffer = token.asReadOnlyByteBuffer();
             Cursor cursor = new Cursor(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
-HealthReport.checkRange("the offset in page_token", cursor.offset(), Integer.MAX_VALUE);
-return cursor;
+            HealthReport.checkRange("the offset in page_token", cursor.offset(), Integer.MAX_VALUE);
+            return cursor;
         }
 
         /** Returns the token of another position in this export, or the empty token if that is its end. */

@@ -23,16 +23,16 @@ final class SegmentFetcher {
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration NEW_SEGMENT_TIMEOUT = Duration.ofSeconds(1);
     /** Below the timeout of a query, so that a frozen node outside the group cannot hide the answer. */
-private static final Duration NON_MEMBER_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration NON_MEMBER_TIMEOUT = Duration.ofSeconds(3);
 
-private static final long RETRY_DELAY_MILLIS = 5000;
+    private static final long RETRY_DELAY_MILLIS = 5000;
 
     private final ReplicaContext context;
     private final SegmentStore store;
     private final ReplicaStatuses statuses;
     private final PeerClient client;
     private final PeerClient newSegmentClient;
-private final PeerClient nonMemberClient;
+    private final PeerClient nonMemberClient;
     private long nextRepairMillis = Long.MIN_VALUE;
     private boolean closed;
 
@@ -42,7 +42,7 @@ private final PeerClient nonMemberClient;
         this.statuses = statuses;
         client = new PeerClient(context, FETCH_TIMEOUT);
         newSegmentClient = new PeerClient(context, NEW_SEGMENT_TIMEOUT);
-nonMemberClient = new PeerClient(context, NON_MEMBER_TIMEOUT);
+        nonMemberClient = new PeerClient(context, NON_MEMBER_TIMEOUT);
     }
 
     /** Fetches a segment that was just sealed, which costs less than encoding it. The result is empty on any failure. */
@@ -72,8 +72,10 @@ nonMemberClient = new PeerClient(context, NON_MEMBER_TIMEOUT);
                 return CompletableFuture.completedFuture(local);
             }
             Set<String> sources = new LinkedHashSet<>(listReachablePeers());
-return fetchSegment(id, List.copyOf(sources).iterator(), sources)
-.thenCompose(copy -> copy.isPresent() || closed ? CompletableFuture.completedFuture(copy) : fetchFromNonMembers(id))
+            return fetchSegment(id, List.copyOf(sources).iterator(), sources)
+                    .thenCompose(copy -> copy.isPresent() || closed
+                            ? CompletableFuture.completedFuture(copy)
+                            : fetchFromNonMembers(id))
                     .thenCompose(copy -> copy.isEmpty()
                                     && statuses.getReplicaNames().stream()
                                             .anyMatch(name ->
@@ -87,7 +89,7 @@ return fetchSegment(id, List.copyOf(sources).iterator(), sources)
         closed = true;
         client.closeConnections();
         newSegmentClient.closeConnections();
-nonMemberClient.closeConnections();
+        nonMemberClient.closeConnections();
     }
 
     private void repairNextSegment(Iterator<SegmentId> missing, Set<String> sources) {
@@ -133,15 +135,20 @@ nonMemberClient.closeConnections();
     }
 
     private CompletableFuture<Optional<byte[]>> fetchFromNonMembers(SegmentId id) {
-return listNonMembers().stream().map(nodeName -> requestCopy(nonMemberClient, nodeName, id))
-.reduce(CompletableFuture.completedFuture(Optional.empty()), (first, second) -> first.thenCombine(second, (copy, other) -> copy.or(() -> other)));
-}
+        return listNonMembers().stream()
+                .map(nodeName -> requestCopy(nonMemberClient, nodeName, id))
+                .reduce(
+                        CompletableFuture.completedFuture(Optional.empty()),
+                        (first, second) -> first.thenCombine(second, (copy, other) -> copy.or(() -> other)));
+    }
 
-private static CompletableFuture<Optional<byte[]>> requestCopy(PeerClient peers, String nodeName, SegmentId id) {
-return peers.sendRequest(nodeName, createRequest(id)).thenApply(response -> response.filter(IngestResponse::hasSegment).map(found -> found.getSegment().toByteArray()));
-}
+    private static CompletableFuture<Optional<byte[]>> requestCopy(PeerClient peers, String nodeName, SegmentId id) {
+        return peers.sendRequest(nodeName, createRequest(id))
+                .thenApply(response -> response.filter(IngestResponse::hasSegment)
+                        .map(found -> found.getSegment().toByteArray()));
+    }
 
-private static IngestRequest.Builder createRequest(SegmentId id) {
+    private static IngestRequest.Builder createRequest(SegmentId id) {
         return IngestRequest.newBuilder()
                 .setSegmentQuery(
                         SegmentQuery.newBuilder().setSegmentNumber(id.number()).setGeneration(id.generation()));
@@ -151,12 +158,12 @@ private static IngestRequest.Builder createRequest(SegmentId id) {
     private Set<String> listSources() {
         Set<String> sources = new LinkedHashSet<>(listReachablePeers());
         sources.addAll(listNonMembers());
-return sources;
-}
+        return sources;
+    }
 
-private List<String> listNonMembers() {
-Set<String> replicaNames = statuses.getReplicaNames();
-return context.services().context().directory().getNodeNames(Topology.Node::getIngest).stream()
+    private List<String> listNonMembers() {
+        Set<String> replicaNames = statuses.getReplicaNames();
+        return context.services().context().directory().getNodeNames(Topology.Node::getIngest).stream()
                 .filter(name -> !replicaNames.contains(name) && !name.equals(context.getNodeName()))
                 .toList();
     }

@@ -1,12 +1,12 @@
 package dev.koru.ingest.segment;
 
-import java.util.Comparator;
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.runtime.Futures;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -268,8 +268,12 @@ public final class SegmentStore implements SegmentSink {
     }
 
     private CompletableFuture<Void> deleteExpiredDirectory(UnaryOperator<Set<SegmentId>> selectDeletable) {
-        SegmentId oldest = index.findOldestSegment().filter(catalog::isExpired)
-.or(() -> unreadableIds.stream().filter(catalog::isExpired).min(Comparator.comparingLong(SegmentId::number))).orElse(null);
+        SegmentId oldest = index.findOldestSegment()
+                .filter(catalog::isExpired)
+                .or(() -> unreadableIds.stream()
+                        .filter(catalog::isExpired)
+                        .min(Comparator.comparingLong(SegmentId::number)))
+                .orElse(null);
         if (oldest == null) {
             return CompletableFuture.allOf();
         }
@@ -312,8 +316,8 @@ public final class SegmentStore implements SegmentSink {
         }
         unreadableIds.add(id);
         return readSegment(id).thenCompose(content -> {
-content.ifPresent(file -> recordStored(id, file.length));
-return content.isPresent() ? retryUnreadableSegment() : CompletableFuture.allOf();
-});
+            content.ifPresent(file -> recordStored(id, file.length));
+            return content.isPresent() ? retryUnreadableSegment() : CompletableFuture.allOf();
+        });
     }
 }

@@ -65,8 +65,8 @@ final class ModelRuns {
     /** Adds a status that arrived at {@code arrivalSeconds}. {@code nowSeconds} is the time of its log entry. */
     void addStatus(long arrivalSeconds, long nowSeconds, long modelId, int cohortId) {
         long seconds = arrivalSeconds;
-if (!runs.isEmpty()) {
-correctFutureRuns(arrivalSeconds, nowSeconds);
+        if (!runs.isEmpty()) {
+            correctFutureRuns(arrivalSeconds, nowSeconds);
             Run last = runs.get(runs.size() - 1);
             // The status is the latest evidence, even if the wall clock has stepped back or its frame waited.
             if (last.kind == Kind.RETURN || last.lastSeconds > nowSeconds) {
@@ -109,17 +109,17 @@ correctFutureRuns(arrivalSeconds, nowSeconds);
     }
 
     /** A wall clock that was ahead has dated runs in the future, where they would precede no later status. */
-private void correctFutureRuns(long arrivalSeconds, long nowSeconds) {
+    private void correctFutureRuns(long arrivalSeconds, long nowSeconds) {
 
-if (runs.get(runs.size() - 1).lastSeconds > nowSeconds + PartitionState.MAX_CLOCK_SKEW_MILLIS / 1000) {
-for (Run run : runs) {
-run.firstSeconds = Math.min(run.firstSeconds, arrivalSeconds);
-run.lastSeconds = Math.min(run.lastSeconds, arrivalSeconds);
-}
-}
-}
+        if (runs.get(runs.size() - 1).lastSeconds > nowSeconds + PartitionState.MAX_CLOCK_SKEW_MILLIS / 1000) {
+            for (Run run : runs) {
+                run.firstSeconds = Math.min(run.firstSeconds, arrivalSeconds);
+                run.lastSeconds = Math.min(run.lastSeconds, arrivalSeconds);
+            }
+        }
+    }
 
-/** An enclosing run resumes after {@code added} if it has evidence over {@code skewSeconds} later. */
+    /** An enclosing run resumes after {@code added} if it has evidence over {@code skewSeconds} later. */
     private void insertRun(Run added, long skewSeconds) {
         int index = findRunIndex(added.firstSeconds);
         long nextSeconds = index + 1 < runs.size() ? runs.get(index + 1).firstSeconds : Long.MAX_VALUE;

@@ -90,13 +90,13 @@ final class PartitionState {
     long prefetchChecksum;
 
     private final TimelineClock timelineClock;
-private final BitSet siteIds = new BitSet();
+    private final BitSet siteIds = new BitSet();
     private final Map<Integer, List<Integer>> cohortIdsBySite = new HashMap<>();
 
     private PartitionState(
             PartitionSnapshot snapshot, PartitionCounter counter, OpenSegment openSegment, RobotRows rows) {
         incidentKeys = new IncidentKeys(snapshot);
-timelineClock = new TimelineClock(snapshot);
+        timelineClock = new TimelineClock(snapshot);
         splits = new SplitState(snapshot);
         featureLevel = Math.max(FeatureLevels.MIN_WRITTEN, snapshot.getFeatureLevel());
         metricTotals = new MetricTotals(snapshot);
@@ -173,7 +173,7 @@ timelineClock = new TimelineClock(snapshot);
                 .setConfiguration(configuration)
                 .setRobotCount(robotSnapshots.size());
         gateways.writeTo(builder);
-timelineClock.writeTo(builder);
+        timelineClock.writeTo(builder);
         MessageLite counterSnapshot = counter.createSnapshot();
         Consumer<PartitionSnapshot.Builder> keyWriter = incidentKeys.captureKeys();
         RobotIncidents incidents = robotIncidents.createCopy();
@@ -208,9 +208,9 @@ timelineClock.writeTo(builder);
         boolean hadThirdLevel = hasThirdLevel();
         featureLevel = Math.max(featureLevel, entry.getFeatureLevel());
         if (hasThirdLevel()) {
-timelineClock.observeEntry(Math.max(clockMillis, entry.getClockMillis()), epochMillis);
-}
-if (hasThirdLevel() && !hadThirdLevel) {
+            timelineClock.observeEntry(Math.max(clockMillis, entry.getClockMillis()), epochMillis);
+        }
+        if (hasThirdLevel() && !hadThirdLevel) {
             robots.getRobotsWithSlots().forEach(this::raiseToThirdLevel);
         }
     }
@@ -361,8 +361,8 @@ if (hasThirdLevel() && !hadThirdLevel) {
     }
 
     /** Converts a time on the log clock for a timeline. */
-long toEpochSeconds(long timeMillis) {
-return Math.floorDiv(timelineClock.toEpochMillis(timeMillis, toEpochMillis(timeMillis)), 1000);
+    long toEpochSeconds(long timeMillis) {
+        return Math.floorDiv(timelineClock.toEpochMillis(timeMillis, toEpochMillis(timeMillis)), 1000);
     }
 
     boolean hasSite(int siteId) {

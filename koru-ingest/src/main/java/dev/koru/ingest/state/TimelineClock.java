@@ -1,8 +1,9 @@
 package dev.koru.ingest.state;
 
+import dev.koru.ingest.proto.PartitionSnapshot;
 import java.time.Duration;
 import java.util.OptionalLong;
-import dev.koru.ingest.proto.PartitionSnapshot;
+
 /**
  * Dates timelines by the leader's wall clock, except for an hour after that has stepped back. A step forward cannot be told
  * from an outage, in which the log clock stands still, so it applies at once, and so does its correction.
@@ -18,7 +19,9 @@ final class TimelineClock {
 
     TimelineClock(PartitionSnapshot snapshot) {
         offsetMillis = snapshot.getTimelineOffsetMillis();
-        agreementMillis = snapshot.hasTimelineAgreementMillis() ? OptionalLong.of(snapshot.getTimelineAgreementMillis()) : OptionalLong.empty();
+        agreementMillis = snapshot.hasTimelineAgreementMillis()
+                ? OptionalLong.of(snapshot.getTimelineAgreementMillis())
+                : OptionalLong.empty();
     }
 
     void observeEntry(long clockMillis, long epochMillis) {
@@ -36,6 +39,7 @@ final class TimelineClock {
     }
 
     void writeTo(PartitionSnapshot.Builder snapshot) {
-        agreementMillis.ifPresent(millis -> snapshot.setTimelineOffsetMillis(offsetMillis).setTimelineAgreementMillis(millis));
+        agreementMillis.ifPresent(
+                millis -> snapshot.setTimelineOffsetMillis(offsetMillis).setTimelineAgreementMillis(millis));
     }
 }

@@ -1,6 +1,5 @@
 package dev.koru.ingest.segment;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.ingest.proto.SegmentRows;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -221,36 +221,38 @@ class SegmentStoreTest {
     }
 
     @Test
-void deletesACorruptExpiredFileOnceAPeerHasArchivedItsCopy() throws IOException {
-Runnable maintenance = createArchivingMaintenance();
-SegmentId id = sealSegment(0);
-runSeconds(2, () -> store.runMaintenance(expired -> Set.of()));
-machine.getDisk().corruptFile(path -> true);
-store.setCatalog(store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
-runSeconds(40, maintenance);
-assertThat(files.listAllSegments()).containsExactly(id);
+    void deletesACorruptExpiredFileOnceAPeerHasArchivedItsCopy() throws IOException {
+        Runnable maintenance = createArchivingMaintenance();
+        SegmentId id = sealSegment(0);
+        runSeconds(2, () -> store.runMaintenance(expired -> Set.of()));
+        machine.getDisk().corruptFile(path -> true);
+        store.setCatalog(
+                store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
+        runSeconds(40, maintenance);
+        assertThat(files.listAllSegments()).containsExactly(id);
 
-archive.writeSegment(id, SegmentEncoder.encodeSegment(ROWS));
-runSeconds(40, maintenance);
+        archive.writeSegment(id, SegmentEncoder.encodeSegment(ROWS));
+        runSeconds(40, maintenance);
 
-assertThat(files.listAllSegments()).isEmpty();
-}
+        assertThat(files.listAllSegments()).isEmpty();
+    }
 
-@Test
-void findsAllFilesAgainWithinOneScrubPeriodOfATransientFailure() {
-List<SegmentId> ids = Collections.nCopies(33, 0).stream().map(this::sealSegment).toList();
-runSeconds(5, () -> store.runMaintenance(expired -> expired));
-machine.getDisk().setErrorProbability(1);
-ids.forEach(id -> simulation.awaitResult(store.readSegment(id), Duration.ofSeconds(1)));
-assertThat(store.getCoverage(1).missingSegments()).isEqualTo(ids);
+    @Test
+    void findsAllFilesAgainWithinOneScrubPeriodOfATransientFailure() {
+        List<SegmentId> ids =
+                Collections.nCopies(33, 0).stream().map(this::sealSegment).toList();
+        runSeconds(5, () -> store.runMaintenance(expired -> expired));
+        machine.getDisk().setErrorProbability(1);
+        ids.forEach(id -> simulation.awaitResult(store.readSegment(id), Duration.ofSeconds(1)));
+        assertThat(store.getCoverage(1).missingSegments()).isEqualTo(ids);
 
-machine.getDisk().setErrorProbability(0);
-runSeconds(12, () -> store.runMaintenance(expired -> expired));
+        machine.getDisk().setErrorProbability(0);
+        runSeconds(12, () -> store.runMaintenance(expired -> expired));
 
-assertThat(store.getCoverage(1).missingSegments()).isEmpty();
-}
+        assertThat(store.getCoverage(1).missingSegments()).isEmpty();
+    }
 
-private Runnable createArchivingMaintenance() {
+    private Runnable createArchivingMaintenance() {
         SegmentArchiver archiver = new SegmentArchiver(store, archive, worker);
         return () -> {
             store.runMaintenance(archiver::confirmArchived);

@@ -1,7 +1,5 @@
 package dev.koru.ingest.state;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -22,6 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The timeline of robot 0, whose clock starts at second 1,000. */
 class ModelTimelineTest {
@@ -130,19 +130,23 @@ class ModelTimelineTest {
     }
 
     @ParameterizedTest
-@CsvSource({"9000000000, 100", "1, 10"})
-void followsTheRobotAfterAWrongWallClock(long wrongEpochMillis, long expectedSecond) {
-partition.clockMillis = 10_000;
-sendStatus(7, 0);
-SummaryRow.Builder frame = TestFleet.createSummaryFrame(0, ++statusSequence, 0).setStatus(RobotStatus.newBuilder().setSequence(statusSequence).setRunningModelId(CANDIDATE));
-partition.applyEntry(PartitionEntry.newBuilder().setEpochMillis(wrongEpochMillis).setSummaryBatch(TestFleet.createSummaryBatch(1, frame)));
-partition.clockMillis = 100_000;
-sendStatus(GOOD, 0);
+    @CsvSource({"9000000000, 100", "1, 10"})
+    void followsTheRobotAfterAWrongWallClock(long wrongEpochMillis, long expectedSecond) {
+        partition.clockMillis = 10_000;
+        sendStatus(7, 0);
+        SummaryRow.Builder frame = TestFleet.createSummaryFrame(0, ++statusSequence, 0)
+                .setStatus(RobotStatus.newBuilder().setSequence(statusSequence).setRunningModelId(CANDIDATE));
+        partition.applyEntry(PartitionEntry.newBuilder()
+                .setEpochMillis(wrongEpochMillis)
+                .setSummaryBatch(TestFleet.createSummaryBatch(1, frame)));
+        partition.clockMillis = 100_000;
+        sendStatus(GOOD, 0);
 
-assertThat(listChanges()).containsExactly(tuple(0L, GOOD), tuple(10L, 7L), tuple(expectedSecond, CANDIDATE), tuple(100L, GOOD));
-}
+        assertThat(listChanges())
+                .containsExactly(tuple(0L, GOOD), tuple(10L, 7L), tuple(expectedSecond, CANDIDATE), tuple(100L, GOOD));
+    }
 
-@Test
+    @Test
     void keepsTheLastChanges() {
         for (int index = 1; index <= 200; index++) {
             partition.clockMillis = 1000L * index;

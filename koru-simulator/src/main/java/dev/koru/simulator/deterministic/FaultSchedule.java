@@ -18,7 +18,7 @@ final class FaultSchedule {
     private static final String WALL_CLOCK_JUMP = "wall clock jump";
 
     /** More overlapping faults would keep the cluster down, which tests nothing. */
-private static final int MAX_ACTIVE_WEIGHT = 4;
+    private static final int MAX_ACTIVE_WEIGHT = 4;
 
     /** How much of the cluster a fault can disable. Weights that add up to 2 may leave robots without a current gateway. */
     private enum Scope {
@@ -91,10 +91,10 @@ private static final int MAX_ACTIVE_WEIGHT = 4;
     }
 
     boolean includesWallClockJumps() {
-return faults.stream().anyMatch(fault -> fault.name().equals(WALL_CLOCK_JUMP));
-}
+        return faults.stream().anyMatch(fault -> fault.name().equals(WALL_CLOCK_JUMP));
+    }
 
-int getFaultCount() {
+    int getFaultCount() {
         return faultCount;
     }
 

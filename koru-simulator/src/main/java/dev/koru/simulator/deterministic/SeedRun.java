@@ -8,10 +8,12 @@ import dev.koru.api.report.ReportPage;
 import dev.koru.api.report.ReportQuery;
 import dev.koru.api.report.ReportTotals;
 import dev.koru.api.report.TotalsQuery;
+import dev.koru.api.robot.TimelineQuery;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
 import dev.koru.simulator.history.Bounds;
 import dev.koru.simulator.history.DecisionLog;
+import dev.koru.simulator.history.ExactTimelines;
 import dev.koru.simulator.history.History;
 import dev.koru.simulator.history.HistoryChecker;
 import dev.koru.simulator.wire.RobotHistory;
@@ -201,6 +203,14 @@ public final class SeedRun {
                 endMillis);
         List<String> failures =
                 new ArrayList<>(HistoryChecker.checkHistory(history, BOUNDS).getExamples());
+        if (!faults.includesWallClockJumps()) {
+            robots.forEach(robot -> failures.addAll(ExactTimelines.findMismatches(
+                    robot,
+                    client.call(api -> api.robots().getTimeline(new TimelineQuery(robot.getRobotName())))
+                            .changes(),
+                    Simulation.START_TIME,
+                    endMillis)));
+        }
         robots.stream()
                 .filter(robot -> failures.stream().anyMatch(failure -> failure.contains(robot.getRobotName() + " ")))
                 .forEach(SeedRun::logEvents);

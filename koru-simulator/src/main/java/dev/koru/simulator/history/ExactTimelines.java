@@ -1,14 +1,14 @@
 package dev.koru.simulator.history;
 
-import java.util.ArrayList;
-import java.time.Instant;
-import java.util.List;
-import java.util.stream.LongStream;
+import dev.koru.api.robot.RobotTimeline.ModelStart;
 import dev.koru.protocol.ModelDigests;
-import java.util.Optional;
 import dev.koru.simulator.wire.RobotEvent;
 import dev.koru.simulator.wire.RobotHistory;
-import dev.koru.api.robot.RobotTimeline.ModelStart;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** Compares the timeline that the API returns for a robot with the models that its control process ran. */
 public final class ExactTimelines {
@@ -18,29 +18,37 @@ public final class ExactTimelines {
     private ExactTimelines() {}
 
     /** Describes each period of one model, without its margins, in which {@code changes} has another one. */
-    public static List<String> findMismatches(RobotHistory robot, List<ModelStart> changes, Instant startTime, long endMillis) {
+    public static List<String> findMismatches(
+            RobotHistory robot, List<ModelStart> changes, Instant startTime, long endMillis) {
         List<String> mismatches = new ArrayList<>();
         long modelId = 0;
         long sinceMillis = 0;
         for (RobotEvent event : robot.getEventsList()) {
             if (event.hasSwitchCompletedModelId() || event.hasSwitchStartedModelId() || event.hasAgentRunning()) {
                 if (modelId != 0) {
-                    checkPeriod(robot, modelId, new Interval(sinceMillis, event.getTimeMillis()), changes, startTime).ifPresent(mismatches::add);
+                    checkPeriod(robot, modelId, new Interval(sinceMillis, event.getTimeMillis()), changes, startTime)
+                            .ifPresent(mismatches::add);
                 }
                 modelId = event.getSwitchCompletedModelId();
                 sinceMillis = event.getTimeMillis();
             }
         }
         if (modelId != 0) {
-            checkPeriod(robot, modelId, new Interval(sinceMillis, endMillis), changes, startTime).ifPresent(mismatches::add);
+            checkPeriod(robot, modelId, new Interval(sinceMillis, endMillis), changes, startTime)
+                    .ifPresent(mismatches::add);
         }
         return mismatches;
     }
 
-    private static Optional<String> checkPeriod(RobotHistory robot, long modelId, Interval period, List<ModelStart> changes, Instant startTime) {
-        return LongStream.iterate(period.startMillis() + MARGIN_MILLIS, millis -> millis < period.endMillis() - MARGIN_MILLIS, millis -> millis + 1000)
+    private static Optional<String> checkPeriod(
+            RobotHistory robot, long modelId, Interval period, List<ModelStart> changes, Instant startTime) {
+        return LongStream.iterate(
+                        period.startMillis() + MARGIN_MILLIS,
+                        millis -> millis < period.endMillis() - MARGIN_MILLIS,
+                        millis -> millis + 1000)
                 .filter(millis -> findModelId(changes, startTime.plusMillis(millis)) != modelId)
-                .mapToObj(millis -> "%s ran model %016x in %s, but its timeline differs at %d ms: %s".formatted(robot.getRobotName(), modelId, period, millis, changes))
+                .mapToObj(millis -> "%s ran model %016x in %s, but its timeline differs at %d ms: %s"
+                        .formatted(robot.getRobotName(), modelId, period, millis, changes))
                 .findFirst();
     }
 
