@@ -8,6 +8,6 @@
 
 **Fix.** The response has `omitted_cohorts`: the covered cohorts without a fallback, and selected ones to which another decision assigns the model. The CLI exits with 10 if there are any.
 
-**Test.** `OrderControlTest.selectionOmitsCohortsWithoutAFallbackAndThoseOfAnotherDecision`.
+**Test.** `OrderControlTest.selectionOmitsCohortsWithoutAFallbackAndThoseOfAnotherDecision`, `RolloutCommandsIT.selectedCohortThatKeepsTheModelGivesAnIncompleteRevert`.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import dev.koru.api.json.Json;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.server.local.KoruLauncher;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -63,6 +64,27 @@ class RolloutCommandsIT {
         cluster.runCommand("model recall lyon", 0);
         assertThat(cluster.runCommand("rollout status lyon", 0).output()).containsPattern("State: +rolled back");
         assertThat(cluster.runCommand("audit", 0).output()).containsPattern("admin +rollout.override +lyon .*urgent");
+    }
+
+    @Test
+    void selectedCohortThatKeepsTheModelGivesAnIncompleteRevert() throws IOException {
+        cluster.createRelease("oslo");
+        Files.writeString(cluster.resolvePath("pilot.yaml"), """
+                name: oslo-pilot
+                model: oslo
+                selector: {sites: [oslo], tasks: [pick]}
+                allow_unwatched: true
+                stages: [{percent: 100}]
+                """);
+        cluster.runCommand("rollout start ./pilot.yaml", 0);
+        cluster.runCommand("rollout advance oslo-pilot --override --reason urgent", 0);
+        cluster.runCommand("rollout start ./oslo.yaml", 0);
+
+        assertThat(cluster.runCommand("rollout rollback oslo --site oslo --json", ExitCodes.REVERT_INCOMPLETE)
+                        .parseJson()
+                        .get("omitted_cohorts"))
+                .hasToString("[\"oslo/rev-a/pick\"]");
+        cluster.runCommand("rollout rollback oslo --task tote", 0);
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,12 @@ import org.slf4j.LoggerFactory;
  * the request gives it in the majority's state, whether it was offline, moved or in a freeze window.
  */
 final class StaleRevertRun {
+    private enum Request {
+        RECALL,
+        ROLLBACK,
+        SELECTOR_ROLLBACK
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(StaleRevertRun.class);
     private static final String REASON = "simulated";
 
@@ -39,6 +46,7 @@ final class StaleRevertRun {
     private final VirtualFleet fleet;
     private final VirtualClient client;
     private final VirtualOperator operator;
+    private final Request requestKind;
     private final Map<String, InventoryRow> rowsByRobotId = new HashMap<>();
     /** Newest first. */
     private final List<VirtualModel> fallbacks = new ArrayList<>();
@@ -52,6 +60,7 @@ final class StaleRevertRun {
         fleet = new VirtualFleet(simulation, false);
         client = new VirtualClient(simulation, cluster);
         operator = new VirtualOperator(simulation, cluster, fleet, client);
+        requestKind = simulation.choose(List.of(Request.values()));
     }
 
     /** Returns the failures. */
@@ -114,6 +123,10 @@ final class StaleRevertRun {
             client.mutate((api, context) -> api.fleet().importInventory(context, move));
             rowsByRobotId.put(row.robotId(), row);
         }
+        if (requestKind == Request.ROLLBACK && random.nextBoolean()) {
+            moveRobotToCohortWithoutModel();
+            return;
+        }
         for (VirtualModel fallback : List.copyOf(fallbacks)) {
             if (frozenRobots.isEmpty() && random.nextInt(3) == 0) {
                 LOG.info("Recalling {}", fallback.getName());
@@ -124,13 +137,24 @@ final class StaleRevertRun {
         }
     }
 
+    /** With a new robot beside it, the moved one is no majority, so the new hardware revision inherits no model. */
+    private void moveRobotToCohortWithoutModel() {
+        List<InventoryRow> rows = Stream.of(
+                        simulation.choose(fleet.listRobots()).getMachine().getName(), "new-robot")
+                .map(robotId -> new InventoryRow(robotId, "site-0", "r2", "pick"))
+                .toList();
+        LOG.info("Importing {}", rows);
+        client.mutate((api, context) -> api.fleet().importInventory(context, new InventoryImport(rows, false, true)));
+        rows.forEach(row -> rowsByRobotId.put(row.robotId(), row));
+    }
+
     /** Returns the cohorts that must leave {@code model}, or empty if the majority must reject the request. */
     private Optional<Selector> revertModel(VirtualNode stale, VirtualModel model) {
         MutationContext context = client.createContext();
-        int choice = random.nextInt(4);
-        Selector selector = choice < 2 ? Selector.ALL : fleet.drawSelector();
-        RollbackRequest rollback = new RollbackRequest(List.of(), REASON, List.of(), choice < 2 ? null : selector);
-        boolean isRecall = choice == 0;
+        boolean hasSelector = requestKind == Request.SELECTOR_ROLLBACK;
+        Selector selector = hasSelector ? fleet.drawSelector() : Selector.ALL;
+        RollbackRequest rollback = new RollbackRequest(List.of(), REASON, List.of(), hasSelector ? selector : null);
+        boolean isRecall = requestKind == Request.RECALL;
         Function<ControllerApi, CompletableFuture<Object>> request = api -> (isRecall
                         ? api.models().recallModel(context, model.getName(), new RecallRequest(REASON, false))
                         : api.rollouts().rollBack(context, model.getName(), rollback))
