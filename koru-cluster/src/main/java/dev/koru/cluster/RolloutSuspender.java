@@ -1,5 +1,7 @@
 package dev.koru.cluster;
 
+import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.security.Signatures;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.RevertOrder;
@@ -39,31 +41,46 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
      */
     public CompletableFuture<Result> suspend(List<NodeAddress> gateways, String rollout, String reason) {
         CompletableFuture<SuspendResponse> match = new CompletableFuture<>();
-        sendToAll(
-                        gateways,
-                        SuspendRequest.getDefaultInstance(),
-                        response -> findRollout(response, rollout).ifPresent(found -> match.complete(response)))
-                .thenAccept(responses -> match.completeExceptionally(
-                        responses.isEmpty()
-                                ? new IOException("no gateway is reachable")
-                                : new IllegalArgumentException(
-                                        "no reachable gateway knows an active rollout named " + rollout)));
+        sendToAll(gateways, SuspendRequest.getDefaultInstance(), response -> findRollout(response, rollout)
+                        .filter(found -> !found.getDigest().isEmpty())
+                        .ifPresent(found -> match.complete(response)))
+                .thenAccept(responses -> responses.values().stream()
+                        .filter(response -> findRollout(response, rollout).isPresent())
+                        .findFirst()
+                        .ifPresentOrElse(
+                                match::complete,
+                                () -> match.completeExceptionally(
+                                        responses.isEmpty()
+                                                ? new IOException("no gateway is reachable")
+                                                : new IllegalArgumentException(
+                                                        "no reachable gateway knows an active rollout named " + rollout))));
         return match.thenCompose(status -> {
-            SuspendResponse.Rollout target = findRollout(status, rollout).orElseThrow();
-            RevertOrder order = OrderSignatures.signAsOperator(
-                    RevertOrders.createSuspension(
-                            status.getClusterId(), target.getDigest(), target.getRolloutId(), reason),
-                    operator);
+            SuspendRequest request =
+                    createRequest(status.getClusterId(), findRollout(status, rollout).orElseThrow(), reason);
             List<NodeAddress> targets = status.getTopology().getNodesList().stream()
                     .filter(Topology.Node::getGateway)
                     .map(node -> new NodeAddress(node.getName(), node.getHost(), node.getBasePort()))
                     .toList();
-            return sendToAll(
-                            targets,
-                            SuspendRequest.newBuilder().addOrders(order).build(),
-                            response -> {})
+            return sendToAll(targets, request, response -> {})
                     .thenApply(responses -> createResult(rollout, targets, responses));
         });
+    }
+
+    /** A gateway of the first release names no digest, and reads only its own form of the order. */
+    private SuspendRequest createRequest(String clusterId, SuspendResponse.Rollout target, String reason) {
+        SuspendRequest.Builder request = SuspendRequest.newBuilder()
+                .addFirstReleaseOrders(Signatures.signSuspendOrder(
+                        SuspendOrder.newBuilder()
+                                .setClusterId(clusterId)
+                                .setRolloutId(target.getRolloutId())
+                                .setReason(reason),
+                        operator));
+        if (!target.getDigest().isEmpty()) {
+            request.addOrders(OrderSignatures.signAsOperator(
+                    RevertOrders.createSuspension(clusterId, target.getDigest(), target.getRolloutId(), reason),
+                    operator));
+        }
+        return request.build();
     }
 
     /** Returns the responses by gateway name, once every gateway has answered or failed. */

@@ -1,5 +1,7 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.ModelManifest;
+import java.util.stream.Stream;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.RevertOrder;
@@ -31,7 +33,7 @@ final class CohortState {
         orderIds = orders.stream().map(RevertOrder::getOrderId).toList();
         DesiredState remaining = saved;
         for (RevertOrder order : orders) {
-            if (RevertOrders.matchesModel(order, order.getDigest(), getAssigningRolloutId(saved, order.getDigest()))) {
+            if (matchesRollout(order, saved)) {
                 remaining = revokeModel(remaining, order.getDigest());
             }
         }
@@ -41,6 +43,19 @@ final class CohortState {
     /** Returns the digest of the model that should run, or an empty string. */
     static String getTargetDigest(DesiredState desired) {
         return (desired.hasCandidate() ? desired.getCandidate() : desired.getKnownGood()).getDigest();
+    }
+
+    static Stream<ModelManifest> streamModels(DesiredState desired) {
+        return Stream.concat(
+                        Stream.of(desired.getCandidate(), desired.getKnownGood(), desired.getPrefetch()),
+                        desired.getFallbacksList().stream())
+                .filter(model -> !model.getDigest().isEmpty());
+    }
+
+    /** Returns whether {@code order} forbids one of the models of {@code desired}. */
+    static boolean matchesState(RevertOrder order, DesiredState desired) {
+        return matchesRollout(order, desired)
+                && streamModels(desired).anyMatch(model -> model.getDigest().equals(order.getDigest()));
     }
 
     DesiredState getSaved() {
@@ -100,6 +115,10 @@ final class CohortState {
                 || masked.getRevokedDigestsList().contains(digest)
                 || masked.getFallbacksList().stream()
                         .noneMatch(fallback -> fallback.getDigest().equals(digest));
+    }
+
+    private static boolean matchesRollout(RevertOrder order, DesiredState desired) {
+        return RevertOrders.matchesModel(order, order.getDigest(), getAssigningRolloutId(desired, order.getDigest()));
     }
 
     private static long getAssigningRolloutId(DesiredState desired, String digest) {

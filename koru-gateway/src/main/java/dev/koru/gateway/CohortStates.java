@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.Assignments;
@@ -13,11 +14,6 @@ import java.util.function.Predicate;
 
 /** The state of every cohort under one set of assignments and orders. Immutable. */
 final class CohortStates {
-    /** These two limits keep a message within its size limit. Further orders follow as earlier ones are settled. */
-    private static final int MAX_ORDERS_PER_MESSAGE = 128;
-
-    private static final int MAX_ORDER_BYTES_PER_MESSAGE = 768 * 1024;
-
     private record Key(int stateIndex, List<RevertOrder> orders) {}
 
     private final Assignments assignments;
@@ -30,11 +26,11 @@ final class CohortStates {
 
     CohortStates(FleetTable fleet, Assignments assignments, List<RevertOrder> unsettledOrders) {
         this.assignments = assignments;
-        orders = unsettledOrders.stream()
-                .map(order -> order.toBuilder().clearCommand().build())
-                .toList();
-        List<RevertOrder> commonOrders = selectOrders(order -> order.getStableCohortIdsCount() == 0);
-        assignments.getStatesList().forEach(desired -> commonStates.add(new CohortState(desired, commonOrders)));
+        orders = OrderSelection.removeRepetitions(unsettledOrders);
+        List<RevertOrder> commonOrders = filterOrders(order -> order.getStableCohortIdsCount() == 0);
+        for (int index = 0; index < assignments.getStatesCount(); index++) {
+            commonStates.add(createState(new Key(index, commonOrders)));
+        }
         Map<Key, CohortState> distinctStates = new HashMap<>();
         List<Integer> listedIds = new ArrayList<>();
         for (RevertOrder order : orders) {
@@ -49,27 +45,23 @@ final class CohortStates {
         return namedStates.getOrDefault(cohortId, commonStates.get(assignments.getCohortStateIndexes(cohortId)));
     }
 
-    /** Returns the orders for one message to a robot or a gateway. */
-    List<RevertOrder> selectOrders(Predicate<RevertOrder> filter) {
-        List<RevertOrder> selected =
-                orders.stream().filter(filter).limit(MAX_ORDERS_PER_MESSAGE).toList();
-        int byteCount = 0;
-        for (int index = 0; index < selected.size(); index++) {
-            byteCount += selected.get(index).getSerializedSize();
-            if (byteCount > MAX_ORDER_BYTES_PER_MESSAGE) {
-                return selected.subList(0, index);
-            }
-        }
-        return selected;
+    /** Returns the orders without repetitions and commands. */
+    List<RevertOrder> getOrders() {
+        return orders;
+    }
+
+    private List<RevertOrder> filterOrders(Predicate<RevertOrder> filter) {
+        return orders.stream().filter(filter).toList();
     }
 
     private Key createKey(FleetTable fleet, int cohortId) {
         return new Key(
                 assignments.getCohortStateIndexes(cohortId),
-                selectOrders(order -> RevertOrders.coversCohort(order, StableIds.getStableCohortId(fleet, cohortId))));
+                filterOrders(order -> RevertOrders.coversCohort(order, StableIds.getStableCohortId(fleet, cohortId))));
     }
 
     private CohortState createState(Key key) {
-        return new CohortState(assignments.getStates(key.stateIndex), key.orders);
+        DesiredState desired = assignments.getStates(key.stateIndex);
+        return new CohortState(desired, OrderSelection.selectForCohort(key.orders, desired));
     }
 }

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import java.util.Random;
 import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.Stamps;
@@ -104,8 +105,8 @@ final class FleetView {
     }
 
     /** Returns the orders for one message to a gateway. */
-    List<RevertOrder> listRelayedOrders() {
-        return states.selectOrders(order -> true);
+    List<RevertOrder> listRelayedOrders(Random random) {
+        return OrderSelection.selectForGateway(states.getOrders(), random);
     }
 
     AddressLists getAddresses() {

@@ -40,14 +40,15 @@ final class OrderMigration {
         for (DesiredState desired : view.assignments().getStatesList()) {
             String reason = desired.hasCandidate() ? reasonsByRolloutId.remove(desired.getRolloutId()) : null;
             if (reason != null) {
-                listener.accept(OrderSignatures.signAsNode(
-                        RevertOrders.createSuspension(
-                                context.clusterId(),
-                                desired.getCandidate().getDigest(),
-                                desired.getRolloutId(),
-                                reason),
-                        context.credentials().identity()));
+                listener.accept(
+                        signOrder(context, desired.getCandidate().getDigest(), desired.getRolloutId(), reason));
             }
         }
+    }
+
+    static RevertOrder signOrder(NodeContext context, String digest, long rolloutId, String reason) {
+        return OrderSignatures.signAsNode(
+                RevertOrders.createSuspension(context.clusterId(), digest, rolloutId, reason),
+                context.credentials().identity());
     }
 }

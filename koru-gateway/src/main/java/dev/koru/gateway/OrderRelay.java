@@ -89,7 +89,7 @@ final class OrderRelay {
             return;
         }
         SuspendRequest request = SuspendRequest.newBuilder()
-                .addAllOrders(keeper.getView().listRelayedOrders())
+                .addAllOrders(keeper.getView().listRelayedOrders(random))
                 .build();
         List<String> peerNames = new ArrayList<>(context.directory()
                 .getNodeNames(node -> node.getGateway() && !node.getName().equals(context.nodeName())));

@@ -1,5 +1,9 @@
 package dev.koru.gateway;
 
+import java.util.Optional;
+import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.security.Signatures;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.NodeContext;
 import dev.koru.protocol.RevertOrders;
@@ -35,10 +39,34 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
     }
 
     private CompletableFuture<SuspendResponse> handleRequest(SuspendRequest request) {
-        if (request.getOrdersCount() == 0) {
+        if (request.getOrdersCount() > 0) {
+            return acceptOrders(request.getOrdersList());
+        }
+        if (request.getFirstReleaseOrdersCount() == 0) {
             return CompletableFuture.completedFuture(createResponse(""));
         }
-        List<RevertOrder> newOrders = request.getOrdersList().stream()
+        List<RevertOrder> orders = request.getFirstReleaseOrdersList().stream()
+                .flatMap(order -> convertOrder(order).stream())
+                .toList();
+        return acceptOrders(orders)
+                .thenApply(response -> orders.size() == request.getFirstReleaseOrdersCount()
+                        ? response
+                        : createResponse(
+                                "an order must be signed by this cluster's operator key and name a rollout that the gateway knows"));
+    }
+
+    private Optional<RevertOrder> convertOrder(SuspendOrder order) {
+        return listRollouts().stream()
+                .filter(rollout -> rollout.getRolloutId() == order.getRolloutId()
+                        && order.getClusterId().equals(context.clusterId())
+                        && Signatures.isAuthentic(order, context.trustRoots()))
+                .findFirst()
+                .map(rollout ->
+                        OrderMigration.signOrder(context, rollout.getDigest(), order.getRolloutId(), order.getReason()));
+    }
+
+    private CompletableFuture<SuspendResponse> acceptOrders(List<RevertOrder> orders) {
+        List<RevertOrder> newOrders = orders.stream()
                 .filter(order -> !keeper.getView().knowsOrder(order.getOrderId()))
                 .toList();
         if (!newOrders.stream().allMatch(relay::isValid)) {
@@ -54,24 +82,27 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
         return keeper.awaitWrite().thenApply(stored -> createResponse(""));
     }
 
-    private SuspendResponse createResponse(String error) {
+    /** A rollout's model can have any role, since a later rollout or a probe can take its place in every cohort. */
+    private List<SuspendResponse.Rollout> listRollouts() {
         ClusterView view = keeper.getView().getClusterView();
-        Map<Long, String> digestsByRolloutId = new HashMap<>();
-        view.assignments()
-                .getStatesList()
-                .forEach(desired ->
-                        digestsByRolloutId.put(desired.getRolloutId(), CohortState.getTargetDigest(desired)));
-        SuspendResponse.Builder response = SuspendResponse.newBuilder();
-        for (MonitoredRollout rollout : view.rollouts().getRolloutsList()) {
-            String digest = digestsByRolloutId.get(rollout.getRolloutId());
-            if (digest != null) {
-                response.addRolloutsBuilder()
+        Map<Long, String> digestsByModelId = new HashMap<>();
+        view.assignments().getStatesList().stream()
+                .flatMap(CohortState::streamModels)
+                .forEach(model -> digestsByModelId.put(ModelDigests.toModelId(model.getDigest()), model.getDigest()));
+        return view.rollouts().getRolloutsList().stream()
+                .filter(rollout -> digestsByModelId.containsKey(rollout.getCandidateModelId()))
+                .map(rollout -> SuspendResponse.Rollout.newBuilder()
                         .setRolloutId(rollout.getRolloutId())
                         .setName(rollout.getName())
-                        .setDigest(digest);
-            }
-        }
-        return response.setError(error)
+                        .setDigest(digestsByModelId.get(rollout.getCandidateModelId()))
+                        .build())
+                .toList();
+    }
+
+    private SuspendResponse createResponse(String error) {
+        return SuspendResponse.newBuilder()
+                .addAllRollouts(listRollouts())
+                .setError(error)
                 .setConnectedRobotCount(sessions.getActiveCount())
                 .setClusterId(context.clusterId())
                 .setTopology(context.directory().getTopology())

@@ -1,5 +1,6 @@
 package dev.koru.gateway;
 
+import dev.koru.protocol.ModelDigests;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
 import dev.koru.cluster.SuspendClient;
@@ -155,7 +156,7 @@ final class GatewayFixture {
                 .setTopology(TOPOLOGY)
                 .setAssignments(createAssignments(rolloutActive))
                 .setRollouts(MonitoredRollouts.newBuilder()
-                        .addRollouts(MonitoredRollout.newBuilder().setRolloutId(ROLLOUT_ID))));
+                        .addRollouts(MonitoredRollout.newBuilder().setRolloutId(ROLLOUT_ID).setCandidateModelId(ModelDigests.toModelId(CANDIDATE)))));
     }
 
     void addPartition() {
@@ -191,14 +192,17 @@ final class GatewayFixture {
     }
 
     SuspendResponse sendOrder(RevertOrder order) {
+        return sendRequest(SuspendRequest.newBuilder().addOrders(order).build());
+    }
+
+    SuspendResponse sendRequest(SuspendRequest request) {
         Environment operator = simulation.addMachine("operator").start();
         return simulation.awaitResult(
                 SuspendClient.send(
                         operator.getNetwork(),
                         operator.createEventLoop("operator"),
                         Services.SUSPEND,
-                        GATEWAY,
-                        SuspendRequest.newBuilder().addOrders(order).build()),
+                        GATEWAY, request),
                 Duration.ofSeconds(1));
     }
 

@@ -1,5 +1,9 @@
 package dev.koru.gateway;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Random;
+import java.util.Set;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -73,7 +77,7 @@ class GatewayOrderTest {
         assertThat(order.build().getSerializedSize()).isLessThan(RevertOrders.MAX_ORDER_BYTES);
         IntStream.rangeClosed(1, 128)
                 .forEach(orderId ->
-                        fixture.sendFromController(order.setOrderId(orderId).build()));
+                        fixture.sendFromController(order.setOrderId(orderId).setRolloutId(orderId).build()));
 
         DirectiveUpdate update =
                 fixture.connectAgent("canary", Hello.newBuilder()).getLastUpdate();
@@ -172,6 +176,63 @@ class GatewayOrderTest {
 
         assertThat(robot.getRejections()).singleElement().asString().contains("not signed by a node");
         assertThat(fixture.controllerRequests).noneMatch(ControllerRequest::hasRevertOrder);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 200", "false, 0", "false, 100", "false, 200"})
+    void otherOrdersDoNotDisplaceTheOneThatRevertsTheRobot(boolean repeated, int position) {
+        for (int index = 0; index <= 200; index++) {
+            fixture.sendFromController(
+                    index == position
+                            ? ORDER
+                            : RevertOrder.newBuilder()
+                                    .setOrderId(index + 1)
+                                    .setDigest("%064x".formatted(repeated ? 0 : index))
+                                    .build());
+        }
+
+        // The agent keeps the last 64.
+        assertThat(fixture.connectAgent("canary", Hello.newBuilder())
+                        .getLastUpdate()
+                        .getRevertOrdersList())
+                .contains(ORDER)
+                .hasSize(repeated ? 2 : 64);
+        assertThat(fixture.connectRobot("canary")
+                        .getLastUpdate()
+                        .getDirective()
+                        .getDesired()
+                        .hasCandidate())
+                .isFalse();
+    }
+
+    @Test
+    void deliversARepetitionOnceTheFirstOrderIsSettled() {
+        RevertOrder repetition = ORDER.toBuilder().setOrderId(2).build();
+        fixture.sendFromController(ORDER);
+        fixture.sendFromController(repetition);
+        GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder());
+
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setRevocations(Revocations.newBuilder().addSettledOrderIds(ORDER.getOrderId())));
+        robot.sendEverySecond(1, 1);
+
+        assertThat(robot.getLastUpdate().getRevertOrdersList()).containsExactly(repetition);
+    }
+
+    @Test
+    void relaysTheNewestOrderAtOnceAndEveryOrderInTime() {
+        List<RevertOrder> orders = IntStream.rangeClosed(1, 200)
+                .mapToObj(id -> ORDER.toBuilder().setOrderId(id).setRolloutId(id).build())
+                .toList();
+        Random random = new Random(1);
+        Set<RevertOrder> relayed = new HashSet<>();
+        for (int round = 0; round < 60; round++) {
+            List<RevertOrder> selected = OrderSelection.selectForGateway(orders, random);
+            assertThat(selected).hasSize(64).endsWith(orders.get(199));
+            relayed.addAll(selected);
+        }
+
+        assertThat(relayed).hasSameElementsAs(orders);
     }
 
     private void restartAlone() {

@@ -1,5 +1,18 @@
 package dev.koru.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.ArrayList;
+import java.time.Duration;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.NodeAddress;
+import dev.koru.protocol.Services;
+import dev.koru.cluster.RolloutSuspender;
+import dev.koru.security.Signatures;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.SuspendRequest;
+import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.protocol.wire.ModelManifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.protocol.RevertOrders;
@@ -99,6 +112,83 @@ class SuspendServiceTest {
 
         assertThat(response.getError()).contains("operator key");
         assertThat(robot.getDirectiveUpdates()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listStatesOfALaterRollout")
+    void findsARolloutWhateverRoleItsModelHas(DesiredState desired) {
+        fixture.publishUpdate(ViewUpdate.newBuilder()
+                .setAssignments(Assignments.newBuilder().addStates(desired).addAllCohortStateIndexes(List.of(0, 0))));
+        fixture.runForMillis(50);
+
+        assertThat(fixture.sendRequest(SuspendRequest.getDefaultInstance()).getRolloutsList())
+                .extracting(SuspendResponse.Rollout::getDigest)
+                .containsExactly(GatewayFixture.CANDIDATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void obeysOrRefusesTheRequestOfTheFirstReleasesCommand(boolean authentic) throws IOException {
+        // The first release's file has the encoding of its request.
+        SuspendOrder.Builder order = SuspendRequest.parseFrom(Base64.getDecoder().decode(FIRST_RELEASE_FILE))
+                .getFirstReleaseOrders(0)
+                .toBuilder();
+        SuspendResponse response = fixture.sendRequest(SuspendRequest.newBuilder()
+                .addFirstReleaseOrders(
+                        authentic ? Signatures.signSuspendOrder(order, GatewayFixture.AUTHORITY.operator()) : order.build())
+                .build());
+        fixture.runForMillis(10);
+
+        assertThat(response.getError().isEmpty()).isEqualTo(authentic);
+        assertThat(robot.getLastUpdate().getRevertOrdersList())
+                .extracting(RevertOrder::getOrderId)
+                .isEqualTo(authentic ? List.of(ORDER.getOrderId()) : List.of());
+    }
+
+    @Test
+    void commandSuspendsARolloutOnAGatewayOfTheFirstRelease() {
+        List<SuspendRequest> requests = new ArrayList<>();
+        SuspendResponse status = SuspendResponse.newBuilder()
+                .addRollouts(SuspendResponse.Rollout.newBuilder().setRolloutId(5).setName("v2"))
+                .setTopology(GatewayFixture.TOPOLOGY)
+                .build();
+        Environment gateway = fixture.gatewayMachine.start();
+        gateway.getNetwork()
+                .listen(
+                        Services.SUSPEND,
+                        List.of(gateway.createEventLoop("gateway")),
+                        connection -> GatewayFixture.createListener(request -> {
+                            requests.add(request);
+                            connection.send(status);
+                        }));
+        Environment operator = fixture.simulation.addMachine("operator").start();
+
+        fixture.simulation.awaitResult(
+                new RolloutSuspender(
+                                operator.getNetwork(),
+                                operator.createEventLoop("operator"),
+                                GatewayFixture.AUTHORITY.operator())
+                        .suspend(List.of(new NodeAddress("gateway", "gateway", 0)), "v2", "collisions"),
+                Duration.ofSeconds(1));
+
+        assertThat(requests.get(1).getOrdersList()).isEmpty();
+        assertThat(requests.get(1).getFirstReleaseOrdersList())
+                .singleElement()
+                .matches(order -> order.getRolloutId() == 5
+                        && Signatures.isAuthentic(order, GatewayFixture.AUTHORITY.getTrustRoots()));
+    }
+
+    static List<DesiredState> listStatesOfALaterRollout() {
+        ModelManifest model =
+                ModelManifest.newBuilder().setDigest(GatewayFixture.CANDIDATE).build();
+        DesiredState later = DesiredState.newBuilder()
+                .setCandidate(ModelManifest.newBuilder().setDigest("d".repeat(64)))
+                .setRolloutId(GatewayFixture.ROLLOUT_ID + 1)
+                .build();
+        return List.of(
+                later.toBuilder().setKnownGood(model).build(),
+                later.toBuilder().setPrefetch(model).build(),
+                later.toBuilder().addFallbacks(model).build());
     }
 
     static List<RevertOrder> listInvalidOrders() {

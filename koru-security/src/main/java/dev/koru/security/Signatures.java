@@ -1,5 +1,8 @@
 package dev.koru.security;
 
+import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.protocol.wire.SuspendOrderOrBuilder;
+import java.util.HexFormat;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.SigningKey;
@@ -65,6 +68,27 @@ public final class Signatures {
                 formatSigningKey(key.getName(), key.getPublicKey().toByteArray()),
                 key.getSignature(),
                 trustRoots.operator().getPublicKey());
+    }
+
+    public static SuspendOrder signSuspendOrder(SuspendOrder.Builder order, Identity operator) {
+        return order.setSignature(signText(formatSuspendOrder(order), operator.privateKey()))
+                .build();
+    }
+
+    public static boolean isAuthentic(SuspendOrder order, TrustRoots trustRoots) {
+        return verifyText(
+                formatSuspendOrder(order),
+                order.getSignature(),
+                trustRoots.operator().getPublicKey());
+    }
+
+    private static String formatSuspendOrder(SuspendOrderOrBuilder order) {
+        return String.join(
+                "\n",
+                "koru-suspend-v1",
+                order.getClusterId(),
+                HexFormat.of().toHexDigits(order.getRolloutId()),
+                order.getReason());
     }
 
     private static String formatSigningKey(String name, byte[] publicKey) {
