@@ -56,8 +56,12 @@ public final class FakeCluster {
     public Supplier<Duration> acknowledgementDelay = () -> Duration.ZERO;
 
     public FakeCluster(long seed) {
+        this(seed, 3);
+    }
+
+    public FakeCluster(long seed, int gatewayCount) {
         simulation = new Simulation(seed);
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < gatewayCount; index++) {
             gateways.add(new FakeGateway(this, simulation.addMachine("gateway" + index)));
         }
     }

@@ -1,10 +1,8 @@
 package dev.koru.cluster;
 
-import dev.koru.protocol.wire.SuspendOrder;
-import dev.koru.security.Signatures;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
-import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.protocol.wire.Topology;
@@ -13,6 +11,7 @@ import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.security.Identity;
 import dev.koru.security.OrderSignatures;
+import dev.koru.security.Signatures;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -41,9 +40,12 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
      */
     public CompletableFuture<Result> suspend(List<NodeAddress> gateways, String rollout, String reason) {
         CompletableFuture<SuspendResponse> match = new CompletableFuture<>();
-        sendToAll(gateways, SuspendRequest.getDefaultInstance(), response -> findRollout(response, rollout)
-                        .filter(found -> !found.getDigest().isEmpty())
-                        .ifPresent(found -> match.complete(response)))
+        sendToAll(
+                        gateways,
+                        SuspendRequest.getDefaultInstance(),
+                        response -> findRollout(response, rollout)
+                                .filter(found -> !found.getDigest().isEmpty())
+                                .ifPresent(found -> match.complete(response)))
                 .thenAccept(responses -> responses.values().stream()
                         .filter(response -> findRollout(response, rollout).isPresent())
                         .findFirst()
@@ -53,10 +55,11 @@ public record RolloutSuspender(Network network, EventLoop eventLoop, Identity op
                                         responses.isEmpty()
                                                 ? new IOException("no gateway is reachable")
                                                 : new IllegalArgumentException(
-                                                        "no reachable gateway knows an active rollout named " + rollout))));
+                                                        "no reachable gateway knows an active rollout named "
+                                                                + rollout))));
         return match.thenCompose(status -> {
-            SuspendRequest request =
-                    createRequest(status.getClusterId(), findRollout(status, rollout).orElseThrow(), reason);
+            SuspendRequest request = createRequest(
+                    status.getClusterId(), findRollout(status, rollout).orElseThrow(), reason);
             List<NodeAddress> targets = status.getTopology().getNodesList().stream()
                     .filter(Topology.Node::getGateway)
                     .map(node -> new NodeAddress(node.getName(), node.getHost(), node.getBasePort()))

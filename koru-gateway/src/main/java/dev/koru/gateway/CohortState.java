@@ -1,13 +1,13 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.ModelManifest;
-import java.util.stream.Stream;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * A desired state with the unsettled revert orders that cover it. Cohorts share instances, and comparisons are cached, so a

@@ -1,9 +1,9 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.RevertOrder;
 import java.util.ArrayList;

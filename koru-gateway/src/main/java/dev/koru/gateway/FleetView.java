@@ -1,6 +1,5 @@
 package dev.koru.gateway;
 
-import java.util.Random;
 import dev.koru.cluster.ClusterView;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.Stamps;
@@ -14,6 +13,7 @@ import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

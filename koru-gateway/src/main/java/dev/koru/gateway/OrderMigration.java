@@ -40,8 +40,7 @@ final class OrderMigration {
         for (DesiredState desired : view.assignments().getStatesList()) {
             String reason = desired.hasCandidate() ? reasonsByRolloutId.remove(desired.getRolloutId()) : null;
             if (reason != null) {
-                listener.accept(
-                        signOrder(context, desired.getCandidate().getDigest(), desired.getRolloutId(), reason));
+                listener.accept(signOrder(context, desired.getCandidate().getDigest(), desired.getRolloutId(), reason));
             }
         }
     }

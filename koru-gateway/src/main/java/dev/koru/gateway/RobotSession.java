@@ -128,7 +128,8 @@ final class RobotSession {
                 hello.getActiveGatewayName().length(),
                 MAX_GATEWAY_NAME_LENGTH);
         activeGatewayName = hello.getActiveGatewayName();
-        decoder = new FrameDecoder(nowMillis);
+        decoder = new FrameDecoder(nowMillis
+                - (hello.hasSessionMillis() ? decoder.getTransitMillis(hello.getSessionMillis(), nowMillis) : 0));
         sendTimeMillis = nowMillis;
         receiveTimeMillis = nowMillis;
         if (standby && !hello.getStandby()) {

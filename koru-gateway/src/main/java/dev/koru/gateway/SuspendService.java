@@ -1,22 +1,21 @@
 package dev.koru.gateway;
 
-import java.util.Optional;
-import dev.koru.protocol.wire.SuspendOrder;
-import dev.koru.security.Signatures;
-import dev.koru.protocol.ModelDigests;
 import dev.koru.cluster.ClusterView;
 import dev.koru.cluster.NodeContext;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Services;
-import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.SuspendOrder;
 import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.EventLoop;
+import dev.koru.security.Signatures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Receives revert orders from operators and from other gateways. Runs on the gateway's control event loop. */
@@ -49,10 +48,11 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
                 .flatMap(order -> convertOrder(order).stream())
                 .toList();
         return acceptOrders(orders)
-                .thenApply(response -> orders.size() == request.getFirstReleaseOrdersCount()
-                        ? response
-                        : createResponse(
-                                "an order must be signed by this cluster's operator key and name a rollout that the gateway knows"));
+                .thenApply(
+                        response -> orders.size() == request.getFirstReleaseOrdersCount()
+                                ? response
+                                : createResponse(
+                                        "an order must be signed by this cluster's operator key and name a rollout that the gateway knows"));
     }
 
     private Optional<RevertOrder> convertOrder(SuspendOrder order) {
@@ -61,8 +61,8 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
                         && order.getClusterId().equals(context.clusterId())
                         && Signatures.isAuthentic(order, context.trustRoots()))
                 .findFirst()
-                .map(rollout ->
-                        OrderMigration.signOrder(context, rollout.getDigest(), order.getRolloutId(), order.getReason()));
+                .map(rollout -> OrderMigration.signOrder(
+                        context, rollout.getDigest(), order.getRolloutId(), order.getReason()));
     }
 
     private CompletableFuture<SuspendResponse> acceptOrders(List<RevertOrder> orders) {
@@ -90,12 +90,12 @@ record SuspendService(NodeContext context, ViewKeeper keeper, OrderRelay relay, 
                 .flatMap(CohortState::streamModels)
                 .forEach(model -> digestsByModelId.put(ModelDigests.toModelId(model.getDigest()), model.getDigest()));
         return view.rollouts().getRolloutsList().stream()
-                .filter(rollout -> digestsByModelId.containsKey(rollout.getCandidateModelId()))
                 .map(rollout -> SuspendResponse.Rollout.newBuilder()
                         .setRolloutId(rollout.getRolloutId())
                         .setName(rollout.getName())
-                        .setDigest(digestsByModelId.get(rollout.getCandidateModelId()))
+                        .setDigest(digestsByModelId.getOrDefault(rollout.getCandidateModelId(), ""))
                         .build())
+                .filter(rollout -> !rollout.getDigest().isEmpty())
                 .toList();
     }
 

@@ -1,9 +1,9 @@
 package dev.koru.gateway;
 
-import dev.koru.protocol.ModelDigests;
 import dev.koru.cluster.NodeContext;
 import dev.koru.cluster.NodeDirectory;
 import dev.koru.cluster.SuspendClient;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.ReportCodec;
@@ -156,7 +156,9 @@ final class GatewayFixture {
                 .setTopology(TOPOLOGY)
                 .setAssignments(createAssignments(rolloutActive))
                 .setRollouts(MonitoredRollouts.newBuilder()
-                        .addRollouts(MonitoredRollout.newBuilder().setRolloutId(ROLLOUT_ID).setCandidateModelId(ModelDigests.toModelId(CANDIDATE)))));
+                        .addRollouts(MonitoredRollout.newBuilder()
+                                .setRolloutId(ROLLOUT_ID)
+                                .setCandidateModelId(ModelDigests.toModelId(CANDIDATE)))));
     }
 
     void addPartition() {
@@ -202,7 +204,8 @@ final class GatewayFixture {
                         operator.getNetwork(),
                         operator.createEventLoop("operator"),
                         Services.SUSPEND,
-                        GATEWAY, request),
+                        GATEWAY,
+                        request),
                 Duration.ofSeconds(1));
     }
 

@@ -1,9 +1,5 @@
 package dev.koru.gateway;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Random;
-import java.util.Set;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -19,10 +15,14 @@ import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.security.Credentials;
 import dev.koru.security.OrderSignatures;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayOrderTest {
@@ -76,8 +76,8 @@ class GatewayOrderTest {
                 .addAllStableCohortIds(IntStream.range(0, 2700).boxed().toList());
         assertThat(order.build().getSerializedSize()).isLessThan(RevertOrders.MAX_ORDER_BYTES);
         IntStream.rangeClosed(1, 128)
-                .forEach(orderId ->
-                        fixture.sendFromController(order.setOrderId(orderId).setRolloutId(orderId).build()));
+                .forEach(orderId -> fixture.sendFromController(
+                        order.setOrderId(orderId).setRolloutId(orderId).build()));
 
         DirectiveUpdate update =
                 fixture.connectAgent("canary", Hello.newBuilder()).getLastUpdate();
@@ -222,7 +222,8 @@ class GatewayOrderTest {
     @Test
     void relaysTheNewestOrderAtOnceAndEveryOrderInTime() {
         List<RevertOrder> orders = IntStream.rangeClosed(1, 200)
-                .mapToObj(id -> ORDER.toBuilder().setOrderId(id).setRolloutId(id).build())
+                .mapToObj(
+                        id -> ORDER.toBuilder().setOrderId(id).setRolloutId(id).build())
                 .toList();
         Random random = new Random(1);
         Set<RevertOrder> relayed = new HashSet<>();

@@ -101,4 +101,17 @@ class GatewayStandbyTest {
                 .extracting(update -> update.getDirective().getStamp().getIndex())
                 .containsExactly(1L, 1L, 2L);
     }
+
+    @Test
+    void sessionClockStartsWhenADelayedActivationWasSent() {
+        fixture.runForMillis(14_000);
+        robot.sendHello(Hello.newBuilder().setSessionMillis(4000));
+        robot.sendFrame(GatewayFixture.Robot.createFrame(1).setSessionMillis(0));
+        robot.waitForHeartbeat();
+
+        assertThat(robot.getAcknowledgements())
+                .last()
+                .satisfies(acknowledgement ->
+                        assertThat(acknowledgement.getSessionMillis()).isBetween(10_000L, 12_000L));
+    }
 }

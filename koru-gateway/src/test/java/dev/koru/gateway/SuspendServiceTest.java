@@ -1,37 +1,37 @@
 package dev.koru.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.ArrayList;
-import java.time.Duration;
-import dev.koru.runtime.Environment;
-import dev.koru.runtime.NodeAddress;
-import dev.koru.protocol.Services;
-import dev.koru.cluster.RolloutSuspender;
-import dev.koru.security.Signatures;
-import dev.koru.protocol.wire.DesiredState;
-import dev.koru.protocol.wire.Assignments;
-import dev.koru.protocol.wire.SuspendRequest;
-import dev.koru.protocol.wire.SuspendOrder;
-import dev.koru.protocol.wire.ModelManifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.cluster.RolloutSuspender;
 import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.Services;
+import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GrantRefusal;
 import dev.koru.protocol.wire.Hello;
+import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Revocations;
+import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.protocol.wire.SuspendRequest;
 import dev.koru.protocol.wire.SuspendResponse;
 import dev.koru.protocol.wire.ViewUpdate;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.NodeAddress;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.OrderSignatures;
+import dev.koru.security.Signatures;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SuspendServiceTest {
     private static final RevertOrder ORDER = createOrder("cluster", GatewayFixture.AUTHORITY);
@@ -130,12 +130,15 @@ class SuspendServiceTest {
     @ValueSource(booleans = {true, false})
     void obeysOrRefusesTheRequestOfTheFirstReleasesCommand(boolean authentic) throws IOException {
         // The first release's file has the encoding of its request.
-        SuspendOrder.Builder order = SuspendRequest.parseFrom(Base64.getDecoder().decode(FIRST_RELEASE_FILE))
-                .getFirstReleaseOrders(0)
-                .toBuilder();
+        SuspendOrder.Builder order =
+                SuspendRequest.parseFrom(Base64.getDecoder().decode(FIRST_RELEASE_FILE))
+                        .getFirstReleaseOrders(0)
+                        .toBuilder();
         SuspendResponse response = fixture.sendRequest(SuspendRequest.newBuilder()
                 .addFirstReleaseOrders(
-                        authentic ? Signatures.signSuspendOrder(order, GatewayFixture.AUTHORITY.operator()) : order.build())
+                        authentic
+                                ? Signatures.signSuspendOrder(order, GatewayFixture.AUTHORITY.operator())
+                                : order.build())
                 .build());
         fixture.runForMillis(10);
 
@@ -149,7 +152,8 @@ class SuspendServiceTest {
     void commandSuspendsARolloutOnAGatewayOfTheFirstRelease() {
         List<SuspendRequest> requests = new ArrayList<>();
         SuspendResponse status = SuspendResponse.newBuilder()
-                .addRollouts(SuspendResponse.Rollout.newBuilder().setRolloutId(5).setName("v2"))
+                .addRollouts(
+                        SuspendResponse.Rollout.newBuilder().setRolloutId(5).setName("v2"))
                 .setTopology(GatewayFixture.TOPOLOGY)
                 .build();
         Environment gateway = fixture.gatewayMachine.start();

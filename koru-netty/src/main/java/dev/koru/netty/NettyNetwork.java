@@ -27,11 +27,15 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** TCP connections with mutual TLS. A frame is a 4-byte big-endian length and one protobuf message. */
 final class NettyNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
     private static final WriteBufferWaterMark NODE_WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
 
@@ -40,6 +44,9 @@ final class NettyNetwork implements Network {
     private final int basePort;
     private final ProxySettings proxies;
     private final AtomicInteger robotSocketCount = new AtomicInteger();
+    private final AtomicBoolean proxyWarningLogged = new AtomicBoolean();
+
+    private record Route(Optional<ProxySettings.HttpProxy> proxy, String failurePrefix) {}
 
     NettyNetwork(TlsContexts tlsContexts, String bindHost, int basePort) {
         this(tlsContexts, bindHost, basePort, new ProxySettings(Map.of()));
@@ -94,13 +101,8 @@ final class NettyNetwork implements Network {
             Service<Q, R> service, NodeAddress address, EventLoop eventLoop, ConnectionListener<R> listener) {
         NettyConnection<R, Q> connection =
                 NettyConnection.createOutgoing(eventLoop, service.responseParser(), address.name(), listener);
-        Optional<ProxySettings.HttpProxy> proxy;
-        try {
-            proxy = proxies.findProxy("https", address.host(), address.getPort(service.port()));
-        } catch (IllegalArgumentException malformedVariable) {
-            connection.closeWithReason(String.valueOf(malformedVariable.getMessage()));
-            return connection;
-        }
+        Route route = selectRoute(address.host(), address.getPort(service.port()));
+        Optional<ProxySettings.HttpProxy> proxy = route.proxy();
         Bootstrap bootstrap = new Bootstrap()
                 .group(((NettyEventLoop) eventLoop).getGroup())
                 .channel(NettyEventLoop.getClientChannelType())
@@ -117,8 +119,7 @@ final class NettyNetwork implements Network {
                 proxy.isEmpty() ? bootstrap.connect(target) : ProxyTunnels.openTunnel(bootstrap, proxy.get(), target);
         attempt.addListener(result -> {
             if (!result.isSuccess()) {
-                connection.closeWithReason(
-                        proxy.map(used -> "proxy " + used + ": ").orElse("") + result.cause());
+                connection.closeWithReason(route.failurePrefix() + result.cause());
             }
         });
         return connection;
@@ -127,6 +128,19 @@ final class NettyNetwork implements Network {
     @Override
     public boolean isNearConnectionLimit() {
         return robotSocketCount.get() > SocketAcceptor.MAX_SOCKET_COUNT / 10 * 9;
+    }
+
+    /** A host can set a variable for other programs, such as the URL of a SOCKS proxy. That must not cut the robot off. */
+    private Route selectRoute(String host, int port) {
+        try {
+            Optional<ProxySettings.HttpProxy> proxy = proxies.findProxy("https", host, port);
+            return new Route(proxy, proxy.map(used -> "proxy " + used + ": ").orElse(""));
+        } catch (IllegalArgumentException unusableVariable) {
+            if (proxyWarningLogged.compareAndSet(false, true)) {
+                LOG.warn("Connecting without a proxy, because {}", unusableVariable.getMessage());
+            }
+            return new Route(Optional.empty(), unusableVariable.getMessage() + "; without a proxy: ");
+        }
     }
 
     private static ChannelInitializer<Channel> createInitializer(

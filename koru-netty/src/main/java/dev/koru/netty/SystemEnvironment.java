@@ -112,6 +112,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     public void halt(Throwable cause) {
         if (!closed) {
             LOG.error("Halting after an unrecoverable error", cause);
+            LogQueue.drainStandardError();
             Runtime.getRuntime().halt(HALT_EXIT_CODE);
         }
     }

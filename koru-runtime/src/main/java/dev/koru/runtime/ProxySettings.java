@@ -3,18 +3,22 @@ package dev.koru.runtime;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.PasswordAuthentication;
-import java.net.URI;
-import java.net.URISyntaxException;
+import java.net.URLDecoder;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP proxies that {@code https_proxy}, {@code http_proxy}, {@code all_proxy} and {@code no_proxy} select. */
 public final class ProxySettings {
     private static final int DEFAULT_PORT = 80;
+    private static final int MAX_PORT = 65_535;
+    private static final Pattern PROXY_URL = Pattern.compile(
+            "(?i)(http://)?((?<credentials>[^/]*)@)?(?<host>[\\w.-]+|\\[[0-9a-f:.]+(%\\w+)?])(:(?<port>\\d{1,5}))?(/(?!/)[^@]*)?");
     private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d+){3}|::1");
     private static final Pattern LOOPBACK_PROXY =
             Pattern.compile("(http://)?([^/]*@)?\\[?(" + LOOPBACK_HOST + ")]?(:\\d+)?/?");
@@ -72,22 +76,29 @@ public final class ProxySettings {
         String value = readVariable(name);
         // The value can contain a password, so the message omits it.
         String message = "the environment variable " + name + " must have the form http://[USER:PASSWORD@]HOST:PORT";
-        URI url;
-        try {
-            url = new URI(value.contains("://") ? value : "http://" + value);
-        } catch (URISyntaxException e) {
-            throw new IllegalArgumentException(message + ": " + e.getReason());
-        }
-        if (!"http".equalsIgnoreCase(url.getScheme()) || url.getHost() == null) {
+        // URI rejects host names with underscores and passwords with an unencoded '@', both of which curl accepts.
+        Matcher url = PROXY_URL.matcher(value);
+        if (!url.matches()) {
             throw new IllegalArgumentException(message);
         }
-        PasswordAuthentication credentials = null;
-        if (url.getUserInfo() != null) {
-            String[] fields = url.getUserInfo().split(":", 2);
-            credentials = new PasswordAuthentication(fields[0], (fields.length > 1 ? fields[1] : "").toCharArray());
+        int port = url.group("port") == null ? DEFAULT_PORT : Integer.parseInt(url.group("port"));
+        if (port > MAX_PORT) {
+            throw new IllegalArgumentException(message + ": the port is above " + MAX_PORT);
         }
-        return new HttpProxy(
-                normalizeHost(url.getHost()), url.getPort() < 0 ? DEFAULT_PORT : url.getPort(), credentials);
+        PasswordAuthentication credentials = null;
+        if (url.group("credentials") != null) {
+            String[] fields = url.group("credentials").split(":", 2);
+            credentials = new PasswordAuthentication(
+                    decodeField(fields[0]),
+                    decodeField(fields.length > 1 ? fields[1] : "").toCharArray());
+        }
+        return new HttpProxy(normalizeHost(url.group("host")), port, credentials);
+    }
+
+    /** Decodes percent escapes. A plus sign, or a percent sign that starts no escape, stands for itself. */
+    private static String decodeField(String field) {
+        return URLDecoder.decode(
+                field.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
     }
 
     private static String normalizeHost(String host) {

@@ -46,6 +46,14 @@ class ProxySettingsTest {
                 .hasMessageNotContaining("secret");
     }
 
+    @Test
+    void acceptsUnderscoresAndUnencodedPasswords() {
+        ProxySettings.HttpProxy proxy = findProxy("http://robot:p@s+s%@squid_proxy:3128");
+
+        assertThat(proxy).hasToString("squid_proxy:3128");
+        assertThat(new String(proxy.credentials().getPassword())).isEqualTo("p@s+s%");
+    }
+
     private static ProxySettings.HttpProxy findProxy(String url) {
         return new ProxySettings(Map.of("all_proxy", url))
                 .findProxy("https", "koru", 7400)

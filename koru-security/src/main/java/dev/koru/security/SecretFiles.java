@@ -19,8 +19,12 @@ public final class SecretFiles {
         Disk disk = LocalDisk.open(directory);
         // On POSIX systems a temporary file has mode 0600.
         Path temporaryFile = Files.createTempFile(directory, "secret", ".tmp");
-        Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
         disk.sync();
     }
 }

@@ -1,11 +1,10 @@
 package dev.koru.security;
 
-import dev.koru.protocol.wire.SuspendOrder;
-import dev.koru.protocol.wire.SuspendOrderOrBuilder;
-import java.util.HexFormat;
 import com.google.protobuf.ByteString;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.SigningKey;
+import dev.koru.protocol.wire.SuspendOrder;
+import dev.koru.protocol.wire.SuspendOrderOrBuilder;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
@@ -14,6 +13,7 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.util.Base64;
+import java.util.HexFormat;
 
 /** The signatures of the operator and the node authority. Each signed text starts with its purpose, so a signature is valid for one purpose only. */
 public final class Signatures {

@@ -61,6 +61,16 @@ public final class ModelStore {
         return new ModelStore(disk);
     }
 
+    /** Like {@link #open}, for a robot, which needs its models also from a disk that fails. */
+    public static ModelStore openDespiteErrors(Disk disk) {
+        try {
+            return open(disk);
+        } catch (IOException e) {
+            LOG.error("Cannot write to the model directory: {}", e.toString());
+            return new ModelStore(disk);
+        }
+    }
+
     public boolean contains(String digest) throws IOException {
         return disk.exists(checkDigest(digest));
     }

@@ -1,9 +1,9 @@
 package dev.koru.agent.command;
 
 import dev.koru.agent.daemon.AgentDaemon;
+import dev.koru.netty.LogQueue;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine;
@@ -21,6 +21,7 @@ public final class AgentCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        LogQueue.replaceStandardError();
         return runUntilShutdown(new AgentDaemon(directoryOption.getDirectory()));
     }
 
@@ -31,8 +32,9 @@ public final class AgentCommand implements Callable<Integer> {
             try {
                 daemon.close();
             } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                System.err.println("error: " + e.getMessage());
             }
+            LogQueue.drainStandardError();
             closed.countDown();
         }));
         closed.await();

@@ -2,6 +2,7 @@ package dev.koru.agent.command;
 
 import dev.koru.agent.daemon.DaemonConfig;
 import dev.koru.agent.daemon.SiteCacheDaemon;
+import dev.koru.netty.LogQueue;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -22,6 +23,7 @@ final class CacheCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        LogQueue.replaceStandardError();
         return AgentCommand.runUntilShutdown(
                 new SiteCacheDaemon(directoryOption.getDirectory(), DaemonConfig.parseAddress("", listenAddress)));
     }

@@ -123,6 +123,9 @@ final class EnrollCommand implements Callable<Integer> {
                 Pem.parseCertificate(enrollment.robotCaPem()),
                 Pem.parseCertificate(enrollment.operatorCertificatePem()));
         checkSameCluster(directory, keyFiles.findCertificate(TrustRoots.NODE_FILE_NAME), trustRoots.node());
+        // The backup of a disk image has the key of another robot.
+        LocalDisk.open(directory.getCredentialsDirectory())
+                .delete(directory.getCredentialsBackup().getFileName().toString());
         new Credentials(new Identity(keys.getPrivate(), Pem.parseCertificate(enrollment.certificatePem())), trustRoots)
                 .save(directory.getCredentialsDirectory());
         SecretFiles.write(

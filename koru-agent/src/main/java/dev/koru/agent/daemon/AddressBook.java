@@ -52,11 +52,14 @@ final class AddressBook implements GatewaySource {
     }
 
     /** A proxy resolves the names that it serves. */
-    static List<String> resolveHost(NodeAddress address) {
-        if (ProxySettings.readEnvironment()
-                .findProxy("https", address.host(), address.getPort(Port.ROBOT))
-                .isPresent()) {
-            return List.of();
+    static List<String> resolveHost(ProxySettings proxies, NodeAddress address) {
+        try {
+            if (proxies.findProxy("https", address.host(), address.getPort(Port.ROBOT))
+                    .isPresent()) {
+                return List.of();
+            }
+        } catch (IllegalArgumentException unusableVariable) {
+            // The connections are direct, and report the variable.
         }
         try {
             return Stream.of(InetAddress.getAllByName(address.host()))
@@ -120,6 +123,11 @@ final class AddressBook implements GatewaySource {
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
+    }
+
+    /** Returns true for the addresses that stand for a name. Only names that no proxy serves have any. */
+    boolean isResolvedAddress(String host) {
+        return ipAddressesByHost.values().stream().anyMatch(hosts -> hosts.size() > 1 && hosts.contains(host));
     }
 
     List<URI> listApiEndpoints() {

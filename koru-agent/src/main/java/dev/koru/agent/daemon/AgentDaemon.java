@@ -25,6 +25,7 @@ import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.LocalDisk;
+import dev.koru.runtime.ProxySettings;
 import dev.koru.security.Credentials;
 import dev.koru.security.OrderSignatures;
 import dev.koru.transfer.ModelDownloader;
@@ -57,20 +58,31 @@ public final class AgentDaemon implements Closeable {
 
     /** Starts the agent of {@code directory}. */
     public AgentDaemon(AgentDirectory directory) throws IOException {
-        DaemonConfig config = directory.readConfig();
+        StartupFiles startupFiles = new StartupFiles(directory);
+        DaemonConfig config = startupFiles.readConfig();
         directoryLock = LocalDisk.open(directory.root()).lock();
-        Credentials credentials = Credentials.load(directory.getCredentialsDirectory());
+        Credentials credentials = startupFiles.loadCredentials();
         environment = new SystemEnvironment(directory.getDataDirectory(), credentials);
         eventLoop = new BootTimeEventLoop(environment.createEventLoop("agent"));
-        RobotNetwork network = new RobotNetwork(environment, credentials);
         prepareDataDirectory(environment.getDisk(), credentials.identity().getName());
         DiskStorage storage = new DiskStorage(
-                environment, eventLoop, environment.createWorker("storage"), BootTimeEventLoop.readClockId());
-        AddressBook addresses =
-                new AddressBook(config, eventLoop, environment.createWorker("addresses"), AddressBook::resolveHost);
+                environment,
+                eventLoop,
+                environment.createWorker("storage"),
+                BootTimeEventLoop.readClockId(),
+                // The file holds up to 1.25 times a capacity that is at most a third of the heap.
+                Runtime.getRuntime().maxMemory() / 2);
+        ProxySettings proxies = ProxySettings.readEnvironment();
+        AddressBook addresses = new AddressBook(
+                config,
+                eventLoop,
+                environment.createWorker("addresses"),
+                address -> AddressBook.resolveHost(proxies, address));
+        RobotNetwork network = new RobotNetwork(environment, credentials, proxies, addresses::isResolvedAddress);
         addresses.useStorage(storage);
         // LocalDisk would create a private directory, and the control process may run as another user.
-        ModelStore store = ModelStore.open(LocalDisk.open(LocalDisk.createDirectories(directory.getModelDirectory())));
+        ModelStore store = ModelStore.openDespiteErrors(
+                LocalDisk.open(LocalDisk.createDirectories(directory.getModelDirectory())));
         ModelFingerprints fingerprints = new ModelFingerprints(
                 directory.getModelDirectory(), environment.createWorker("model-fingerprints"), eventLoop);
         ModelDirectory models = new ModelDirectory(
@@ -97,9 +109,15 @@ public final class AgentDaemon implements Closeable {
         describeInstallation(credentials);
         eventLoop.execute(agent::start);
 
+        Executor backupWorker = environment.createWorker("backup");
+        backupWorker.execute(() -> {
+            startupFiles.backUpConfig();
+            startupFiles.backUpCredentials(credentials);
+        });
         CertificateRenewer renewer = CertificateRenewer.create(directory, credentials, addresses, changed -> {
             network.setCredentials(changed);
             describeInstallation(changed);
+            backupWorker.execute(() -> startupFiles.backUpCredentials(changed));
         });
         socket = ControlSocket.listen(
                 directory.getSocketFile(), eventLoop, new RequestDispatcher(agent, control, renewer::findFailure));

@@ -16,6 +16,11 @@ public record AgentDirectory(Path root) {
         return root.resolve("credentials");
     }
 
+    /** It is inside the credentials, so that removing them from a disk image removes it too. */
+    public Path getCredentialsBackup() {
+        return getCredentialsDirectory().resolve("backup");
+    }
+
     /** The authorities of the API at enrollment, which differ from the node root behind a load balancer. */
     public Path getApiAuthorityFile() {
         return getCredentialsDirectory().resolve("api-ca.crt");

@@ -45,6 +45,10 @@ final class CertificateRenewer {
     private final Function<Credentials, X509Certificate> issuer;
     private final Consumer<Credentials> onChange;
     private Credentials credentials;
+
+    /** What the files held when they were last read or written. It is older than the credentials in use after a failed write. */
+    private Credentials storedCredentials;
+
     private @Nullable FileTime directoryTime;
     private long nextAttemptMillis = Long.MIN_VALUE;
     private long retryDelayMillis = CHECK_PERIOD.toMillis();
@@ -58,6 +62,7 @@ final class CertificateRenewer {
             Consumer<Credentials> onChange) {
         this.credentialsDirectory = credentialsDirectory;
         this.credentials = credentials;
+        storedCredentials = credentials;
         this.issuer = issuer;
         this.onChange = onChange;
     }
@@ -121,7 +126,11 @@ final class CertificateRenewer {
                 return false;
             }
             directoryTime = time;
-            return adoptCredentials(Credentials.load(credentialsDirectory));
+            Credentials loaded = Credentials.load(credentialsDirectory);
+            readFailure = null;
+            boolean replaced = !loaded.equals(storedCredentials);
+            storedCredentials = loaded;
+            return replaced && adoptCredentials(loaded);
         } catch (IOException | RuntimeException e) {
             readFailure = "cannot read the credentials; run the enroll command again: " + e.getMessage();
             return false;
@@ -149,6 +158,7 @@ final class CertificateRenewer {
         adoptCredentials(new Credentials(
                 new Identity(credentials.identity().privateKey(), certificate), credentials.trustRoots()));
         credentials.save(credentialsDirectory);
+        storedCredentials = credentials;
         LOG.info("Renewed the certificate until {}", certificate.getNotAfter().toInstant());
     }
 

@@ -14,6 +14,7 @@ import dev.koru.security.Credentials;
 import dev.koru.security.TrustRoots;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The daemon's network. New connections use the latest certificate. An address with a name is a site cache, which must
@@ -21,17 +22,26 @@ import java.util.function.Function;
  */
 final class RobotNetwork implements Network {
     private final SystemEnvironment environment;
+    private final ProxySettings proxies;
+    private final Predicate<String> directHosts;
     private volatile Networks networks;
 
-    private record Networks(Network gateways, Network siteCache) {}
+    private record Networks(Network gateways, Network directGateways, Network siteCache) {}
 
-    RobotNetwork(SystemEnvironment environment, Credentials credentials) {
+    /** {@code directHosts} matches the IP addresses of names that {@code no_proxy} excludes. */
+    RobotNetwork(
+            SystemEnvironment environment,
+            Credentials credentials,
+            ProxySettings proxies,
+            Predicate<String> directHosts) {
         this.environment = environment;
-        networks = createNetworks(environment, credentials);
+        this.proxies = proxies;
+        this.directHosts = directHosts;
+        networks = createNetworks(environment, credentials, proxies);
     }
 
     void setCredentials(Credentials credentials) {
-        networks = createNetworks(environment, credentials);
+        networks = createNetworks(environment, credentials, proxies);
     }
 
     @Override
@@ -45,7 +55,8 @@ final class RobotNetwork implements Network {
     @Override
     public <Q extends MessageLite, R extends MessageLite> Connection<Q> connect(
             Service<Q, R> service, NodeAddress address, EventLoop eventLoop, ConnectionListener<R> listener) {
-        Network network = address.name().isEmpty() ? networks.gateways() : networks.siteCache();
+        Network gateways = directHosts.test(address.host()) ? networks.directGateways() : networks.gateways();
+        Network network = address.name().isEmpty() ? gateways : networks.siteCache();
         return network.connect(
                 service,
                 address,
@@ -53,11 +64,13 @@ final class RobotNetwork implements Network {
                 listener);
     }
 
-    private static Networks createNetworks(SystemEnvironment environment, Credentials credentials) {
+    private static Networks createNetworks(
+            SystemEnvironment environment, Credentials credentials, ProxySettings proxies) {
         TrustRoots roots = credentials.trustRoots();
         TrustRoots cacheRoots = new TrustRoots(roots.robot(), roots.robot(), roots.operator());
         return new Networks(
-                environment.createNetwork(credentials, ProxySettings.readEnvironment()),
+                environment.createNetwork(credentials, proxies),
+                environment.createNetwork(credentials),
                 environment.createNetwork(new Credentials(credentials.identity(), cacheRoots)));
     }
 }

@@ -7,6 +7,7 @@ import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.runtime.Port;
+import dev.koru.runtime.ProxySettings;
 import dev.koru.security.Credentials;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
@@ -41,10 +42,14 @@ public final class SiteCacheDaemon implements Closeable {
                 directory.root().resolve("cache"), credentials, listenAddress.host(), listenAddress.basePort());
         EventLoop eventLoop = environment.createEventLoop("cache");
         Executor worker = environment.createWorker("models");
-        RobotNetwork network = new RobotNetwork(environment, credentials);
         ModelStore store = ModelStore.open(environment.getDisk());
-        AddressBook addresses =
-                new AddressBook(config, eventLoop, environment.createWorker("addresses"), AddressBook::resolveHost);
+        ProxySettings proxies = ProxySettings.readEnvironment();
+        AddressBook addresses = new AddressBook(
+                config,
+                eventLoop,
+                environment.createWorker("addresses"),
+                address -> AddressBook.resolveHost(proxies, address));
+        RobotNetwork network = new RobotNetwork(environment, credentials, proxies, addresses::isResolvedAddress);
         addresses.useStorage(loadAddresses(), changed -> worker.execute(() -> saveAddresses(changed)));
         addresses.start(() -> {});
         SiteCache cache = new SiteCache(

@@ -34,6 +34,7 @@ public final class GatewayLink {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLink.class);
     private static final int MAX_CONCURRENT_ATTEMPTS = 3;
     private static final long ATTEMPT_DELAY_MILLIS = 500;
+    private static final long SEARCH_OVERLAP_MILLIS = 1000;
     private static final long FAILOVER_JITTER_MILLIS = 50;
     private static final long RETRY_JITTER_MILLIS = 500;
     private static final long MAX_RETRY_JITTER_MILLIS = 3000;
@@ -77,6 +78,7 @@ public final class GatewayLink {
     private final GatewaySource source;
     private final Listener listener;
     private final GatewayRotation rotation;
+    private final GatewaySearch search;
     private final DeadlineTimer connectTimer;
     private final ResponseTimeout responseTimeout = new ResponseTimeout();
     private final SessionOwner sessionOwner = new SessionOwner();
@@ -102,6 +104,7 @@ public final class GatewayLink {
         this.source = source;
         this.listener = listener;
         rotation = new GatewayRotation(random.nextLong());
+        search = new GatewaySearch(rotation);
         connectTimer = new DeadlineTimer(eventLoop, this::startAttempt);
     }
 
@@ -163,7 +166,10 @@ public final class GatewayLink {
     }
 
     private void startAttempt() {
-        rotation.takeNextAddress(this::isWorthAnAttempt).ifPresent(address -> {
+        Optional<NodeAddress> nextAddress = hasDegradedGateway()
+                ? search.takeNextAddress(this::isWorthAnAttempt)
+                : rotation.takeNextAddress(this::isWorthAnAttempt);
+        nextAddress.ifPresent(address -> {
             if (standby != null && standby.getAddress().equals(address)) {
                 rebalancing = true;
                 standby.requestHealth();
@@ -188,9 +194,20 @@ public final class GatewayLink {
         return active != null && active.isHealthy();
     }
 
+    private boolean hasDegradedGateway() {
+        return active != null && !active.isHealthy() && !active.isOverdue();
+    }
+
     private void scheduleNextAttempt() {
         connectTimer.cancel();
-        if (!attempts.isEmpty()) {
+        if (hasDegradedGateway() && search.isPassInProgress()) {
+            if (attempts.isEmpty()) {
+                connectTimer.setDelay(random.nextLong(FAILOVER_JITTER_MILLIS));
+            } else if (attempts.size() < MAX_CONCURRENT_ATTEMPTS
+                    && attempts.stream().noneMatch(GatewaySession::isOpen)) {
+                connectTimer.setDelay(SEARCH_OVERLAP_MILLIS);
+            }
+        } else if (!attempts.isEmpty()) {
             if (attempts.size() < MAX_CONCURRENT_ATTEMPTS && (active == null || active.isOverdue())) {
                 connectTimer.setDelay(ATTEMPT_DELAY_MILLIS * attempts.size());
             }
@@ -242,6 +259,7 @@ public final class GatewayLink {
 
     private void onFirstDirective(GatewaySession session, boolean quiet) {
         aliasAttemptCount = 0;
+        search.recordResponse(quiet);
         standbyDelayMillis = Math.min(
                 MAX_STANDBY_DELAY_MILLIS,
                 STANDBY_DELAY_MILLIS + (quiet ? 0 : STANDBY_DELAY_PER_CONNECT_TIME * session.getAgeMillis()));
@@ -287,6 +305,7 @@ public final class GatewayLink {
             sendHello(session, false);
         }
         failedAttemptCount = session.isHealthy() ? 0 : 1;
+        search.reset();
         lastRejection = "";
         LOG.debug("Connected to gateway {}", session.getAddress());
         listener.onConnected();
@@ -345,7 +364,10 @@ public final class GatewayLink {
                 }
                 return;
             }
-            cancelQueuedAttempts();
+            if (!hasDegradedGateway()) {
+                // In a search this gateway can be degraded too, and a queued attempt the only one that succeeds.
+                cancelQueuedAttempts();
+            }
             sendHello(session, active != null);
             scheduleNextAttempt();
         }
@@ -397,6 +419,7 @@ public final class GatewayLink {
             }
             if (changed) {
                 failedAttemptCount = 0;
+                search.reset();
                 if (hasHealthyGateway() && standby != null) {
                     cancelQueuedAttempts();
                 }

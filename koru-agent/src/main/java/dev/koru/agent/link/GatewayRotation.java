@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +48,10 @@ final class GatewayRotation {
 
     int getAddressCount() {
         return distinctCount;
+    }
+
+    Set<NodeAddress> findAddresses(Predicate<NodeAddress> filter) {
+        return addresses.stream().filter(filter).collect(Collectors.toSet());
     }
 
     NodeAddress getPreferredAddress() {

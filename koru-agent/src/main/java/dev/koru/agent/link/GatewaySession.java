@@ -29,6 +29,9 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
     private static final long ACTIVE_SILENCE_TIMEOUT_MILLIS = 6000;
     private static final long STANDBY_SILENCE_TIMEOUT_MILLIS = 45_000;
 
+    /** Covers the tags and lengths of a message, its frame and its orders, and the fields of a Hello. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 1024;
+
     /** Receives the events of a session. */
     interface Owner {
         void onOpen(GatewaySession session);
@@ -52,6 +55,7 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
     /** The held orders that either side has sent on this connection. */
     private final Set<Long> exchangedOrderIds = new HashSet<>();
 
+    private final SessionClock sessionClock = new SessionClock();
     private Hello hello = Hello.getDefaultInstance();
     private long requestMillis;
     private boolean awaitingDirective;
@@ -137,9 +141,11 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
 
     void sendHello(Hello.Builder next, List<RevertOrder> heldOrders) {
         exchangedOrderIds.clear();
+        sessionClock.findMillis(eventLoop.getTimeMillis()).ifPresent(next::setSessionMillis);
+        sessionClock.restartClock(eventLoop.getTimeMillis());
         hello = next.setObeysRevertOrders(true)
                 .setAcknowledgeOnRequest(true)
-                .addAllHeldOrders(takeUnsentOrders(heldOrders))
+                .addAllHeldOrders(takeUnsentOrders(heldOrders, ReportFrame.newBuilder()))
                 .build();
         robotGeneration = hello.getHighestStamp().getGeneration();
         awaitingDirective = true;
@@ -150,7 +156,7 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
 
     void sendFrame(ReportFrame.Builder frame, List<RevertOrder> heldOrders) {
         connection.send(RobotMessage.newBuilder()
-                .setFrame(frame.addAllHeldOrders(takeUnsentOrders(heldOrders)))
+                .setFrame(frame.addAllHeldOrders(takeUnsentOrders(heldOrders, frame)))
                 .build());
         if (frame.getAcknowledgementRequested()) {
             expectResponse();
@@ -187,6 +193,7 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
             overdue = false;
         }
         silenceTimer.setDelay(isStandby() ? STANDBY_SILENCE_TIMEOUT_MILLIS : ACTIVE_SILENCE_TIMEOUT_MILLIS);
+        sessionClock.recordReading(message.getAcknowledgement().getSessionMillis(), eventLoop.getTimeMillis());
         if (message.hasAcknowledgement()) {
             degraded = message.getAcknowledgement().getDegraded();
         } else if (message.hasDirectiveUpdate()) {
@@ -210,11 +217,20 @@ final class GatewaySession implements ConnectionListener<GatewayMessage> {
         owner.onClose(this, timedOut ? "the gateway does not answer" : reason);
     }
 
-    private List<RevertOrder> takeUnsentOrders(List<RevertOrder> heldOrders) {
+    /** Returns the orders that fit a message beside {@code frame}. The others follow with later frames. */
+    private List<RevertOrder> takeUnsentOrders(List<RevertOrder> heldOrders, ReportFrame.Builder frame) {
         List<RevertOrder> orders = new ArrayList<>(0);
+        int freeBytes = heldOrders.isEmpty()
+                ? 0
+                : RobotLimits.MAX_FRAME_BYTES
+                        - MESSAGE_OVERHEAD_BYTES
+                        - frame.build().getSerializedSize();
         for (RevertOrder order : heldOrders) {
-            if (orders.size() < RobotLimits.MAX_CARRIED_ORDERS && exchangedOrderIds.add(order.getOrderId())) {
+            if (orders.size() < RobotLimits.MAX_CARRIED_ORDERS
+                    && order.getSerializedSize() <= freeBytes
+                    && exchangedOrderIds.add(order.getOrderId())) {
                 orders.add(order);
+                freeBytes -= order.getSerializedSize();
             }
         }
         return orders;

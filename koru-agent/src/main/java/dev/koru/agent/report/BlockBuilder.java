@@ -46,10 +46,12 @@ final class BlockBuilder {
         return reportCount == 0;
     }
 
-    boolean canAddReport(HealthReport report) {
+    /** A block stores only its last end time, so each report must start where the previous one ended. */
+    boolean canAddReport(HealthReport report, long reportEndMillis) {
         return isEmpty()
                 || (reportCount < RobotLimits.MAX_REPORTS_PER_BLOCK
                         && encodedReports.size() + ReportCodec.getMaxSizeBytes(report) <= SpoolBlock.MAX_ENCODED_BYTES
+                        && SpoolBlock.isAdjacent(endMillis, reportEndMillis - report.intervalMillis())
                         && names.hasNamesOf(report));
     }
 

@@ -227,7 +227,9 @@ public final class FrameSender {
             output.accept(encoder.finishFrame(frame.setLeaseNonce(lastNonce), nowMillis));
         }
         flushTimer.setDeadline(
-                sentSummaryCount < summaries.size() ? nowMillis + RATE_LIMIT_RETRY_MILLIS : getHeartbeatTimeMillis());
+                sentSummaryCount < summaries.size() || spool.isFrameFull()
+                        ? nowMillis + RATE_LIMIT_RETRY_MILLIS
+                        : getHeartbeatTimeMillis());
     }
 
     private long getHeartbeatTimeMillis() {

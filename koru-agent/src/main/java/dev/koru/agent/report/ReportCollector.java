@@ -1,6 +1,7 @@
 package dev.koru.agent.report;
 
 import dev.koru.agent.storage.SpoolBlock;
+import dev.koru.protocol.TokenBucket;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.MetricSummaryWriter;
@@ -23,7 +24,11 @@ public final class ReportCollector {
     /** The four built-in incidents, and groups of named counters. */
     private static final int EVENT_KIND_COUNT = 16;
 
+    /** The rate of summaries that close because their names are full. It leaves room for the others in the sender's limit. */
+    private static final int MAX_OVERFLOWS_PER_SECOND = 8;
+
     private final EventLoop eventLoop;
+    private final TokenBucket overflowLimiter;
     private final ReportSpool spool;
     private final FrameSender sender;
     private final BlockBuilder blockBuilder;
@@ -43,6 +48,8 @@ public final class ReportCollector {
         this.eventLoop = eventLoop;
         this.spool = spool;
         this.sender = sender;
+        overflowLimiter =
+                new TokenBucket(MAX_OVERFLOWS_PER_SECOND, 8 * MAX_OVERFLOWS_PER_SECOND, eventLoop.getTimeMillis());
         blockBuilder = new BlockBuilder(bootId);
         // Sampling needs no cryptographic generator.
         metricWriter = new MetricSummaryWriter(new SplittableRandom(random.nextLong()));
@@ -53,6 +60,10 @@ public final class ReportCollector {
     public void addReport(HealthReport report, long endMillis) {
         if (summary.getIntervalMillis() + report.intervalMillis() > RobotLimits.MAX_INTERVAL_MILLIS) {
             closeSummary();
+        }
+        if (!metricWriter.canKeepReadings(report)
+                && (overflowLimiter.tryAcquire(1, eventLoop.getTimeMillis()) || !metricWriter.canKeepEvents(report))) {
+            queueSummary();
         }
         lastReportMillis = endMillis;
         addRawReport(report, lastReportMillis);
@@ -86,8 +97,9 @@ public final class ReportCollector {
         sender.flush();
     }
 
-    /** Spools a gap, which the next frame carries. */
+    /** Spools a gap, which the next frame carries. It ends the summary, whose reports must be consecutive. */
     public void addGap(int reportCount) {
+        queueSummary();
         sealBlock();
         blockBuilder.addGap(reportCount, eventLoop.getTimeMillis());
         sealBlock();
@@ -144,7 +156,7 @@ public final class ReportCollector {
     }
 
     private void addRawReport(HealthReport report, long endMillis) {
-        if (!blockBuilder.canAddReport(report)) {
+        if (!blockBuilder.canAddReport(report, endMillis)) {
             sealBlock();
             sender.flush();
         }

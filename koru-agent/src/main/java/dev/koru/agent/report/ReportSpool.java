@@ -1,5 +1,6 @@
 package dev.koru.agent.report;
 
+import com.google.protobuf.ByteString;
 import dev.koru.agent.storage.AgentStorage;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.report.RobotLimits;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
@@ -26,6 +28,12 @@ public final class ReportSpool {
     /** The range of a backlog's random delay grows by one millisecond per byte, up to this limit. */
     private static final long MAX_BACKLOG_DELAY_MILLIS = 10_000;
 
+    /**
+     * A frame takes no further block above this size. With the last block, the summaries and one held order, it stays within
+     * {@link RobotLimits#MAX_FRAME_BYTES}. The bulk window does not bound the size, because it ignores names.
+     */
+    private static final int MAX_BLOCK_BYTES_PER_FRAME = 24 * 1024;
+
     private final AgentStorage storage;
     private final long capacityBytes;
     private final LongConsumer saveListener;
@@ -37,7 +45,9 @@ public final class ReportSpool {
     private long unsentBytes;
     private long backlogStartMillis = Long.MIN_VALUE;
     private int usedWindowBytes;
+    private SpoolBlock.Site firstSite = SpoolBlock.Site.UNKNOWN;
     private boolean sitesDurable;
+    private boolean frameFull;
 
     private record SentBlock(SpoolBlock block, int cost) {}
 
@@ -46,7 +56,7 @@ public final class ReportSpool {
         this.saveListener = saveListener;
         this.storage = storage;
         this.capacityBytes = capacityBytes;
-        storage.loadBlocks().forEach(this::enqueueBlock);
+        storage.loadBlocks(this::enqueueSavedBlocks, this::recoverBlocks);
     }
 
     /** Returns the number of unacknowledged reports, including those in gaps. */
@@ -72,6 +82,7 @@ public final class ReportSpool {
      * deduplicates a block, so the assignment is made durable first.
      */
     void assignFirstSite(SpoolBlock.Site site, Runnable onSendable) {
+        firstSite = site;
         List<SpoolBlock> blocks = listBlocks();
         sitesDurable = blocks.stream().noneMatch(block -> block.site().equals(SpoolBlock.Site.UNKNOWN));
         if (!sitesDurable) {
@@ -84,10 +95,13 @@ public final class ReportSpool {
         }
     }
 
-    /** Marks as sent, and returns, the blocks that fit the bulk window. */
+    /** Marks as sent, and returns, the blocks that fit the bulk window and one frame. */
     List<ReportBlock> takeBlocks(long nowMillis) {
         List<ReportBlock> blocks = new ArrayList<>(1);
-        while (sitesDurable && !(unsentBlocks.isEmpty() && unsentGaps.isEmpty())) {
+        int frameBytes = 0;
+        ByteString names = ByteString.EMPTY;
+        frameFull = false;
+        while (sitesDurable && !frameFull && !(unsentBlocks.isEmpty() && unsentGaps.isEmpty())) {
             Deque<SpoolBlock> queue = unsentBlocks.isEmpty() ? unsentGaps : unsentBlocks;
             ReportBlock block = queue.getLast().toWire(nowMillis);
             int cost = RobotLimits.getBlockCost(block);
@@ -100,9 +114,18 @@ public final class ReportSpool {
             usedWindowBytes += cost;
             sentBlocks.add(new SentBlock(queue.removeLast(), cost));
             blocks.add(block);
+            // FrameEncoder omits names that equal the previous ones.
+            frameBytes += block.getSerializedSize() - (block.getMetricNames().equals(names) ? names.size() : 0);
+            names = block.getMetricNames();
+            frameFull = frameBytes >= MAX_BLOCK_BYTES_PER_FRAME;
         }
         Collections.reverse(blocks);
         return blocks;
+    }
+
+    /** Returns true if the size of a frame ended the last {@link #takeBlocks}. */
+    boolean isFrameFull() {
+        return frameFull;
     }
 
     void acknowledgeRange(SequenceRange range) {
@@ -127,6 +150,23 @@ public final class ReportSpool {
     /** Holds late blocks for a random time, so that a site's backlogs do not compete with its handshakes and summaries. */
     void delayBacklog(long nowMillis, RandomGenerator random) {
         backlogStartMillis = nowMillis + random.nextLong(1 + Math.min(unsentBytes, MAX_BACKLOG_DELAY_MILLIS));
+    }
+
+    /** Empties {@code blocks} one at a time, because merging copies them, and the heap has no room for two spools. */
+    private void enqueueSavedBlocks(Queue<SpoolBlock> blocks) {
+        while (!blocks.isEmpty()) {
+            enqueueBlock(blocks.remove().withDefaultSite(firstSite));
+        }
+    }
+
+    private void recoverBlocks(Queue<SpoolBlock> olderBlocks) {
+        olderBlocks.addAll(unsentBlocks);
+        unsentBlocks.clear();
+        unsentBytes = 0;
+        enqueueSavedBlocks(olderBlocks);
+        boolean hasSite = !firstSite.equals(SpoolBlock.Site.UNKNOWN);
+        sitesDurable = false;
+        saveBlocks(() -> sitesDurable |= hasSite);
     }
 
     private List<SpoolBlock> listBlocks() {

@@ -2,6 +2,8 @@ package dev.koru.agent.storage;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * What survives a restart of the agent. Methods do not block. They are called, and run their callbacks in a later task,
@@ -22,8 +24,14 @@ public interface AgentStorage {
     /** Runs {@code onDurable} once this state or a later one is durable. */
     void saveState(AgentState state, Runnable onDurable);
 
-    /** Returns the saved blocks, oldest first, once. Some may have been acknowledged already. */
-    List<SpoolBlock> loadBlocks();
+    /**
+     * Passes the saved blocks, oldest first, to one of the consumers, which empties the queue. Some may have been acknowledged
+     * already. It is called once, before any block is saved.
+     *
+     * @param onLoaded runs within this call
+     * @param onRecovered runs later instead, after a read error, and must call {@link #replaceBlocks}
+     */
+    void loadBlocks(Consumer<Queue<SpoolBlock>> onLoaded, Consumer<Queue<SpoolBlock>> onRecovered);
 
     /**
      * Saves a new block, or returns false if the caller must compact the spool with {@link #replaceBlocks} instead. The

@@ -3,13 +3,16 @@ package dev.koru.agent.storage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.koru.protocol.wire.ClusterAddresses;
+import dev.koru.runtime.BlockingCall;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +21,6 @@ import org.slf4j.LoggerFactory;
  * its next compaction, and the cluster deduplicates them if a crash makes the agent send them again.
  */
 public final class DiskStorage implements AgentStorage {
-    static final String STATE_FILE_NAME = "state";
 
     private static final String ADDRESS_FILE_NAME = "addresses";
     private static final Logger LOG = LoggerFactory.getLogger(DiskStorage.class);
@@ -32,39 +34,48 @@ public final class DiskStorage implements AgentStorage {
     private final RecordFile addressFile;
     private final RecordWriter<MessageLite> addressWriter;
     private final Optional<AgentState> initialState;
-    private List<SpoolBlock> initialBlocks = new ArrayList<>();
+    private final SpoolFile spoolFile;
+    private final Executor worker;
+    private final long maxSpoolBytes;
+
+    /** Empty if the spool had a read error. */
+    private Optional<Queue<SpoolBlock>> initialBlocks = Optional.empty();
+
     private boolean spoolCompacted;
     private long spoolBytes;
 
     /** Creates the storage of an agent whose clock starts anew with each run. */
     public DiskStorage(Environment environment, EventLoop eventLoop, Executor worker) throws IOException {
-        this(environment, eventLoop, worker, "");
+        this(environment, eventLoop, worker, "", Long.MAX_VALUE);
     }
 
     /**
      * Reads the files in the environment's data directory on the calling thread. Writes run on {@code worker}.
      *
      * @param clockId equal in all runs that share the clock of {@code eventLoop}. Only other runs' reports are dated by the wall clock
+     * @param maxSpoolBytes the heap that the saved blocks may occupy. The oldest beyond it become gaps
      */
-    public DiskStorage(Environment environment, EventLoop eventLoop, Executor worker, String clockId)
+    public DiskStorage(
+            Environment environment, EventLoop eventLoop, Executor worker, String clockId, long maxSpoolBytes)
             throws IOException {
         this.clockId = clockId;
         this.environment = environment;
         this.eventLoop = eventLoop;
 
-        RecordFile stateFile = new RecordFile(environment.getDisk(), STATE_FILE_NAME);
-        SpoolFile spoolFile = new SpoolFile(environment.getDisk());
+        this.worker = worker;
+        this.maxSpoolBytes = maxSpoolBytes;
+        StateFile stateFile = new StateFile(environment.getDisk());
+        spoolFile = new SpoolFile(environment.getDisk());
         stateWriter = new RecordWriter<>(stateFile, eventLoop, worker);
         spoolWriter = new RecordWriter<>(spoolFile, eventLoop, worker);
         addressFile = new RecordFile(environment.getDisk(), ADDRESS_FILE_NAME);
         addressWriter = new RecordWriter<>(addressFile, eventLoop, worker);
-        initialState = readState(stateFile);
         long epochOffsetMillis = getEpochOffsetMillis();
-        for (SpoolBlock block : spoolFile.readBlocks(record -> !clockId.isEmpty() && clockId.equals(record.getClockId())
-                ? record.getEndClockMillis() + epochOffsetMillis
-                : record.getEndEpochMillis())) {
-            initialBlocks.add(
-                    block.withEndMillis(Math.min(eventLoop.getTimeMillis(), block.endMillis() - epochOffsetMillis)));
+        SpoolFile.Content spool = spoolFile.readBlocks(record -> getEndTime(record, epochOffsetMillis), maxSpoolBytes);
+        initialState = stateFile.readState(addressFile.readRecords().isPresent()
+                || spool.blocks().stream().anyMatch(block -> !block.site().equals(SpoolBlock.Site.UNKNOWN)));
+        if (!spool.readError()) {
+            initialBlocks = Optional.of(convertBlocks(spool, epochOffsetMillis));
         }
     }
 
@@ -84,10 +95,12 @@ public final class DiskStorage implements AgentStorage {
     }
 
     @Override
-    public List<SpoolBlock> loadBlocks() {
-        List<SpoolBlock> blocks = initialBlocks;
-        initialBlocks = List.of();
-        return blocks;
+    public void loadBlocks(Consumer<Queue<SpoolBlock>> onLoaded, Consumer<Queue<SpoolBlock>> onRecovered) {
+        initialBlocks.ifPresentOrElse(onLoaded, () -> {
+            // The error may be transient, and the first write would replace the file.
+            spoolWriter.pauseWrites("cannot read the spool file");
+            recoverSpool(onRecovered);
+        });
     }
 
     @Override
@@ -120,17 +133,38 @@ public final class DiskStorage implements AgentStorage {
         addressWriter.replaceRecords(List.of(addresses), () -> {});
     }
 
-    static Optional<AgentState> readState(RecordFile file) throws IOException {
-        Optional<List<ByteString>> records = file.readRecords().map(RecordFile.Content::records);
-        if (records.isEmpty()) {
-            return Optional.empty();
+    private void recoverSpool(Consumer<Queue<SpoolBlock>> onRecovered) {
+        long epochOffsetMillis = getEpochOffsetMillis();
+        BlockingCall.submit(
+                worker,
+                eventLoop,
+                () -> spoolFile.recoverBlocks(record -> getEndTime(record, epochOffsetMillis), maxSpoolBytes),
+                spool -> {
+                    onRecovered.accept(convertBlocks(spool, epochOffsetMillis));
+                    spoolWriter.resumeWrites();
+                },
+                cause -> eventLoop.schedule(RecordWriter.RETRY_DELAY, () -> recoverSpool(onRecovered)));
+    }
+
+    private long getEndTime(SpoolRecord record, long epochOffsetMillis) {
+        return !clockId.isEmpty() && clockId.equals(record.getClockId())
+                ? record.getEndClockMillis() + epochOffsetMillis
+                : record.getEndEpochMillis();
+    }
+
+    /** Moves the blocks out of {@code spool}, with their times on the agent's clock. */
+    private Queue<SpoolBlock> convertBlocks(SpoolFile.Content spool, long epochOffsetMillis) {
+        if (spool.lostCount() > 0) {
+            LOG.error(
+                    "The spool lacks {} reports. Those that the cluster has not stored become a gap.",
+                    spool.lostCount());
         }
-        if (records.get().isEmpty()) {
-            // Any model on the disk may have been revoked, so none is known-good until the next grant.
-            LOG.error("The state file is corrupt. The robot is out of service until it receives a grant.");
-            return Optional.of(AgentState.getDefaultInstance());
-        }
-        return Optional.of(AgentState.parseFrom(records.get().get(0)));
+        spool.blocks()
+                .replaceAll(block -> block.withEndMillis(
+                        Math.min(eventLoop.getTimeMillis(), block.endMillis() - epochOffsetMillis)));
+        Queue<SpoolBlock> blocks = new ArrayDeque<>(spool.blocks());
+        spool.blocks().clear();
+        return blocks;
     }
 
     private SpoolRecord toRecord(SpoolBlock block) {

@@ -1,8 +1,11 @@
 package dev.koru.agent.storage;
 
 import dev.koru.runtime.EventLoop;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Storage without a disk. To restart a robot, stop its agent and give the same instance to a new one. */
@@ -27,10 +30,9 @@ public final class MemoryStorage implements AgentStorage {
     }
 
     @Override
-    public List<SpoolBlock> loadBlocks() {
-        List<SpoolBlock> loadedBlocks = blocks;
+    public void loadBlocks(Consumer<Queue<SpoolBlock>> onLoaded, Consumer<Queue<SpoolBlock>> onRecovered) {
+        onLoaded.accept(new ArrayDeque<>(blocks));
         blocks = List.of();
-        return loadedBlocks;
     }
 
     /** Saves nothing: the agent calls {@link #replaceBlocks} when it stops. */

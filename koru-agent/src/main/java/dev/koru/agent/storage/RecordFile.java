@@ -7,6 +7,7 @@ import dev.koru.runtime.Disk;
 import dev.koru.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -25,9 +26,20 @@ final class RecordFile implements RecordWriter.Target<MessageLite> {
 
     static final int HEADER_BYTES = 8;
 
-    /** The readable records. Unreadable bytes between them are damage; those at the end can be an interrupted write. */
-    record Content(List<ByteString> records, int repairedCount, int skippedBytes, int tailBytes) {
-        static final Content EMPTY = new Content(List.of(), 0, 0, 0);
+    /**
+     * What a read could not use. Invalid bytes between records are damage; those at the end can be an interrupted write.
+     *
+     * @param readError the disk failed to return some or all of the file
+     */
+    record Damage(int repairedCount, long skippedBytes, long tailBytes, boolean readError) {
+        static final Damage NONE = new Damage(0, 0, 0, false);
+    }
+
+    /** The readable records. */
+    record Content(List<ByteString> records, boolean readError) {}
+
+    interface RecordConsumer {
+        void acceptRecord(ByteString record) throws IOException;
     }
 
     private final Disk disk;
@@ -38,10 +50,50 @@ final class RecordFile implements RecordWriter.Target<MessageLite> {
         this.name = name;
     }
 
-    /** Returns empty if the file does not exist. */
+    /** Returns empty only if the file is known not to exist. */
     Optional<Content> readRecords() throws IOException {
-        Optional<byte[]> content = disk.readFile(name);
-        return content.isEmpty() ? Optional.empty() : Optional.of(parseRecords(content.get()));
+        List<ByteString> records = new ArrayList<>();
+        return streamRecords(records::add).map(damage -> new Content(records, damage.readError()));
+    }
+
+    /**
+     * Passes each readable record to {@code consumer}. Returns empty only if the file is known not to exist.
+     *
+     * @throws IOException if a later release wrote the file. A disk error is damage instead
+     */
+    Optional<Damage> streamRecords(RecordConsumer consumer) throws IOException {
+        Damage damage = Damage.NONE;
+        int formatVersion = FORMAT_VERSION;
+        try {
+            if (!FileWindow.retryCall(() -> disk.exists(name))) {
+                return Optional.empty();
+            }
+            try (DiskFile file = FileWindow.retryCall(() -> disk.openFile(name))) {
+                RecordParser parser = new RecordParser(file);
+                long header = parser.getHeader();
+                if (header >> Integer.SIZE == MAGIC && Integer.bitCount((int) header ^ FORMAT_VERSION) > 1) {
+                    formatVersion = (int) header;
+                } else {
+                    damage = parser.parseRecords(consumer);
+                }
+            }
+        } catch (IOException e) {
+            LOG.error("Cannot read file {}: {}", name, e.toString());
+            return Optional.of(new Damage(0, 0, 0, true));
+        }
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IOException(
+                    "file " + name + " has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+        }
+        logDamage(damage);
+        return Optional.of(damage);
+    }
+
+    /** Throws unless the disk accepts writes. Until it does, a read error says nothing about this file. */
+    void checkDiskWritable() throws IOException {
+        RecordFile probe = new RecordFile(disk, name + ".probe");
+        probe.replaceRecords(List.of());
+        disk.delete(probe.name);
     }
 
     /** Replaces the content atomically and durably. */
@@ -97,23 +149,15 @@ final class RecordFile implements RecordWriter.Target<MessageLite> {
         file.sync();
     }
 
-    private Content parseRecords(byte[] bytes) throws IOException {
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        if (bytes.length >= HEADER_BYTES
-                && buffer.getInt(0) == MAGIC
-                && Integer.bitCount(buffer.getInt(4) ^ FORMAT_VERSION) > 1) {
-            throw new IOException(
-                    "file " + name + " has format version " + buffer.getInt(4) + ", expected " + FORMAT_VERSION);
-        }
-        Content content = new RecordParser(bytes).parseRecords();
-        if (content.repairedCount() + content.skippedBytes() + content.tailBytes() > 0) {
+    private void logDamage(Damage damage) {
+        if (!damage.equals(Damage.NONE)) {
             LOG.warn(
-                    "File {}: repaired {} records, and skipped {} damaged bytes and {} at its end",
+                    "File {}: repaired {} records, and skipped {} damaged bytes and {} at its end{}",
                     name,
-                    content.repairedCount(),
-                    content.skippedBytes(),
-                    content.tailBytes());
+                    damage.repairedCount(),
+                    damage.skippedBytes(),
+                    damage.tailBytes(),
+                    damage.readError() ? ", after a read error" : "");
         }
-        return content;
     }
 }

@@ -1,12 +1,11 @@
 package dev.koru.agent.storage;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.runtime.Checksums;
+import dev.koru.runtime.DiskFile;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,19 +16,27 @@ final class RecordParser {
     private static final int REVERSED_POLYNOMIAL = 0x82f63b78;
     private static final int MAX_RECORD_BYTES = 1 << 20;
 
+    private final FileWindow window;
     private final ByteBuffer content;
 
-    RecordParser(byte[] content) {
-        this.content = ByteBuffer.wrap(content);
+    RecordParser(DiskFile file) throws IOException {
+        window = new FileWindow(file, RecordFile.HEADER_BYTES + MAX_RECORD_BYTES);
+        content = window.getBuffer();
+        window.moveTo(0);
     }
 
-    RecordFile.Content parseRecords() {
-        List<ByteString> records = new ArrayList<>();
+    /** Returns the magic number and the format version, or 0 if the file is too short. Call it before parsing the records. */
+    long getHeader() {
+        return content.limit() < RecordFile.HEADER_BYTES ? 0 : content.getLong(0);
+    }
+
+    RecordFile.Damage parseRecords(RecordFile.RecordConsumer consumer) throws IOException {
         int repairedCount = 0;
-        int skippedBytes = 0;
-        int interiorBytes = 0;
+        long skippedBytes = 0;
+        long interiorBytes = 0;
         boolean aligned = true;
-        for (int offset = RecordFile.HEADER_BYTES; offset < content.limit(); ) {
+        for (long fileOffset = RecordFile.HEADER_BYTES; fileOffset < window.getSizeBytes(); ) {
+            int offset = window.moveTo(fileOffset);
             ByteString record = findIntactRecord(offset, 0, aligned ? MAX_RECORD_BYTES : RobotLimits.MAX_FRAME_BYTES);
             if (record == null && aligned) {
                 record = repairRecord(offset);
@@ -37,15 +44,15 @@ final class RecordParser {
             }
             aligned = record != null;
             if (record != null) {
-                records.add(record);
+                consumer.acceptRecord(record);
                 interiorBytes = skippedBytes;
-                offset += RecordFile.HEADER_BYTES + record.size();
+                fileOffset += RecordFile.HEADER_BYTES + record.size();
             } else {
                 skippedBytes++;
-                offset++;
+                fileOffset++;
             }
         }
-        return new RecordFile.Content(records, repairedCount, interiorBytes, skippedBytes - interiorBytes);
+        return new RecordFile.Damage(repairedCount, interiorBytes, skippedBytes - interiorBytes, window.hasReadError());
     }
 
     /** Reads the record's length with the bits of {@code lengthMask} flipped. */
@@ -61,9 +68,7 @@ final class RecordParser {
 
     private @Nullable ByteString findIntactRecord(int offset, int lengthMask, int maxBytes) {
         ByteBuffer payload = findPayload(offset, lengthMask, maxBytes);
-        return payload != null && computeSyndrome(offset, payload) == 0
-                ? UnsafeByteOperations.unsafeWrap(payload)
-                : null;
+        return payload != null && computeSyndrome(offset, payload) == 0 ? ByteString.copyFrom(payload) : null;
     }
 
     private @Nullable ByteString repairRecord(int offset) {
@@ -75,7 +80,7 @@ final class RecordParser {
         }
         ByteBuffer payload = findPayload(offset, 0, MAX_RECORD_BYTES);
         return payload != null && correctBit(payload, computeSyndrome(offset, payload))
-                ? UnsafeByteOperations.unsafeWrap(payload)
+                ? ByteString.copyFrom(payload)
                 : null;
     }
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RecordWriter<M> {
     private static final Logger LOG = LoggerFactory.getLogger(RecordWriter.class);
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+    static final Duration RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration HANG_TIMEOUT = Duration.ofSeconds(15);
 
     /** Its methods block until the records are durable. */
@@ -62,6 +62,18 @@ final class RecordWriter<M> {
         writeQueuedBatch();
     }
 
+    /** Queues all writes until {@link #resumeWrites}, and reports {@code cause} as the failure. No write may have started. */
+    void pauseWrites(String cause) {
+        writing = true;
+        failure = cause;
+    }
+
+    void resumeWrites() {
+        writing = false;
+        failure = "";
+        writeQueuedBatch();
+    }
+
     Optional<String> findFailure() {
         if (failure.isEmpty() && writing && eventLoop.getTimeMillis() - writeStartMillis > HANG_TIMEOUT.toMillis()) {
             return Optional.of("a write to the data directory has not completed in " + HANG_TIMEOUT.toSeconds() + " s");
@@ -102,9 +114,7 @@ final class RecordWriter<M> {
     }
 
     private void onWritten(Batch<M> batch) {
-        writing = false;
-        failure = "";
-        writeQueuedBatch();
+        resumeWrites();
         batch.callbacks().forEach(Runnable::run);
     }
 }

@@ -155,7 +155,12 @@ public record SpoolBlock(
         }
         return reportCount + next.reportCount <= RobotLimits.MAX_REPORTS_PER_BLOCK
                 && reports.size() + next.reports.size() <= MAX_ENCODED_BYTES
-                && Math.abs(endMillis + next.durationMillis - next.endMillis) <= MAX_MERGE_SKEW_MILLIS;
+                && isAdjacent(endMillis, next.endMillis - next.durationMillis);
+    }
+
+    /** Returns true if reports that start at {@code nextStartMillis} may share a block with those before. */
+    public static boolean isAdjacent(long previousEndMillis, long nextStartMillis) {
+        return Math.abs(nextStartMillis - previousEndMillis) <= MAX_MERGE_SKEW_MILLIS;
     }
 
     /** Keeps the times of this block's reports, so the error of repeated merges does not accumulate. */

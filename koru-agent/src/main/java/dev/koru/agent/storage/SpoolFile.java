@@ -3,14 +3,15 @@ package dev.koru.agent.storage;
 import com.google.protobuf.ByteString;
 import dev.koru.runtime.Disk;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The spool's records, and an index file of their sequence ranges. The index is written second, so a range that the records
@@ -21,7 +22,8 @@ final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
     static final String FILE_NAME = "spool";
     static final String INDEX_FILE_NAME = "spool-index";
 
-    private static final Logger LOG = LoggerFactory.getLogger(SpoolFile.class);
+    /** The saved blocks, with gaps for {@code lostCount} reports. */
+    record Content(List<SpoolBlock> blocks, long lostCount, boolean readError) {}
 
     private final RecordFile recordFile;
     private final RecordFile indexFile;
@@ -32,18 +34,31 @@ final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
         indexFile = new RecordFile(disk, INDEX_FILE_NAME);
     }
 
-    /** Returns a gap for each lost range, and then the readable blocks. The cluster ignores a gap whose reports it has.
+    /**
+     * Returns a gap for each lost range, and then the readable blocks. The cluster ignores a gap whose reports it has.
      *
      * @param endTimes returns the end of a record on the present wall clock
+     * @param maxBytes above this size, the oldest blocks count as lost
      */
-    List<SpoolBlock> readBlocks(ToLongFunction<SpoolRecord> endTimes) throws IOException {
-        RecordFile.Content content = recordFile.readRecords().orElse(RecordFile.Content.EMPTY);
-        List<SpoolBlock> blocks = parseBlocks(content, endTimes);
+    Content readBlocks(ToLongFunction<SpoolRecord> endTimes, long maxBytes) throws IOException {
+        Deque<SpoolBlock> blocks = new ArrayDeque<>();
+        AtomicLong totalBytes = new AtomicLong();
+        AtomicLong droppedBytes = new AtomicLong();
+        RecordFile.Damage damage = recordFile
+                .streamRecords(payload -> {
+                    blocks.addLast(parseBlock(payload, endTimes));
+                    totalBytes.addAndGet(blocks.getLast().getSizeBytes());
+                    while (totalBytes.get() - droppedBytes.get() > maxBytes) {
+                        droppedBytes.addAndGet(blocks.removeFirst().getSizeBytes());
+                    }
+                })
+                .orElse(RecordFile.Damage.NONE);
         Map<Long, List<SpoolBlock>> blocksByBoot = blocks.stream()
                 .sorted(Comparator.comparingLong(SpoolBlock::firstSequence))
                 .collect(Collectors.groupingBy(SpoolBlock::bootId));
-        List<SpoolBlock> ranges = parseBlocks(indexFile.readRecords().orElse(RecordFile.Content.EMPTY), endTimes);
-        if (ranges.isEmpty() && content.skippedBytes() > 0) {
+        List<SpoolBlock> ranges = new ArrayList<>();
+        indexFile.streamRecords(payload -> ranges.add(parseBlock(payload, endTimes)));
+        if (ranges.isEmpty() && damage.skippedBytes() + droppedBytes.get() > 0) {
             // The first release wrote no index. Any report before the last one of a boot may be lost.
             blocksByBoot.values().stream()
                     .map(bootBlocks -> bootBlocks.get(bootBlocks.size() - 1))
@@ -52,13 +67,17 @@ final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
         }
         List<SpoolBlock> result = new ArrayList<>();
         ranges.forEach(range -> result.addAll(findGaps(range, blocksByBoot.getOrDefault(range.bootId(), List.of()))));
-        if (!result.isEmpty()) {
-            LOG.error(
-                    "The spool lacks {} reports. Those that the cluster has not stored become a gap.",
-                    result.stream().mapToLong(SpoolBlock::reportCount).sum());
-        }
+        long lostCount = result.stream().mapToLong(SpoolBlock::reportCount).sum();
         result.addAll(blocks);
-        return result;
+        return new Content(result, lostCount, damage.readError());
+    }
+
+    /** Like {@link #readBlocks}, but throws while the whole disk fails. */
+    Content recoverBlocks(ToLongFunction<SpoolRecord> endTimes, long maxBytes) throws IOException {
+        recordFile.checkDiskWritable();
+        Content content = readBlocks(endTimes, maxBytes);
+        recordFile.checkDiskWritable();
+        return content;
     }
 
     @Override
@@ -112,13 +131,8 @@ final class SpoolFile implements RecordWriter.Target<SpoolRecord> {
         return ranges.stream().map(range -> range.toRecord(0)).toList();
     }
 
-    private static List<SpoolBlock> parseBlocks(RecordFile.Content content, ToLongFunction<SpoolRecord> endTimes)
-            throws IOException {
-        List<SpoolBlock> blocks = new ArrayList<>();
-        for (ByteString payload : content.records()) {
-            SpoolRecord record = SpoolRecord.parseFrom(payload);
-            blocks.add(SpoolBlock.fromRecord(record).withEndMillis(endTimes.applyAsLong(record)));
-        }
-        return blocks;
+    private static SpoolBlock parseBlock(ByteString payload, ToLongFunction<SpoolRecord> endTimes) throws IOException {
+        SpoolRecord record = SpoolRecord.parseFrom(payload);
+        return SpoolBlock.fromRecord(record).withEndMillis(endTimes.applyAsLong(record));
     }
 }

@@ -46,7 +46,8 @@ public final class SpoolOwner {
     }
 
     private static boolean hasSite(Disk disk) throws IOException {
-        return DiskStorage.readState(new RecordFile(disk, DiskStorage.STATE_FILE_NAME))
+        return new StateFile(disk)
+                .readState(false)
                 .filter(AgentState::hasSiteId)
                 .isPresent();
     }

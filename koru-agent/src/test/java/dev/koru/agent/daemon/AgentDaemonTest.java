@@ -16,6 +16,9 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -139,6 +142,33 @@ class AgentDaemonTest {
         try (SocketChannel channel = connect()) {
             assertThat(exchangeLines(channel, ATTACH)).contains(MODEL_A.getDigest());
         }
+    }
+
+    @Test
+    void assignsTheKnownGoodModelWithAnyOneFileUnreadable(@TempDir Path otherDirectory) throws IOException {
+        daemon.close();
+        List<Path> files;
+        try (Stream<Path> paths = Files.walk(directory.root())) {
+            files = paths.filter(Files::isRegularFile)
+                    .filter(path -> !path.endsWith("lock") && !path.startsWith(directory.getModelDirectory()))
+                    .toList();
+        }
+        assertThat(files)
+                .contains(
+                        directory.getConfigFile(), directory.getDataDirectory().resolve("state"));
+
+        for (Path file : files) {
+            // Every access to a link to itself fails.
+            Files.move(file, otherDirectory.resolve("original"));
+            Files.createSymbolicLink(file, file);
+            daemon = new AgentDaemon(directory);
+            try (SocketChannel channel = connect()) {
+                assertThat(exchangeLines(channel, ATTACH)).as(file.toString()).contains(MODEL_A.getDigest());
+            }
+            daemon.close();
+            Files.move(otherDirectory.resolve("original"), file, StandardCopyOption.REPLACE_EXISTING);
+        }
+        daemon = new AgentDaemon(directory);
     }
 
     private SocketChannel connect() throws IOException {

@@ -6,7 +6,9 @@ import dev.koru.agent.FakeCluster;
 import dev.koru.api.Validation;
 import dev.koru.security.Credentials;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -82,5 +84,31 @@ class CertificateRenewerTest {
                 .checkCredentials(Instant.now(), 0, true);
 
         assertThat(renewals).containsExactly(enrolled);
+    }
+
+    @Test
+    void keepsARenewedCertificateThatItCouldNotSave() throws IOException {
+        original.save(directory);
+        X509Certificate issued = FakeCluster.AUTHORITY
+                .robots()
+                .issueCertificate(
+                        "robot", original.identity().certificate().getPublicKey(), List.of(), Duration.ofDays(999));
+        Path keyFile = directory.resolve("identity.key");
+        String key = Files.readString(keyFile);
+        CertificateRenewer renewer = new CertificateRenewer(directory, original, credentials -> issued, renewals::add);
+        // A file cannot replace a directory, so the save fails at its first file.
+        Files.delete(keyFile);
+        Files.createDirectory(keyFile);
+        renewer.checkCredentials(Instant.now(), 0, true);
+        Files.delete(keyFile);
+        Files.writeString(keyFile, key);
+        Files.setLastModifiedTime(directory, FileTime.fromMillis(0));
+
+        renewer.checkCredentials(Instant.now(), 5000, false);
+
+        assertThat(renewals)
+                .extracting(renewed -> renewed.identity().certificate())
+                .containsExactly(issued);
+        assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
     }
 }

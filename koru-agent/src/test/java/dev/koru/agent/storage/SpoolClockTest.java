@@ -9,6 +9,7 @@ import dev.koru.testkit.SimulatedMachine;
 import dev.koru.testkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,13 +35,14 @@ class SpoolClockTest {
                 1000,
                 ByteString.copyFromUtf8("report"),
                 ByteString.EMPTY);
-        new DiskStorage(environment, eventLoop, environment.createWorker("first"), "boot-1")
+        new DiskStorage(environment, eventLoop, environment.createWorker("first"), "boot-1", Long.MAX_VALUE)
                 .replaceBlocks(List.of(block), () -> {});
         simulation.runFor(Duration.ofSeconds(60));
         machine.setWallClockOffset(Duration.ofSeconds(stepSeconds));
 
-        List<SpoolBlock> blocks =
-                new DiskStorage(environment, eventLoop, environment.createWorker("second"), clockId).loadBlocks();
+        List<SpoolBlock> blocks = new ArrayList<>();
+        new DiskStorage(environment, eventLoop, environment.createWorker("second"), clockId, Long.MAX_VALUE)
+                .loadBlocks(blocks::addAll, recovered -> {});
 
         assertThat(blocks)
                 .extracting(loaded -> Math.round((eventLoop.getTimeMillis() - loaded.endMillis()) / 1000.0))

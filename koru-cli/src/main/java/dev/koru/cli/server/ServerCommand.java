@@ -2,6 +2,7 @@ package dev.koru.cli.server;
 
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.netty.LogQueue;
 import dev.koru.server.Server;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        LogQueue.replaceStandardError();
         Server.run(nodeDirectory.getLayout(), roles);
         return ExitCodes.SUCCESS;
     }

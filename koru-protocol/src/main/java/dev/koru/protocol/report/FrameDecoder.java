@@ -19,15 +19,20 @@ public final class FrameDecoder {
         return nowMillis - sessionStartMillis;
     }
 
+    /** Returns an upper bound of the time since a message was sent with {@code sentSessionMillis}. */
+    public long getTransitMillis(long sentSessionMillis, long nowMillis) {
+        long transitMillis = Math.max(0, getSessionMillis(nowMillis) - sentSessionMillis);
+        HealthReport.checkRange("the time in transit", transitMillis, Integer.MAX_VALUE);
+        return transitMillis;
+    }
+
     /**
      * Returns {@code frame} with the names of each summary and block, and with ages that end now.
      *
      * @throws IllegalArgumentException if metric names are malformed
      */
     public ReportFrame decodeFrame(ReportFrame frame, long nowMillis) {
-        long transitMillis =
-                frame.hasSessionMillis() ? Math.max(0, getSessionMillis(nowMillis) - frame.getSessionMillis()) : 0;
-        HealthReport.checkRange("the time in transit", transitMillis, Integer.MAX_VALUE);
+        long transitMillis = frame.hasSessionMillis() ? getTransitMillis(frame.getSessionMillis(), nowMillis) : 0;
         ReportFrame.Builder decoded = frame.toBuilder();
         for (int index = 0; index < frame.getSummariesCount(); index++) {
             Summary summary = frame.getSummaries(index);

@@ -90,6 +90,11 @@ public final class MetricNames {
         return new MetricNames(union.size() <= MAX_COUNT ? union : reported);
     }
 
+    /** Returns the list of the first {@link #MAX_COUNT} distinct names. */
+    static MetricNames selectNames(Stream<String> names) {
+        return new MetricNames(names.distinct().limit(MAX_COUNT).sorted().toList());
+    }
+
     public boolean hasNamesOf(HealthReport report) {
         for (MetricReading reading : report.readings()) {
             if (findIndex(reading.name()) < 0) {

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Folds the readings of consecutive reports into {@code Summary.metrics}. A counter is its {@link MetricTag} and its sum.
@@ -23,14 +24,31 @@ public final class MetricSummaryWriter {
         this.random = random;
     }
 
-    /** If the names since the last drain exceed {@link MetricNames#MAX_COUNT}, only those of {@code report} remain. */
+    /** Returns true if {@link #addReadings} would keep every reading of {@code report} and since the last drain. */
+    public boolean canKeepReadings(HealthReport report) {
+        return names.hasNamesOf(report) || fitsOneList(streamNames(report));
+    }
+
+    /** Like {@link #canKeepReadings}, for the counters above zero. */
+    public boolean canKeepEvents(HealthReport report) {
+        return fitsOneList(streamEventNames(report));
+    }
+
+    /** If the names since the last drain exceed {@link MetricNames#MAX_COUNT}, counters above zero have priority. */
     public void addReadings(HealthReport report) {
         if (!names.hasNamesOf(report)) {
-            names = names.withNamesOf(report);
+            List<String> union =
+                    Stream.concat(streamNames(report), names.names().stream()).toList();
+            names = MetricNames.selectNames(
+                    fitsOneList(union.stream())
+                            ? union.stream()
+                            : Stream.concat(streamEventNames(report), streamNames(report)));
             accumulators.removeIf(accumulator -> names.findIndex(accumulator.name) < 0);
         }
         for (MetricReading reading : report.readings()) {
-            findOrAddAccumulator(reading).addReading(reading.value());
+            if (names.findIndex(reading.name()) >= 0) {
+                findOrAddAccumulator(reading).addReading(reading.value());
+            }
         }
     }
 
@@ -43,6 +61,26 @@ public final class MetricSummaryWriter {
         accumulators.forEach(accumulator -> accumulator.writeTo(output));
         accumulators.clear();
         summary.setMetricNames(names.encoded()).setMetrics(ByteString.copyFrom(output.flip()));
+    }
+
+    private static boolean fitsOneList(Stream<String> names) {
+        return names.distinct().count() <= MetricNames.MAX_COUNT;
+    }
+
+    private Stream<String> streamNames(HealthReport report) {
+        return Stream.concat(
+                accumulators.stream().map(accumulator -> accumulator.name),
+                report.readings().stream().map(MetricReading::name));
+    }
+
+    private Stream<String> streamEventNames(HealthReport report) {
+        return Stream.concat(
+                accumulators.stream()
+                        .filter(accumulator -> accumulator.isCounter && accumulator.count > 0)
+                        .map(accumulator -> accumulator.name),
+                report.readings().stream()
+                        .filter(reading -> reading.isCounter() && reading.value() > 0)
+                        .map(MetricReading::name));
     }
 
     private Accumulator findOrAddAccumulator(MetricReading reading) {

@@ -92,6 +92,9 @@ class NamedMetricsTest {
         for (int index = 0; index < MetricNames.MAX_COUNT; index++) {
             writer.addReadings(PLAIN_REPORT.withReadings(List.of(MetricReading.ofCount("order_" + index, 1))));
         }
+        assertThat(writer.canKeepEvents(REPORT)).isFalse();
+        assertThat(drainSums(writer)).hasSize(MetricNames.MAX_COUNT);
+        assertThat(writer.canKeepReadings(REPORT)).isTrue();
         writer.addReadings(REPORT);
 
         assertThat(drainSums(writer)).containsOnly(entry("collision_count", 300.0), entry("cycle_time", 4.2 - 17));

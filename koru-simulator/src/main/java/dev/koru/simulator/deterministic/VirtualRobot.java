@@ -50,7 +50,8 @@ final class VirtualRobot implements RobotHost {
                 simulation::getTimeMillis,
                 this);
         machine.setHaltHandler(cause -> {
-            VirtualNode.requireDiskError(name, cause, diskFaultCount > 0);
+            // Without its state, an agent could assign no model.
+            VirtualNode.requireDiskError(name, cause, diskFaultCount > 0 && !robot.hasLoadedState());
             robot.recordCrash();
             simulation.schedule(RESTART_DELAY, this::start);
         });

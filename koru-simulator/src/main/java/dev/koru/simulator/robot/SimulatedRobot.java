@@ -68,6 +68,7 @@ public final class SimulatedRobot {
     private final RobotRecorder recorder;
     private Optional<Boot> boot = Optional.empty();
     private boolean linkUp = true;
+    private boolean stateLoaded;
 
     /** Creates a stopped robot whose history uses the milliseconds of {@code referenceClock}. */
     public SimulatedRobot(Config config, LongSupplier referenceClock, RobotHost host) {
@@ -85,14 +86,17 @@ public final class SimulatedRobot {
         GatewayTap tap = new GatewayTap(link, recorder, random);
         MemoryControlProcess controlProcess = new MemoryControlProcess(eventLoop, new SwitchObserver());
         Executor worker = environment.createWorker("disk");
+        stateLoaded = false;
         try {
             AgentStorage storage =
                     config.diskSpool() ? new DiskStorage(environment, eventLoop, worker) : new MemoryStorage(eventLoop);
-            ModelStore store = ModelStore.open(environment.getDisk());
+            stateLoaded = !storage.needsInstalledModel();
+            ModelStore store = ModelStore.openDespiteErrors(environment.getDisk());
             String installedDigest = config.computeInstalledDigest();
             if (storage.needsInstalledModel()) {
                 store.importModel(installedDigest, config.installedModel().newInput());
             }
+            stateLoaded = true;
             ModelSource modelSource = new DownloadingModelSource(new ModelDownloader.Context(
                     store, link, ModelServices.ROBOT_MODELS, this::listModelServers, eventLoop, worker, random));
             Agent agent = new Agent(
@@ -177,6 +181,11 @@ public final class SimulatedRobot {
     public void crashControlProcess() {
         recorder.recordControlProcessCrash();
         boot.ifPresent(current -> current.controlProcess().crash());
+    }
+
+    /** Returns true if the latest start has read the agent's state, or has installed the first model. */
+    public boolean hasLoadedState() {
+        return stateLoaded;
     }
 
     public boolean isRunning() {

@@ -1,0 +1,174 @@
+package dev.koru.agent.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.koru.agent.FakeCluster;
+import dev.koru.agent.command.KoruAgent;
+import dev.koru.agent.local.ControlSocket;
+import dev.koru.agent.storage.DiskStorage;
+import dev.koru.agent.storage.SpoolBlock;
+import dev.koru.runtime.Environment;
+import dev.koru.runtime.LocalDisk;
+import dev.koru.runtime.Port;
+import dev.koru.testkit.SimulatedMachine;
+import dev.koru.testkit.Simulation;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The agent as a process with its default heap, in environments that must not keep it from its gateway. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(120)
+class AgentProcessTest {
+    private static final String GATEWAY_HOST = "gateway.test";
+
+    private ServerSocket gateway;
+    private AgentDirectory directory;
+    private Process agent;
+
+    @BeforeEach
+    void enrollRobot(@TempDir Path root) throws IOException {
+        gateway = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        gateway.setSoTimeout(60_000);
+        directory = new AgentDirectory(root);
+        FakeCluster.AUTHORITY.issueRobotCredentials("robot").save(directory.getCredentialsDirectory());
+        Files.writeString(root.resolve("installed"), "a");
+        Files.writeString(root.resolve("hosts"), "127.0.0.1 " + GATEWAY_HOST + "\n");
+        Files.writeString(
+                directory.getConfigFile(),
+                "installed_model: installed\nspool_capacity_mib: 10\ngateways: ['%s:%d']"
+                        .formatted(GATEWAY_HOST, gateway.getLocalPort() - Port.ROBOT.getOffset()));
+    }
+
+    @AfterEach
+    void stopAgent() throws IOException, InterruptedException {
+        agent.destroyForcibly().waitFor();
+        gateway.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ALL_PROXY, socks5", "https_proxy, https"})
+    void connectsDirectlyIfItCannotUseTheProxyVariable(String name, String scheme) throws IOException {
+        startAgent(Map.of(name, scheme + "://127.0.0.1:" + gateway.getLocalPort()), "");
+
+        assertDirectConnections();
+    }
+
+    @Test
+    void bypassesTheProxyForEveryAddressOfAnExcludedName() throws IOException {
+        Files.writeString(
+                directory.root().resolve("hosts"), "127.0.0.1 %1$s\n127.0.0.2 %1$s\n".formatted(GATEWAY_HOST));
+        startAgent(Map.of("https_proxy", "127.0.0.1:" + gateway.getLocalPort(), "no_proxy", GATEWAY_HOST), "");
+
+        assertDirectConnections();
+    }
+
+    @Test
+    void worksWhileNothingReadsItsLog() throws IOException {
+        startAgent(Map.of(), "yes >&2 & sleep 1; kill $!;");
+
+        assertDirectConnections();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {13, 60})
+    void startsOnAFullSpoolAndOnOneFromALargerHeap(int spoolMib) throws IOException {
+        Simulation simulation = new Simulation(1);
+        SimulatedMachine machine = simulation.addMachine("robot");
+        Environment environment = machine.start();
+        DiskStorage storage =
+                new DiskStorage(environment, environment.createEventLoop("agent"), environment.createWorker("disk"));
+        ByteString reports = ByteString.copyFrom(new byte[1800]);
+        storage.replaceBlocks(
+                IntStream.rangeClosed(1, spoolMib * 500)
+                        .mapToObj(index -> new SpoolBlock(
+                                1, index, 1, SpoolBlock.Site.UNKNOWN, 0, 0, 1, reports, ByteString.EMPTY))
+                        .toList(),
+                () -> {});
+        simulation.runFor(Duration.ofSeconds(1));
+        for (String name : List.of("spool", "spool-index")) {
+            LocalDisk.open(directory.getDataDirectory())
+                    .replaceFile(name, environment.getDisk().readFile(name).orElseThrow());
+        }
+        startAgent(Map.of(), "");
+
+        assertDirectConnections();
+        assertThat(ControlSocket.requestStatus(directory.getSocketFile()).unacknowledgedReportCount())
+                .isEqualTo(spoolMib * 500L);
+    }
+
+    /** Nothing reads the pipe of standard error. {@code prelude} is a shell command that runs first. */
+    private void startAgent(Map<String, String> variables, String prelude) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                "bash",
+                "-c",
+                prelude + " exec \"$@\"",
+                "bash",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx32m",
+                "-Xmn4m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-Djdk.net.hosts.file=" + directory.root().resolve("hosts"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                KoruAgent.class.getName(),
+                "--directory",
+                directory.root().toString());
+        builder.environment()
+                .keySet()
+                .removeIf(name -> name.toLowerCase(Locale.ROOT).endsWith("_proxy"));
+        builder.environment().putAll(variables);
+        agent = builder.start();
+    }
+
+    /** The agent logs that no gateway is reachable after three failures for each address, and must go on after that. */
+    private void assertDirectConnections() throws IOException {
+        int tlsHandshakeType = 22;
+        for (int index = 0; index < 6; index++) {
+            try (Socket socket = gateway.accept()) {
+                // -1 is an attempt that the agent has abandoned.
+                assertThat(readFirstByte(socket)).isIn(tlsHandshakeType, -1);
+            }
+        }
+        try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(directory.getSocketFile()))) {
+            channel.write(StandardCharsets.UTF_8.encode("{\"type\":\"attach\",\"version\":1}\n"));
+            assertThat(new BufferedReader(Channels.newReader(channel, StandardCharsets.UTF_8)).readLine())
+                    .contains(FakeCluster.MODEL_A.getDigest());
+        }
+    }
+
+    private static int readFirstByte(Socket socket) throws IOException {
+        try {
+            return socket.getInputStream().read();
+        } catch (SocketException reset) {
+            return -1;
+        }
+    }
+}
