@@ -6,7 +6,6 @@ import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.http.ApiServer;
 import dev.koru.ingest.IngestOptions;
-import dev.koru.ingest.segment.ArchiveDirectory;
 import dev.koru.netty.SystemEnvironment;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.runtime.Port;

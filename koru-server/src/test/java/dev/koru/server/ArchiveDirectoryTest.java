@@ -1,4 +1,4 @@
-package dev.koru.ingest.segment;
+package dev.koru.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,5 +1,6 @@
-package dev.koru.ingest.segment;
+package dev.koru.server;
 
+import dev.koru.ingest.segment.BlockingWorker;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.LocalDisk;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.util.Arrays;
  *
  * @param dataDisk records the path of the archive that the node has used
  */
-public record ArchiveDirectory(Path path, Disk dataDisk) implements BlockingWorker.Task<Disk> {
+record ArchiveDirectory(Path path, Disk dataDisk) implements BlockingWorker.Task<Disk> {
     static final String MARKER_NAME = "koru-archive";
     private static final String RECORD_NAME = "archive-path";
 
