@@ -8,6 +8,7 @@ then discarded.
 **Cause.** A partition client accepted any replica that answered as the leader.
 
 **Fix.** The topology carries the generation of each partition's last recovery, and every request names it as its minimum.
+The gate ignores the counts of earlier generations.
 
 **Test.** `GatewayGenerationTest.requiresTheGenerationOfARecoveredPartition` and `PartitionRecoveriesTest`.
 

@@ -17,6 +17,8 @@ import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.Disk;
 import dev.koru.security.Identity;
 import dev.koru.security.Pem;
@@ -192,6 +194,21 @@ class ControllerRestoreTest {
         setBaseline("v1");
 
         assertThat(cluster.getReleaseStatus().watchedUntil()).isNull();
+    }
+
+    @Test
+    void gateIgnoresTheCountsOfASupersededPartition() {
+        cluster.getEdge()
+                .broadcast(ControllerRequest.newBuilder()
+                        .setPartitionUpdate(PartitionUpdate.newBuilder().setGeneration(7)));
+
+        cluster.runSeconds(30);
+
+        assertThat(cluster.call(api -> api.cluster().getStatus())
+                        .partitions()
+                        .get(0)
+                        .dataAgeMillis())
+                .isGreaterThan(20_000);
     }
 
     private void promoteRelease() {

@@ -3,6 +3,7 @@ package dev.koru.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.client.KoruClient;
+import dev.koru.api.client.ServerTrust;
 import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.json.Yaml;
 import dev.koru.runtime.LocalDisk;
@@ -11,6 +12,9 @@ import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.local.LocalCluster;
 import dev.koru.server.local.LocalNode;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -247,6 +251,59 @@ class ClusterRecoveryIT {
     }
 
     @Test
+    void rollingRestartOverCorruptAndOldDisksLosesNothing() throws Exception {
+        awaitHealthyCluster();
+        Path oldCopy = directory.resolve("old-copy");
+        nodes.get(0).kill();
+        copyTree(nodes.get(0).layout().getDataDirectory(), oldCopy);
+        startAndAwaitHealth(nodes.get(0));
+        runCommand("rollout", "pause", "release");
+
+        nodes.get(0).kill();
+        LocalDisk.open(nodes.get(0).layout().root()).delete("data");
+        Files.move(oldCopy, nodes.get(0).layout().getDataDirectory());
+        startAndAwaitHealth(nodes.get(0));
+        nodes.get(1).kill();
+        Files.writeString(
+                nodes.get(1).layout().getDataDirectory().resolve("controller/controller/metadata"), "corrupt");
+        startAndAwaitHealth(nodes.get(1));
+        nodes.get(2).kill();
+
+        assertThat(runCommand("rollout", "history", "release").parseJson().findValuesAsText("kind"))
+                .containsExactly("start", "pause");
+        startAndAwaitHealth(nodes.get(2));
+    }
+
+    @Test
+    void addedGatewayTakesASuspensionWithoutControllersAndIsRemoved() throws Exception {
+        int basePort = ClusterSpec.createLocal(1, 0).nodes().get(0).basePort();
+        runCommand("node", "add", "edge", "--roles=gateway", "--host=127.0.0.1", "--base-port=" + basePort);
+        LocalNode edge = cluster.listNodes().get(3);
+        startAndAwaitHealth(edge);
+        nodes.forEach(LocalNode::kill);
+
+        CommandResult.run(
+                        "rollout",
+                        "suspend",
+                        "release",
+                        "--reason=test",
+                        "--cluster-directory=" + cluster.directory().root())
+                .expectExitCode(0);
+        cluster.start();
+
+        assertThat(Polling.pollUntil(
+                        () -> runCommand("rollout", "list").parseJson().findValuesAsText("state"),
+                        List.of("rolled_back")::equals,
+                        Duration.ofMillis(250),
+                        CONVERGENCE_TIMEOUT))
+                .containsExactly("rolled_back");
+        runCommand("node", "remove", "edge");
+        awaitHealthyCluster();
+        edge.kill();
+        awaitHealthyCluster();
+    }
+
+    @Test
     void stopFindsTheNodesThroughASymbolicLink() throws IOException {
         Path link = Files.createSymbolicLink(
                 directory.resolve("link"), cluster.directory().root());
@@ -254,6 +311,36 @@ class ClusterRecoveryIT {
         CommandResult.run("cluster", "stop", "--cluster-directory=" + link).expectExitCode(0);
 
         assertThat(nodes).allMatch(node -> node.findProcess().isEmpty());
+    }
+
+    /** Waits as the manual requires between two nodes: for {@code /startupz}, and for a status without warnings. */
+    private void startAndAwaitHealth(LocalNode node) throws Exception {
+        node.start();
+        ServerTrust trust = ServerTrust.read(cluster.directory().root().resolve("operator/node-ca.crt"));
+        HttpClient client = HttpClient.newBuilder()
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .sslContext(trust.createTlsContext())
+                .build();
+        HttpRequest request = HttpRequest.newBuilder(node.spec().toUrl().resolve("/startupz"))
+                .timeout(CONVERGENCE_TIMEOUT)
+                .build();
+        boolean hasStarted = Polling.pollUntil(
+                () -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                        .handle((response, failure) -> failure == null && response.statusCode() == 200)
+                        .join(),
+                Boolean::booleanValue,
+                Duration.ofMillis(250),
+                CONVERGENCE_TIMEOUT);
+        assertThat(hasStarted).as("/startupz of %s", node.spec().name()).isTrue();
+        awaitHealthyCluster();
+    }
+
+    private static void copyTree(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
     }
 
     private void awaitWarning(String expectedEnd) throws Exception {
@@ -280,7 +367,6 @@ class ClusterRecoveryIT {
         awaitHealthyCluster();
 
         nodes.get(0).kill();
-
         assertThat(runCommand("rollout", "retry", "release", "--name=again")
                         .parseJson()
                         .findValuesAsText("state"))

@@ -10,6 +10,7 @@ import dev.koru.controller.peer.NodeCaller;
 import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
+import dev.koru.controller.state.PartitionRecoveries;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.Stamps;
@@ -136,7 +137,9 @@ public final class NodeService {
                 confirmQuorum(session, request.getConfirmationRequest().getRequestId());
             case PARTITION_UPDATE -> {
                 recovery.checkPartition(request.getPartitionUpdate());
-                gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
+                if (!PartitionRecoveries.isSuperseded(replica.getState(), request.getPartitionUpdate())) {
+                    gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
+                }
             }
             case REVERT_ORDER -> replica.getReverter().acceptOrder(request.getRevertOrder());
             case STORED_ORDER_ID -> recordStoredOrder(session, request.getStoredOrderId());

@@ -6,6 +6,7 @@ import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.PartitionRecovery;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.protocol.wire.Topology;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,14 @@ public final class PartitionRecoveries {
                         .setPartitionId(partitionId)
                         .setGeneration(generation))
                 .build());
+    }
+
+    /** Returns whether {@code update} is from replicas that a recovery has replaced, whose counts lack all later reports. */
+    public static boolean isSuperseded(ControllerState state, PartitionUpdate update) {
+        Topology topology = state.getTopology();
+        return update.getPartitionId() < topology.getPartitionsCount()
+                && update.getGeneration()
+                        < topology.getPartitions(update.getPartitionId()).getRecoveredGeneration();
     }
 
     static void recordRecovery(Transaction transaction, PartitionRecovery recovery) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Recovers the revocations that a restore lost and a gateway still has. It never assigns a model. */
@@ -91,7 +92,7 @@ public final class RecoveryControl {
                 ModelControl.recallModel(transaction, digest);
             }
         }
-        recoverRollbacks(state, superseded);
+        recoverRollbacks(transaction, superseded);
     }
 
     /** From level 3, the name of a token or key that the state lacks is kept, because a later restore can bring it back. */
@@ -120,7 +121,8 @@ public final class RecoveryControl {
         }
     }
 
-    private static void recoverRollbacks(ControllerState.Builder state, ViewUpdate superseded) {
+    private static void recoverRollbacks(Transaction transaction, ViewUpdate superseded) {
+        ControllerState.Builder state = transaction.getState();
         Assignments assignments = superseded.getAssignments();
         Map<List<String>, Integer> earlierIdsByName = Cohorts.indexCohorts(superseded.getFleet());
         FleetTable table = state.getInventory().getTable();
@@ -130,13 +132,33 @@ public final class RecoveryControl {
         assignments.getStatesList().stream()
                 .flatMap(desired -> desired.getRevokedDigestsList().stream())
                 .distinct()
-                .forEach(digest -> OrderControl.revokeUnassignedModel(
-                        state,
+                .forEach(digest -> recoverRollback(
+                        transaction,
                         digest,
                         cohortId -> earlierIds[cohortId] >= 0
                                 && DesiredStates.getState(assignments, earlierIds[cohortId])
                                         .getRevokedDigestsList()
                                         .contains(digest)));
+    }
+
+    /** A fallback that a baseline has resumed from the backup is no later decision, so the rollback removes it too. */
+    private static void recoverRollback(Transaction transaction, String digest, IntPredicate cohortFilter) {
+        ControllerState.Builder state = transaction.getState();
+        OrderControl.revokeUnassignedModel(state, digest, cohortFilter);
+        if (transaction.hasThirdLevel()) {
+            Set<Long> interruptedIds = Set.copyOf(state.getInterruptedRolloutIdsList());
+            Lineages.changeCohorts(
+                    state,
+                    cohortFilter,
+                    lineage -> Lineages.listFallbacks(lineage).contains(digest)
+                                    && lineage.getPromotionsList().stream()
+                                            .filter(promotion ->
+                                                    promotion.getDigest().equals(digest))
+                                            .allMatch(promotion -> interruptedIds.contains(promotion.getRolloutId()))
+                            ? Lineages.revokeModel(lineage, digest)
+                            : lineage);
+            RolloutReconciler.reconcileRollouts(transaction);
+        }
     }
 
     /** Keeps the recall of a model whose registration a restore has lost, for its next registration. */

@@ -98,6 +98,25 @@ class RecoveryControlTest {
     }
 
     @Test
+    void lateRollbackRemovesAFallbackThatTheBaselineResumed() {
+        fixture.promoteModel("first", "v2");
+        fixture.promoteModel("second", "v3");
+        ControllerState backup = fixture.getState();
+        fixture.rollBack("first");
+        ViewUpdate view = captureView(fixture.getState()).toBuilder()
+                .setFleet(fixture.getState().getInventory().getTable())
+                .setAssignments(DesiredStates.buildAssignments(fixture.getState()))
+                .build();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v3", 0);
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v1]");
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2");
+    }
+
+    @Test
     void recoversACohortsRollbackByItsNames() {
         fixture.promoteModel("release", "v2");
         ControllerState backup = fixture.getState();
