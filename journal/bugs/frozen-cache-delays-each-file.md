@@ -4,7 +4,8 @@
 
 **Cause.** Each file's download began with the first server.
 
-**Fix.** A server that failed after 5 s without progress is tried last for 5 minutes.
+**Fix.** A server that failed after 5 s without progress is skipped for 5 minutes, unless the others keep failing.
+Trying it last was not enough: a gateway refuses the first request for each file, so the robot still had only 7 of 20 after 90 s.
 
 **Test.** `ModelTransferTest`.
 

@@ -9,9 +9,9 @@ import dev.koru.runtime.ConnectionListener;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.NodeAddress;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +28,7 @@ final class ModelDownload {
 
     private final ModelDownloader.Context context;
     private final ServerRanking ranking;
-    private final Comparator<NodeAddress> serverOrder;
+    private final Set<NodeAddress> stalledServers;
     private final String digest;
     private final long maxSizeBytes;
     private final ModelDownloader.Listener listener;
@@ -50,7 +50,7 @@ final class ModelDownload {
             Runnable onFinished) {
         this.context = context;
         this.ranking = ranking;
-        serverOrder = ranking.createOrder();
+        stalledServers = ranking.listStalledServers();
         this.digest = digest;
         this.maxSizeBytes = maxSizeBytes;
         this.listener = listener;
@@ -94,13 +94,21 @@ final class ModelDownload {
             return;
         }
         responseTimer.setDelay(RESPONSE_TIMEOUT_MILLIS);
-        List<NodeAddress> servers =
-                context.servers().get().stream().sorted(serverOrder).toList();
+        List<NodeAddress> servers = listServers();
         if (servers.isEmpty()) {
             tryNextServer("no server is known");
         } else {
             session = new Session(servers.get(Math.floorMod(serverIndex, servers.size())), offset.getAsLong());
         }
+    }
+
+    /** A gateway refuses the first requests for a file that it is still fetching, which is no reason to try a stalled server. */
+    private List<NodeAddress> listServers() {
+        List<NodeAddress> servers = context.servers().get();
+        List<NodeAddress> responsiveServers = servers.stream()
+                .filter(server -> !stalledServers.contains(server))
+                .toList();
+        return responsiveServers.isEmpty() || backoffMillis >= MAX_BACKOFF_MILLIS ? servers : responsiveServers;
     }
 
     private void onStoreFailure(IOException cause) {

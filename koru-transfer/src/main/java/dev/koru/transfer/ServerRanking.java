@@ -2,7 +2,6 @@ package dev.koru.transfer;
 
 import dev.koru.runtime.EventLoop;
 import dev.koru.runtime.NodeAddress;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -28,9 +27,9 @@ final class ServerRanking {
         }
     }
 
-    /** Returns an order that puts the servers last that have stalled recently. Later failures do not change it. */
-    Comparator<NodeAddress> createOrder() {
+    /** Returns the servers that have stalled recently. Later failures do not change the result. */
+    Set<NodeAddress> listStalledServers() {
         penaltyEndsMillis.values().removeIf(endMillis -> endMillis <= eventLoop.getTimeMillis());
-        return Comparator.comparing(Set.copyOf(penaltyEndsMillis.keySet())::contains);
+        return Set.copyOf(penaltyEndsMillis.keySet());
     }
 }

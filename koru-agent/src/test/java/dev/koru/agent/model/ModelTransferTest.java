@@ -472,12 +472,20 @@ class ModelTransferTest {
         ModelManifest release = createRelease(20);
         startOrigin("frozen").pause();
         startOrigin("origin");
+        ModelDownloader.Context gateway = createContext(simulation.addMachine("gateway"), "origin");
+        ModelDownloader downloader = new ModelDownloader(gateway);
+        startServer(gateway, new ModelServer.Policy() {
+            @Override
+            public void onMiss(String fileDigest) {
+                downloader.startDownload(fileDigest, content.length, () -> {});
+            }
+        });
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
 
-        new DownloadingModelSource(createContext(robot, "frozen", "origin"))
+        new DownloadingModelSource(createContext(robot, "frozen", "gateway"))
                 .fetchModel(release, () -> stored.complete(true));
 
-        assertThat(simulation.awaitResult(stored, Duration.ofSeconds(35))).isTrue();
+        assertThat(simulation.awaitResult(stored, Duration.ofSeconds(90))).isTrue();
     }
 
     @Test
