@@ -17,6 +17,7 @@ def serve_session(graph_file: Path, connection: Connection) -> None:
     """Answer each request with its outputs. An error ends the process."""
     import onnxruntime
 
+    # A terminal signals the whole group, and the control process must detach first.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     session = onnxruntime.InferenceSession(graph_file)
     with contextlib.suppress(EOFError, ConnectionError):

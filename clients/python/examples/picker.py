@@ -9,6 +9,7 @@ import json
 import logging
 import random
 import signal
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -60,9 +61,11 @@ def pick_item(model: ForceModel, pick_millis: int) -> HealthReport:
     )
 
 
-def run_control_loop(runner: ModelRunner[ForceModel], pick_millis: int) -> None:
+def run_control_loop(
+    runner: ModelRunner[ForceModel], pick_millis: int, exit_requested: threading.Event
+) -> None:
     previous_model = None
-    while True:
+    while not exit_requested.is_set():
         # The gripper is empty between two picks, so this is a safe point.
         model = runner.select_model()
         if model != previous_model:
@@ -79,11 +82,12 @@ def run_picker(
 ) -> None:
     runner = ModelRunner(socket_path, loader, stop_robot)
     logging.basicConfig()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        run_control_loop(runner, pick_millis)
-    except KeyboardInterrupt:
-        runner.close()
+    # An exception from a handler would be lost if it interrupted the finalizer of a model.
+    exit_requested = threading.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, lambda number, frame: exit_requested.set())
+    run_control_loop(runner, pick_millis, exit_requested)
+    runner.close()
 
 
 def main() -> None:

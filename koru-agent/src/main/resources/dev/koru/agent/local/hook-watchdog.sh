@@ -46,6 +46,19 @@ run_hook() (
   wait "$hook_id"
 )
 
+# A service manager can signal every process, including the hook. That is no failure of the model.
+activate_model() {
+  for _ in 1 2 3; do
+    run_hook "${activate[@]}"
+    case $? in
+      0) return 0 ;;
+      129 | 130 | 143) ;;
+      *) break ;;
+    esac
+  done
+  return 1
+}
+
 # As in ModelFingerprints. Reading the content of a large model would exceed the lease.
 is_model_unchanged() {
   local field sum=0
@@ -67,7 +80,7 @@ wait_for_agent_failure
 if ((hook_group_id > 1)); then
   kill -KILL -- "-$hook_group_id" 2>/dev/null
 fi
-if [[ -n $KORU_MODEL_DIGEST ]] && { is_model_unchanged || is_model_intact; } && run_hook "${activate[@]}"; then
+if [[ -n $KORU_MODEL_DIGEST ]] && { is_model_unchanged || is_model_intact; } && activate_model; then
   exit
 fi
 for delay_seconds in 2 2 0; do

@@ -24,7 +24,7 @@ class HookWatchdogTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             touch "activated $(cat "$KORU_MODEL_PATH")" | old | activated old
-            kill -TERM $PPID; sleep 0.2; touch done     | old | done
+            mkdir "$KORU_MODEL_PATH.1" && kill -TERM 0 $PPID; sleep 0.2; touch done | old | done
             sleep 600 & kill $!; wait $!; touch done    | old | done
             kill -HUP $$; touch ignored                 | old | stopped
             touch activated                             | olf | stopped
