@@ -4,11 +4,13 @@ import dev.koru.api.access.AuditEntry;
 import dev.koru.api.access.AuditQuery;
 import dev.koru.controller.proto.AuditRecord;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
 import dev.koru.controller.proto.Operation;
 import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.Stamp;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,11 +27,18 @@ import java.util.stream.Stream;
 final class AuditReader {
     private static final Pattern COHORT_ROLLBACK_TARGET = Pattern.compile("(\\S+) cohorts \\[([0-9, ]+)]");
 
+    private static final Pattern SELECTIVE_ROLLBACK_TARGET = Pattern.compile("(\\S+) (?:cohorts |(?=selector ))(.*)");
+
     private final ControllerState state;
+    private final Map<Stamp, DecisionRecord> rollbacksByStamp = new HashMap<>();
     private final Map<String, String> namesByIdOrDigest = new HashMap<>();
 
     AuditReader(ControllerState state) {
         this.state = state;
+        state.getDecisionsList().stream()
+                .filter(decision -> decision.getKind() == DecisionRecord.Kind.ROLLBACK
+                        || decision.getKind() == DecisionRecord.Kind.COHORT_ROLLBACK)
+                .forEach(decision -> rollbacksByStamp.put(decision.getStamp(), decision));
         state.getRolloutsList()
                 .forEach(rollout -> namesByIdOrDigest.put(Rollouts.formatId(rollout), rollout.getName()));
         state.getModelsList()
@@ -60,15 +69,24 @@ final class AuditReader {
                 operation.getAction(),
                 operation.getTarget(),
                 operation.getDetail(),
-                formatTarget(operation));
+                formatTarget(operation, record.getStamp()));
     }
 
-    private String formatTarget(Operation operation) {
+    private String formatTarget(Operation operation, Stamp stamp) {
         String target = operation.getTarget();
         if (operation.getAction().equals("rollout.rollback")) {
             Matcher parts = COHORT_ROLLBACK_TARGET.matcher(target);
             if (parts.matches()) {
-                return getName(parts.group(1)) + " cohorts " + formatCohorts(parts.group(2));
+                return getName(parts.group(1)) + " cohorts "
+                        + formatCohorts(Stream.of(parts.group(2).split(", ")).map(Integer::valueOf));
+            }
+            // The record has the names and the selector as they were sent, and the decision has the cohorts that they
+            // matched.
+            parts = SELECTIVE_ROLLBACK_TARGET.matcher(target);
+            if (parts.matches()) {
+                DecisionRecord decision = rollbacksByStamp.get(stamp);
+                return getName(parts.group(1)) + " cohorts "
+                        + (decision == null ? parts.group(2) : formatCohorts(decision.getCohortIdsList().stream()));
             }
         }
         return getName(target);
@@ -78,10 +96,9 @@ final class AuditReader {
         return namesByIdOrDigest.getOrDefault(identifier, identifier);
     }
 
-    private String formatCohorts(String cohortIds) {
+    private String formatCohorts(Stream<Integer> cohortIds) {
         FleetTable table = state.getInventory().getTable();
-        return Stream.of(cohortIds.split(", "))
-                .map(Integer::valueOf)
+        return cohortIds
                 .map(cohortId ->
                         cohortId < table.getCohortsCount() ? Cohorts.formatName(table, cohortId) : "#" + cohortId)
                 .collect(Collectors.joining(", "));

@@ -9,6 +9,7 @@ import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.TokenRecord;
+import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Lineages;
@@ -123,6 +124,10 @@ final class TokenScope {
     private static Optional<BitSet> findNamedCohorts(ControllerState state, Command command) {
         return switch (command.getBodyCase()) {
             case ANNOUNCE_MODEL, LABEL_MODEL -> Optional.of(new BitSet());
+            // A posting has checked its cohorts before it saves its audit record.
+            case BODY_NOT_SET ->
+                Optional.of(new BitSet())
+                        .filter(none -> command.getOperation().getAction().equals(AuditLog.POST_INCIDENTS_ACTION));
             case REGISTER_MODEL ->
                 command.getRegisterModel().getBaseline() ? Optional.empty() : Optional.of(new BitSet());
             case SET_BASELINE ->
