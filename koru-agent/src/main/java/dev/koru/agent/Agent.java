@@ -66,6 +66,7 @@ public final class Agent {
         sender = new FrameSender(eventLoop, random, spool, link::sendFrame);
         collector = new ReportCollector(eventLoop, random, bootId, spool, sender);
         supervisor = new ModelSupervisor(eventLoop, random, config, ports, new SupervisorListener());
+        sender.setFailureListener(bootId, supervisor::recordUndeliveredSignals);
         collector.setModel(
                 ModelDigests.toModelId(supervisor.getState().getKnownGood().getDigest()), false);
         updateSite();

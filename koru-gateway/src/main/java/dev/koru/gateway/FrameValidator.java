@@ -59,6 +59,9 @@ final class FrameValidator {
         checkRange("first_report_sequence", summary.getFirstReportSequence(), MAX_SEQUENCE);
         checkRange("report_count", summary.getReportCount(), Integer.MAX_VALUE);
         checkSequence(summary.getSequence());
+        if (summary.hasOrigin()) {
+            checkSequence(summary.getOrigin().getSequence());
+        }
         checkRange("age_millis", summary.getAgeMillis(), Integer.MAX_VALUE);
         checkRange("interval_millis", summary.getIntervalMillis(), RobotLimits.MAX_INTERVAL_MILLIS);
         checkRange("working_millis", summary.getWorkingMillis(), summary.getIntervalMillis());

@@ -120,18 +120,19 @@ final class ReportForwarder {
 
     /**
      * Sends the summaries from before a move to the partition that gets their raw reports, because only that can count their
-     * events once. Returns {@code frame} without them.
+     * events once. The signals of an earlier boot take the same path, which leaves the robot's current boot unchanged. Returns
+     * {@code frame} without them.
      */
     private ReportFrame rerouteSummaries(ReportFrame frame, long nowMillis) {
         ReportFrame remainder = frame;
         for (int index = 0; index < frame.getSummariesCount(); index++) {
             Summary summary = frame.getSummaries(index);
-            int summarySiteId = StableIds.toSiteId(summary.getSiteId());
-            if (summarySiteId == siteId || summary.getSiteId() < 0) {
+            int summarySiteId = summary.getSiteId() < 0 ? siteId : StableIds.toSiteId(summary.getSiteId());
+            if (summarySiteId == siteId && !summary.hasOrigin()) {
                 continue;
             }
             PartitionLink owner = shard.getServices().partitions().getSiteLink(summarySiteId);
-            if (!owner.equals(getPartition())) {
+            if (summary.hasOrigin() || !owner.equals(getPartition())) {
                 owner.getSummaryLane().addItem(new ReroutedItem(summary, nowMillis));
                 unstoredReroutedCount++;
                 reroutedExpiryMillis = nowMillis + RobotLimits.SUMMARY_EXPIRY_MILLIS;
@@ -257,7 +258,17 @@ final class ReportForwarder {
 
         @Override
         void writeTo(SummaryBatchWriter batch, int waitMillis) {
-            batch.addReroutedSummary(robotId, bootId, waitMillis, summary);
+            if (summary.hasOrigin()) {
+                batch.addReroutedSummary(
+                        robotId,
+                        summary.getOrigin().getBootId(),
+                        waitMillis,
+                        summary.toBuilder()
+                                .setSequence(summary.getOrigin().getSequence())
+                                .build());
+            } else {
+                batch.addReroutedSummary(robotId, bootId, waitMillis, summary);
+            }
         }
 
         @Override

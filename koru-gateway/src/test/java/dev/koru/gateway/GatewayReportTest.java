@@ -16,6 +16,7 @@ import dev.koru.protocol.wire.ReportBatch;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.SummaryBatch;
+import dev.koru.protocol.wire.SummaryId;
 import dev.koru.protocol.wire.ViewUpdate;
 import dev.koru.runtime.Port;
 import java.io.IOException;
@@ -349,6 +350,23 @@ class GatewayReportTest {
         fixture.publishUpdate(ViewUpdate.newBuilder()
                 .setFleet(StableIds.assignStableIds(table.build(), FleetTable.getDefaultInstance())));
         fixture.runForMillis(50);
+    }
+
+    @Test
+    void forwardsARepeatedSignalUnderItsOriginalSequence() throws IOException {
+        ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(1);
+        frame.getSummariesBuilder(0)
+                .setCrashed(true)
+                .setOrigin(SummaryId.newBuilder().setBootId(4).setSequence(70));
+        robot.sendFrame(frame);
+        fixture.runForMillis(1000);
+        robot.sendEverySecond(2, 2);
+        robot.waitForHeartbeat();
+
+        assertThat(listSummarySequences(0)).filteredOn(sequence -> sequence > 0).containsExactly(70L, 2L);
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getSummarySequence)
+                .endsWith(2L);
     }
 
     private List<Long> listSummarySequences(int partitionId) throws IOException {

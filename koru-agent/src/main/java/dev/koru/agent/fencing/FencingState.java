@@ -11,6 +11,7 @@ import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.Summary;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -144,6 +145,12 @@ final class FencingState {
         AgentState.Builder next = state.toBuilder();
         ModelSlots.discardKnownGood(next);
         updateState(next);
+    }
+
+    void recordUndeliveredSignals(List<Summary> signals) {
+        updateState(state.toBuilder()
+                .clearUndeliveredSignals()
+                .addAllUndeliveredSignals(keepNewest(signals, MAX_FAILURES)));
     }
 
     void recordStoredFallback(Directive directive, String digest) {

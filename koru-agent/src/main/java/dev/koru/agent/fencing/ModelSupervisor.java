@@ -19,6 +19,7 @@ import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -82,6 +83,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     public void start() {
+        getState().getUndeliveredSignalsList().forEach(signal -> listener.onSignal(signal.toBuilder()));
         if (getState().hasRunningModelId()) {
             listener.onSignal(Summary.newBuilder()
                     .setModelId(getState().getRunningModelId())
@@ -102,6 +104,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         reconcileTimer.cancel();
         reloadTimer.cancel();
         ports.storage().saveState(state.getState(), onDurable);
+    }
+
+    public void recordUndeliveredSignals(List<Summary> signals) {
+        state.recordUndeliveredSignals(signals);
     }
 
     public AgentState getState() {

@@ -8,6 +8,7 @@ import dev.koru.protocol.wire.Acknowledgement;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus;
 import dev.koru.protocol.wire.Summary;
+import dev.koru.protocol.wire.SummaryId;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.time.Duration;
@@ -39,10 +40,11 @@ public final class FrameSender {
     private record QueuedSummary(Summary summary, long endMillis) {
         /** A signal is in no raw report, so it does not expire. */
         boolean isSignal() {
-            return summary.getCrashed()
-                    || summary.getSelfReverted()
-                    || summary.getUncleanRestart()
-                    || summary.getStopped();
+            return isFailure() || summary.getStopped();
+        }
+
+        boolean isFailure() {
+            return summary.getCrashed() || summary.getSelfReverted() || summary.getUncleanRestart();
         }
 
         int getAgeMillis(long nowMillis) {
@@ -59,6 +61,7 @@ public final class FrameSender {
     private final TokenBucket summaryLimiter;
     private final DeadlineTimer flushTimer;
     private final List<QueuedSummary> summaries = new ArrayList<>(2);
+    private Consumer<List<Summary>> failureListener = signals -> {};
     private int sentSummaryCount;
     private long lastSummarySequence;
     private RobotStatus status = RobotStatus.getDefaultInstance();
@@ -87,6 +90,18 @@ public final class FrameSender {
                 RobotLimits.MAX_UNACKNOWLEDGED_SUMMARIES / 2.0,
                 startMillis);
         flushTimer = new DeadlineTimer(eventLoop, this::flush);
+    }
+
+    /** Passes the unacknowledged signals of failures, each with its origin, to {@code listener} whenever they change. */
+    public void setFailureListener(long bootId, Consumer<List<Summary>> listener) {
+        failureListener = signals -> listener.accept(signals.stream()
+                .map(signal -> signal.hasOrigin()
+                        ? signal
+                        : signal.toBuilder()
+                                .setOrigin(
+                                        SummaryId.newBuilder().setBootId(bootId).setSequence(signal.getSequence()))
+                                .build())
+                .toList());
     }
 
     /** Sends everything that is unacknowledged again. */
@@ -187,8 +202,10 @@ public final class FrameSender {
                     .findFirst()
                     .orElse(0));
         }
-        summaries.add(
-                new QueuedSummary(summary.setSequence(++lastSummarySequence).build(), endMillis));
+        QueuedSummary queued =
+                new QueuedSummary(summary.setSequence(++lastSummarySequence).build(), endMillis);
+        summaries.add(queued);
+        notifyIfFailure(queued);
     }
 
     /** Sends a frame if there is anything to send, or a heartbeat is due. */
@@ -241,7 +258,17 @@ public final class FrameSender {
     }
 
     private void removeSummary(int index) {
-        summaries.remove(index);
+        QueuedSummary removed = summaries.remove(index);
         sentSummaryCount -= index < sentSummaryCount ? 1 : 0;
+        notifyIfFailure(removed);
+    }
+
+    private void notifyIfFailure(QueuedSummary changed) {
+        if (changed.isFailure()) {
+            failureListener.accept(summaries.stream()
+                    .filter(QueuedSummary::isFailure)
+                    .map(QueuedSummary::summary)
+                    .toList());
+        }
     }
 }

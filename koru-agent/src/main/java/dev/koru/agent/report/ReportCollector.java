@@ -113,7 +113,9 @@ public final class ReportCollector {
     public void addSignal(Summary.Builder signal) {
         closeSummary();
         sender.requestAcknowledgement();
-        sender.addSummary(signal.setSiteId(site.id()), eventLoop.getTimeMillis());
+        // The site selects the partition that deduplicates a repeated signal.
+        boolean keepsSite = signal.hasOrigin() && signal.getSiteId() != SpoolBlock.Site.UNKNOWN.id();
+        sender.addSummary(keepsSite ? signal : signal.setSiteId(site.id()), eventLoop.getTimeMillis());
         sender.flush();
     }
 

@@ -56,7 +56,9 @@ class AgentDaemonTest {
 
     @AfterEach
     void stopDaemon() throws IOException {
-        daemon.close();
+        if (daemon != null) {
+            daemon.close();
+        }
         silentGateway.close();
     }
 
@@ -147,6 +149,7 @@ class AgentDaemonTest {
     @Test
     void assignsTheKnownGoodModelWithAnyOneFileUnreadable(@TempDir Path otherDirectory) throws IOException {
         daemon.close();
+        daemon = null;
         List<Path> files;
         try (Stream<Path> paths = Files.walk(directory.root())) {
             files = paths.filter(Files::isRegularFile)
@@ -166,9 +169,9 @@ class AgentDaemonTest {
                 assertThat(exchangeLines(channel, ATTACH)).as(file.toString()).contains(MODEL_A.getDigest());
             }
             daemon.close();
+            daemon = null;
             Files.move(otherDirectory.resolve("original"), file, StandardCopyOption.REPLACE_EXISTING);
         }
-        daemon = new AgentDaemon(directory);
     }
 
     private SocketChannel connect() throws IOException {

@@ -4,6 +4,7 @@ import static dev.koru.agent.FakeCluster.MODEL_A;
 import static dev.koru.agent.FakeCluster.MODEL_B;
 import static dev.koru.agent.FakeCluster.createStableState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.koru.agent.SimulatedRobot;
 import dev.koru.agent.SingleRobotFixture;
@@ -11,6 +12,7 @@ import dev.koru.agent.control.Diagnosis;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ReportFrame;
 import dev.koru.protocol.wire.RobotStatus;
+import dev.koru.protocol.wire.Summary;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,28 @@ class StatusCauseTest extends SingleRobotFixture {
                     assertThat(summary.getUncleanRestart()).isEqualTo(!orderly);
                     assertThat(summary.getAgeMillis()).isZero();
                 });
+    }
+
+    @Test
+    void crashReachesTheClusterOnceAcrossRestarts() {
+        activateCandidate();
+        robot.disconnect();
+        cluster.runSeconds(30);
+        robot.control.crash();
+        long crashedBootId = robot.agent.getBootId();
+        cluster.runSeconds(1);
+        robot.cyclePower();
+        cluster.runSeconds(1);
+        robot.cyclePower();
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(15);
+        robot.cyclePower();
+        cluster.runSeconds(15);
+
+        assertThat(cluster.listSummaries())
+                .filteredOn(Summary::getCrashed)
+                .extracting(Summary::getModelId, signal -> signal.getOrigin().getBootId())
+                .containsExactly(tuple(ModelDigests.toModelId(MODEL_B.getDigest()), crashedBootId));
     }
 
     @Test

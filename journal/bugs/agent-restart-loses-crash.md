@@ -1,0 +1,14 @@
+# A restart of the agent lost a crash
+
+**Found by** a model tester of the clients part. A canary crashed without a link and was restarted. The gate never learned of the
+crash.
+
+**Cause.** Signals were only in memory.
+
+**Fix.** The state file holds the newest 32 unacknowledged signals of failures. The next run sends them with their original boot
+and sequence number, by which the partition deduplicates them.
+
+**Test.** `StatusCauseTest`, `GatewayReportTest`.
+
+**Cost.** One optional field. A gateway of an earlier release ignores it, so a signal whose acknowledgement was lost before a
+restart can count twice during an upgrade.
