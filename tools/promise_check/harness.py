@@ -97,13 +97,13 @@ class PromiseCheck(Cluster):
         require_condition("rollback", lambda: self.client.send_request(path, {}, 0.5).outcome == "ok")
         self.rollback_times[digest] = get_time()
 
-    def send_unsaved_revert(self, arguments: str) -> None:
+    def send_unsaved_revert(self, arguments: str, expected_error: str = "reverting") -> None:
         """Run a rollback or recall while the cluster has no majority."""
         try:
             self.run_koru(f"{arguments} --json")
             self.add_violation(f"P1: '{arguments}' succeeded without a majority")
         except subprocess.CalledProcessError as error:
-            if error.returncode != UNKNOWN_OUTCOME_EXIT_CODE or json.loads(error.output)["error"] != "reverting":
+            if error.returncode != UNKNOWN_OUTCOME_EXIT_CODE or json.loads(error.output)["error"] != expected_error:
                 self.add_violation(f"P4: '{arguments}' exited with code {error.returncode}: {error.output}")
 
     def roll_back(self, name: str, digest: str) -> None:

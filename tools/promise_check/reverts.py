@@ -84,7 +84,9 @@ class RevertRound:
         if self.command == "suspend":
             self.check.run_koru(arguments)
         else:
-            self.check.send_unsaved_revert(arguments)
+            # A gateway without robots stores the order too, but that is no evidence of a revert.
+            has_robots = self.fault != "restart after order" or len(self.targets) < len(self.check.robots)
+            self.check.send_unsaved_revert(arguments, "reverting" if has_robots else "outcome_unknown")
 
     def restore_majority(self) -> None:
         """The order must be saved without another command, also if only the robots still have it."""

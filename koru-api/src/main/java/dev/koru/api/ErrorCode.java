@@ -29,6 +29,19 @@ public enum ErrorCode {
         return httpStatus;
     }
 
+    /** Returns the exit code of a command that fails this way. */
+    public int getExitCode() {
+        return switch (this) {
+            case INTERNAL -> 1;
+            case INVALID, TOO_LARGE -> 2;
+            case NOT_FOUND -> 3;
+            case CONFLICT -> 4;
+            case UNAUTHENTICATED, FORBIDDEN -> 5;
+            case NOT_LEADER, NO_MAJORITY, UNAVAILABLE -> 6;
+            case REVERTING, OUTCOME_UNKNOWN -> 7;
+        };
+    }
+
     /** Returns whether the request is known to have had no effect. */
     public boolean isRefusal() {
         return this != REVERTING && this != OUTCOME_UNKNOWN && this != INTERNAL;

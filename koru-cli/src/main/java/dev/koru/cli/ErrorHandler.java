@@ -42,7 +42,7 @@ final class ErrorHandler implements IExecutionExceptionHandler, IParameterExcept
         if (System.getenv("KORU_DEBUG") != null) {
             exception.printStackTrace(commandLine.getErr());
         }
-        return ExitCodes.forError(error.code());
+        return error.code().getExitCode();
     }
 
     /** The parser's message for a value that it cannot convert names Java classes. */

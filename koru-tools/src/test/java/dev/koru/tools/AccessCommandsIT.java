@@ -2,13 +2,19 @@ package dev.koru.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.agent.command.KoruAgent;
 import dev.koru.api.access.EnrollmentRequest;
+import dev.koru.api.json.Json;
 import dev.koru.cli.common.ExitCodes;
 import dev.koru.security.Identity;
 import dev.koru.security.Pem;
+import dev.koru.server.local.KoruLauncher;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +72,41 @@ class AccessCommandsIT {
         Files.writeString(cluster.resolvePath("signed.bin"), "signed");
 
         cluster.runCommand("model register ./signed.bin --name signed --signing-key ./build.key", 0);
+    }
+
+    @Test
+    void enrollmentObeysTheConnectionVariables() throws Exception {
+        cluster.runCommand("token create provisioner --role enroller --secret-file ./provisioner.token", 0);
+        ProcessBuilder enrollment = KoruLauncher.createProcess(List.of(
+                        "agent", "enroll", "rome-pick", "--json", "--directory=" + cluster.resolvePath("rome-pick")))
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        enrollment
+                .environment()
+                .put("KORU_CLUSTER_DIRECTORY", cluster.getDirectory().root().toString());
+        enrollment
+                .environment()
+                .put("KORU_TOKEN_FILE", cluster.resolvePath("provisioner.token").toString());
+
+        assertThat(Json.MAPPER
+                        .readTree(enrollment.start().getInputStream())
+                        .path("robot_id")
+                        .asText())
+                .isEqualTo("rome-pick");
+
+        assertThat(cluster.runCommand("audit --target rome-pick", 0).output())
+                .containsPattern("provisioner +robot.enroll");
+        StringWriter output = new StringWriter();
+        assertThat(KoruAgent.createCommandLine()
+                        .setOut(new PrintWriter(output))
+                        .execute(
+                                "enroll",
+                                "rome-pick",
+                                "--json",
+                                "--directory=" + cluster.resolvePath("other-key"),
+                                "--cluster-directory=" + cluster.getDirectory().root(),
+                                "--token-file=" + cluster.resolvePath("provisioner.token")))
+                .isEqualTo(ExitCodes.CONFLICT);
+        assertThat(output.toString()).contains("\"error\":\"conflict\"");
     }
 
     @Test

@@ -7,9 +7,10 @@ import dev.koru.agent.storage.SpoolOwner;
 import dev.koru.api.Validation;
 import dev.koru.api.access.Enrollment;
 import dev.koru.api.access.EnrollmentRequest;
-import dev.koru.api.client.ClientProfile;
+import dev.koru.api.client.ConnectionSettings;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.ServerTrust;
+import dev.koru.api.json.Json;
 import dev.koru.api.json.Yaml;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.security.Credentials;
@@ -30,7 +31,6 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -59,36 +59,39 @@ final class EnrollCommand implements Callable<Integer> {
             names = "--cluster-directory",
             paramLabel = "DIRECTORY",
             defaultValue = "${env:KORU_CLUSTER_DIRECTORY:-.koru}",
-            description = "Without --endpoint, read client.yaml here (default: KORU_CLUSTER_DIRECTORY or .koru).")
+            description = "Directory that contains client.yaml (default: KORU_CLUSTER_DIRECTORY or .koru).")
     Path clusterDirectory;
 
-    @ArgGroup(exclusive = false)
+    @Option(
+            names = "--endpoint",
+            paramLabel = "URL",
+            split = ",",
+            defaultValue = "${env:KORU_ENDPOINTS}",
+            description = "Controller URL, https://HOST:PORT (or KORU_ENDPOINTS).")
     @Nullable
-    RemoteCluster remoteCluster;
+    List<URI> endpoints;
 
-    static final class RemoteCluster {
-        @Option(
-                names = "--endpoint",
-                paramLabel = "URL",
-                split = ",",
-                required = true,
-                description = "Controller URL, https://HOST:PORT.")
-        List<URI> endpoints;
+    @Option(
+            names = "--ca-certificate",
+            paramLabel = "FILE",
+            defaultValue = "${env:KORU_CA_CERTIFICATE}",
+            description = "The cluster's node CA certificate (or KORU_CA_CERTIFICATE).")
+    @Nullable
+    Path caCertificateFile;
 
-        @Option(
-                names = "--ca-certificate",
-                paramLabel = "FILE",
-                required = true,
-                description = "The cluster's node CA certificate.")
-        String caCertificateFile;
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:KORU_TOKEN_FILE}",
+            description =
+                    "File with an enroller or admin token (or KORU_TOKEN_FILE, or the token itself in KORU_TOKEN).")
+    @Nullable
+    Path tokenFile;
 
-        @Option(
-                names = "--token-file",
-                paramLabel = "FILE",
-                required = true,
-                description = "File with an enroller or admin token.")
-        String tokenFile;
-    }
+    @Option(names = "--json", description = "Print the result as one JSON object.")
+    boolean json;
+
+    record Result(String robotId, String configFile) {}
 
     @Override
     public Integer call() throws IOException {
@@ -98,13 +101,10 @@ final class EnrollCommand implements Callable<Integer> {
         Validation.require(
                 installedModel == null || !Files.isDirectory(installedModel),
                 "--installed-model is a directory, expected one file");
-        ClientProfile profile = remoteCluster == null
-                ? ClientProfile.read(clusterDirectory)
-                : new ClientProfile(remoteCluster.endpoints, remoteCluster.caCertificateFile, remoteCluster.tokenFile);
-        ServerTrust trust =
-                ServerTrust.read(Path.of(profile.caCertificateFile())).ignoringDates();
-        KoruClient client =
-                KoruClient.connect(profile.endpoints(), trust, ClientProfile.readToken(Path.of(profile.tokenFile())));
+        ConnectionSettings settings = new ConnectionSettings(clusterDirectory, endpoints, caCertificateFile, tokenFile);
+        List<URI> apiEndpoints = settings.readEndpoints();
+        ServerTrust trust = settings.readTrust().ignoringDates();
+        KoruClient client = KoruClient.connect(apiEndpoints, trust, settings.readToken());
         LocalDisk.createDirectories(directory.getModelDirectory());
         EnrollmentKeys keyFiles = new EnrollmentKeys(directory.getCredentialsDirectory(), robotId);
         String formerId = keyFiles.findCertificate(Credentials.IDENTITY_FILE_NAME)
@@ -134,9 +134,7 @@ final class EnrollCommand implements Callable<Integer> {
         keyFiles.deletePendingKey();
         if (!LocalDisk.pathExists(directory.getConfigFile()) || Files.size(directory.getConfigFile()) == 0) {
             SocketFiles.prepareFallbackLink(directory.getSocketFile());
-            writeConfig(
-                    directory,
-                    DaemonConfig.createDefault(enrollment.gateways(), profile.endpoints(), installedModelFile));
+            writeConfig(directory, DaemonConfig.createDefault(enrollment.gateways(), apiEndpoints, installedModelFile));
         } else if (installedModelFile != null
                 && !new String(Files.readAllBytes(directory.getConfigFile()), StandardCharsets.UTF_8)
                         .contains(installedModelFile)) {
@@ -147,7 +145,11 @@ final class EnrollCommand implements Callable<Integer> {
         }
         command.commandLine()
                 .getOut()
-                .println("Enrolled robot " + robotId + ". Configuration: " + directory.getConfigFile());
+                .println(
+                        json
+                                ? Json.MAPPER.writeValueAsString(new Result(
+                                        robotId, directory.getConfigFile().toString()))
+                                : "Enrolled robot " + robotId + ". Configuration: " + directory.getConfigFile());
         return CommandLine.ExitCode.OK;
     }
 

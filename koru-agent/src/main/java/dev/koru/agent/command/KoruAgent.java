@@ -1,6 +1,8 @@
 package dev.koru.agent.command;
 
 import dev.koru.api.ApiException;
+import dev.koru.api.ErrorResponse;
+import dev.koru.api.json.Json;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
 
@@ -9,6 +11,10 @@ public final class KoruAgent {
     private KoruAgent() {}
 
     public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
         CommandLine commandLine =
                 new CommandLine(new AgentCommand()).setCommandName("koru-agent").setExpandAtFiles(false);
         commandLine
@@ -24,10 +30,15 @@ public final class KoruAgent {
                         .description("Show this help and exit.")
                         .build());
         commandLine.setExecutionExceptionHandler((exception, command, parseResult) -> {
-            command.getErr()
-                    .println("error: " + ApiException.classifyFailure(exception).getMessage());
-            return CommandLine.ExitCode.SOFTWARE;
+            ApiException error = ApiException.classifyFailure(exception);
+            command.getErr().println("error: " + error.getMessage());
+            if (command.getParseResult().matchedOptionValue("--json", false)) {
+                command.getOut().println(Json.MAPPER.writeValueAsString(ErrorResponse.of(error)));
+            }
+            return command.getCommand() instanceof EnrollCommand
+                    ? error.code().getExitCode()
+                    : CommandLine.ExitCode.SOFTWARE;
         });
-        System.exit(commandLine.execute(arguments));
+        return commandLine;
     }
 }
