@@ -40,7 +40,11 @@ export function createChart(test, decisions, width) {
   const formatAxisTime = end - start < 43_200_000 ? formatTimeOfDay : formatTime;
   return createShape(
     "svg",
-    { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": "Canary and control rates over time" },
+    {
+      viewBox: `0 0 ${width} ${HEIGHT}`,
+      role: "img",
+      "aria-label": "Reported events of canaries and controls over time",
+    },
     ...[0, maxRatio / 2, maxRatio].flatMap((ratio) => [
       createShape("path", { class: "grid", d: `M${LEFT},${toY(ratio)}H${width}` }),
       createLabel(`×${ratio}`, LEFT - 6, toY(ratio) + 4, "end", "muted"),

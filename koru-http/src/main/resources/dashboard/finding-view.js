@@ -157,6 +157,7 @@ function createFigures(test) {
           test.rate_ratio_since_onset === null ? "Ratio" : "Ratio since the onset",
           formatRatio(ratio),
           test.rule ? "bad" : "",
+          test.canary_value === null ? "of counted events" : "",
         ),
     createArmFigure(
       "Canary",

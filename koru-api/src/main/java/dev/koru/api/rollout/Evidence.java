@@ -90,8 +90,8 @@ public record Evidence(
      *
      * @param startAt start of the interval
      * @param endAt end of the interval
-     * @param canaryRatio observed over baseline on the candidate
-     * @param controlRatio observed over baseline on the old model
+     * @param canaryRatio reported events over baseline on the candidate
+     * @param controlRatio reported events over baseline on the old model
      * @param canaryEventCount counted events on the candidate
      * @param controlEventCount counted events on the old model
      */

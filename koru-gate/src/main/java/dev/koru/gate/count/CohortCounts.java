@@ -183,6 +183,7 @@ public final class CohortCounts {
 
     void addIncident(int metricId, long modelId, IncidentKind kind, long rawCount, long occurredMillis) {
         reserveModel(modelId).addIncident(metricId, kind, rawCount, occurredMillis);
+        announceRawEvents(metricId, modelId, rawCount);
         announceIncident(metricId, modelId, kind);
     }
 
@@ -302,7 +303,9 @@ public final class CohortCounts {
         long[] increases = new long[IncidentKind.STORED.size()];
         Arrays.setAll(
                 increases, kind -> row.getKindCounts(kind) - model.getCount(metricId, IncidentKind.STORED.get(kind)));
+        long rawIncrease = row.getRawCount() - model.getRawCount(metricId);
         model.applyIncidents(row, clockOffsetMillis);
+        announceRawEvents(metricId, model.modelId, announces ? rawIncrease : 0);
         for (int kind = 0; announces && kind < increases.length; kind++) {
             for (long i = Math.min(increases[kind], MAX_ANNOUNCED_EVENT_COUNT); i > 0; i--) {
                 announceIncident(metricId, model.modelId, IncidentKind.STORED.get(kind));
@@ -330,6 +333,12 @@ public final class CohortCounts {
     private void announceIncident(int metricId, long modelId, IncidentKind kind) {
         for (Subscription subscription : subscriptions) {
             subscription.listener().onIncident(subscription.index(), metricId, modelId, kind);
+        }
+    }
+
+    private void announceRawEvents(int metricId, long modelId, long eventCount) {
+        for (int i = 0; eventCount > 0 && i < subscriptions.length; i++) {
+            subscriptions[i].listener().onRawEvents(subscriptions[i].index(), metricId, modelId, eventCount);
         }
     }
 

@@ -5,6 +5,9 @@ public interface CountListener {
     /** Called after the event has been added. Several dropped events may give one call. */
     void onIncident(int cohort, int metricId, long modelId, IncidentKind kind);
 
+    /** Called for events as they were reported, before any filter. Stale events are left out. */
+    default void onRawEvents(int cohort, int metricId, long modelId, long eventCount) {}
+
     /** Called for working time that arrived faster than real time, after the events that came with it. */
     void onBacklog(int cohort, long modelId, double workingSeconds);
 

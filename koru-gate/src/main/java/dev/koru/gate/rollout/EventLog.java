@@ -30,9 +30,13 @@ final class EventLog {
     private final long[] eventCounts;
 
     EventLog(Layout layout, long startMillis) {
+        this(layout, startMillis, MIN_CAPACITY_LIMIT);
+    }
+
+    EventLog(Layout layout, long startMillis, int minCapacityLimit) {
         this.startMillis = startMillis;
         capacityLimit =
-                Math.max(MIN_CAPACITY_LIMIT, Math.min(MAX_CAPACITY_LIMIT, EVENTS_PER_COHORT * layout.getCohortCount()));
+                Math.max(minCapacityLimit, Math.min(MAX_CAPACITY_LIMIT, EVENTS_PER_COHORT * layout.getCohortCount()));
         rings = new long[layout.getIncidentMetricCount()][INITIAL_CAPACITY];
         eventCounts = new long[rings.length];
     }

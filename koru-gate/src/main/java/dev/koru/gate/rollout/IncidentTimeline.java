@@ -1,28 +1,48 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.count.CohortCounts;
+import dev.koru.gate.count.ModelCounts;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.experiment.SortedArrays;
 import dev.koru.protocol.wire.Evidence;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Estimates from the event log when a rise began and where it is worst, and charts it. */
+/**
+ * Estimates from the event logs when a rise began and where it is worst, and charts it. The chart has the raw events, because
+ * the debounce drops a share of a large rise, and that share falls as the debounce adapts.
+ */
 final class IncidentTimeline {
     private static final int POINT_COUNT = 30;
     private static final double ONSET_SEARCH_GROWTH = 1.1;
+    private static final int FINE_STEP_COUNT = 200;
 
     /** A rise with a smaller log likelihood ratio has no onset worth naming. */
     private static final double MIN_ONSET_STRENGTH = 5;
 
+    /** The debounce distorts only large rises. A smaller one before the onset is more likely an error of the baseline. */
+    private static final double MIN_RAMP_RATIO = 3;
+
+    /** A candidate that begins just before the {@code eventCount}-th newest event of the searched interval. */
+    private record Rise(int eventCount, long startMillis, double observedCount, double expectedCount) {
+        double computeStrength() {
+            return Alarm.computeStrength(observedCount, expectedCount);
+        }
+    }
+
     private final RolloutContext context;
     private final Layout layout;
     private final int scope;
+    private final int controlScope;
     private final int metric;
+    private final BitSet members = new BitSet();
     private final long startMillis;
     private final LongToDoubleFunction canaryExpectedSince;
     private final LongToDoubleFunction controlExpectedSince;
@@ -34,6 +54,7 @@ final class IncidentTimeline {
     IncidentTimeline(RolloutContext context, int scope, int controlScope, int metric) {
         this.context = context;
         this.scope = scope;
+        this.controlScope = controlScope;
         this.metric = metric;
         layout = context.layout;
         startMillis = Math.max(
@@ -43,15 +64,11 @@ final class IncidentTimeline {
         controlExpectedSince = context.workLog.sumWeighted(layout.getMembers(controlScope), rates, false);
         LongStream.Builder canaryTimes = LongStream.builder();
         LongStream.Builder controlTimes = LongStream.builder();
-        BitSet members = new BitSet();
         Arrays.stream(layout.getMembers(controlScope)).forEach(members::set);
         context.eventLog.visitEvents(metric, startMillis, (timeMillis, cohort, flags) -> {
-            if (members.get(cohort) && (flags & EventLog.COUNTED) != 0) {
-                if ((flags & EventLog.ON_CANDIDATE) == 0) {
-                    controlTimes.add(timeMillis);
-                } else if (scope == controlScope || cohort == scope) {
-                    canaryTimes.add(timeMillis);
-                }
+            boolean onCandidate = (flags & EventLog.ON_CANDIDATE) != 0;
+            if ((flags & EventLog.COUNTED) != 0 && isInArm(cohort, onCandidate)) {
+                (onCandidate ? canaryTimes : controlTimes).add(timeMillis);
             }
         });
         canaryMillis = canaryTimes.build().toArray();
@@ -59,24 +76,74 @@ final class IncidentTimeline {
     }
 
     void addDetails(Evidence.Builder evidence) {
+        long endMillis = context.getTimeMillis() + 1;
+        Optional<Rise> rise = findRise(endMillis, 0);
         long onsetMillis = startMillis;
-        double bestStrength = MIN_ONSET_STRENGTH;
-        for (int count = canaryMillis.length; count > 0; count = (int) (count / ONSET_SEARCH_GROWTH)) {
-            // A summary covers the second before it arrives.
-            long candidateMillis = Math.max(startMillis, canaryMillis[count - 1] - 1000);
-            double observedCount = countSince(canaryMillis, candidateMillis);
-            double expectedCount = canaryExpectedSince.applyAsDouble(candidateMillis)
-                    * EvidenceBuilder.computeControlLevel(
-                            countSince(controlMillis, candidateMillis),
-                            controlExpectedSince.applyAsDouble(candidateMillis));
-            if (Alarm.computeStrength(observedCount, expectedCount) > bestStrength) {
-                bestStrength = Alarm.computeStrength(observedCount, expectedCount);
-                onsetMillis = candidateMillis;
-                evidence.setOnsetMillis(onsetMillis).setRatioSinceOnset(observedCount / expectedCount);
+        if (rise.isPresent()) {
+            // The counted events of a large rise are a ramp, whose most likely step is late.
+            while (rise.isPresent()) {
+                onsetMillis = rise.get().startMillis();
+                // Controls with few events by chance must not make an interval before the onset look like a rise.
+                rise = findRise(onsetMillis, 1).filter(earlier -> earlier.observedCount() >= MIN_RAMP_RATIO * earlier.expectedCount());
             }
+            evidence.setOnsetMillis(onsetMillis)
+                    .setRatioSinceOnset(
+                            countSince(canaryMillis, onsetMillis) / (canaryExpectedSince.applyAsDouble(onsetMillis) * computeControlLevel(onsetMillis, endMillis)));
         }
         addWorstScopes(evidence, onsetMillis);
-        addSeries(evidence, Math.max(startMillis, onsetMillis - 2 * (context.getTimeMillis() - onsetMillis)));
+        addSeries(
+                evidence,
+                Math.max(
+                        Math.max(startMillis, context.rawEventLog.getCompleteSinceMillis(metric)),
+                        onsetMillis - 2 * (context.getTimeMillis() - onsetMillis)));
+    }
+
+    /** Returns the most likely rise that lasts until {@code endMillis}. */
+    private Optional<Rise> findRise(long endMillis, double minControlLevel) {
+        int maxCount = canaryMillis.length - countSince(canaryMillis, endMillis);
+        IntStream coarseCounts = IntStream.iterate(maxCount, count -> count > 0, count -> (int) (count / ONSET_SEARCH_GROWTH));
+        LongToDoubleFunction controlLevelSince = fromMillis -> Math.max(minControlLevel, computeControlLevel(fromMillis, endMillis));
+        return selectStrongest(coarseCounts, endMillis, controlLevelSince)
+                .flatMap(coarse -> {
+                    // The noise of a level for each candidate would outweigh the few events between close ones.
+                    double controlLevel = controlLevelSince.applyAsDouble(coarse.startMillis());
+                    return selectStrongest(streamNeighbors(coarse.eventCount(), maxCount), endMillis, fromMillis -> controlLevel);
+                })
+                .filter(rise -> rise.computeStrength() > MIN_ONSET_STRENGTH);
+    }
+
+    private Optional<Rise> selectStrongest(IntStream eventCounts, long endMillis, LongToDoubleFunction controlLevelSince) {
+        int laterCount = countSince(canaryMillis, endMillis);
+        return eventCounts
+                .mapToObj(count -> {
+                    // A summary covers the second before it arrives.
+                    long fromMillis = Math.max(startMillis, canaryMillis[laterCount + count - 1] - 1000);
+                    return new Rise(
+                            count,
+                            fromMillis,
+                            countSince(canaryMillis, fromMillis) - laterCount,
+                            sumBetween(canaryExpectedSince, fromMillis, endMillis) * controlLevelSince.applyAsDouble(fromMillis));
+                })
+                .max(Comparator.comparingDouble(Rise::computeStrength));
+    }
+
+    /** Returns the event counts up to one step of the coarse search away from {@code count}. */
+    private static IntStream streamNeighbors(int count, int maxCount) {
+        int stepSize = (int) Math.ceil(count * (ONSET_SEARCH_GROWTH - 1) / FINE_STEP_COUNT);
+        return IntStream.rangeClosed(-FINE_STEP_COUNT, FINE_STEP_COUNT)
+                .map(step -> count + step * stepSize)
+                .filter(neighbor -> neighbor > 0 && neighbor <= maxCount);
+    }
+
+    private double computeControlLevel(long fromMillis, long toMillis) {
+        return EvidenceBuilder.computeControlLevel(
+                countSince(controlMillis, fromMillis) - countSince(controlMillis, toMillis),
+                sumBetween(controlExpectedSince, fromMillis, toMillis));
+    }
+
+    private double sumBetween(LongToDoubleFunction sumSince, long fromMillis, long toMillis) {
+        return sumSince.applyAsDouble(fromMillis)
+                - (toMillis > context.getTimeMillis() ? 0 : sumSince.applyAsDouble(toMillis));
     }
 
     private void addWorstScopes(Evidence.Builder evidence, long onsetMillis) {
@@ -126,27 +193,59 @@ final class IncidentTimeline {
     private void addSeries(Evidence.Builder evidence, long firstMillis) {
         long nowMillis = context.getTimeMillis();
         long stepMillis = Math.max(1000, (nowMillis - firstMillis) / POINT_COUNT + 1);
-        for (long fromMillis = firstMillis; fromMillis < nowMillis; fromMillis += stepMillis) {
+        int pointCount = (int) ((nowMillis - firstMillis + stepMillis - 1) / stepMillis);
+        if (pointCount <= 0) {
+            return;
+        }
+        long[] canaryRawCounts = new long[pointCount];
+        long[] controlRawCounts = new long[pointCount];
+        context.rawEventLog.visitEvents(metric, firstMillis, (timeMillis, cohort, onCandidate, eventCount) -> {
+            if (isInArm(cohort, onCandidate)) {
+                int index = (int) Math.min(pointCount - 1, (timeMillis - firstMillis) / stepMillis);
+                (onCandidate ? canaryRawCounts : controlRawCounts)[index] += eventCount;
+            }
+        });
+        double rawEventsPerCounted = estimateRawEventsPerCounted();
+        for (int index = 0; index < pointCount; index++) {
+            long fromMillis = firstMillis + index * stepMillis;
             long toMillis = fromMillis + stepMillis >= nowMillis ? nowMillis + 1 : fromMillis + stepMillis;
             Evidence.Point.Builder point = Evidence.Point.newBuilder()
                     .setStartMillis(fromMillis)
                     .setEndMillis(Math.min(toMillis, nowMillis))
                     .setCanaryEventCount(countSince(canaryMillis, fromMillis) - countSince(canaryMillis, toMillis))
                     .setControlEventCount(countSince(controlMillis, fromMillis) - countSince(controlMillis, toMillis));
-            double canaryExpected = canaryExpectedSince.applyAsDouble(fromMillis)
-                    - canaryExpectedSince.applyAsDouble(point.getEndMillis());
-            double controlExpected = controlExpectedSince.applyAsDouble(fromMillis)
-                    - controlExpectedSince.applyAsDouble(point.getEndMillis());
+            double canaryExpected = rawEventsPerCounted * sumBetween(canaryExpectedSince, fromMillis, toMillis);
+            double controlExpected = rawEventsPerCounted * sumBetween(controlExpectedSince, fromMillis, toMillis);
             // Rounding in the work log leaves a little time in an arm that has no robots.
             double minExpected = 1e-4 * (canaryExpected + controlExpected);
             if (canaryExpected > minExpected) {
-                point.setCanaryRatio((float) (point.getCanaryEventCount() / canaryExpected));
+                point.setCanaryRatio((float) ((double) canaryRawCounts[index] / canaryExpected));
             }
             if (controlExpected > minExpected) {
-                point.setControlRatio((float) (point.getControlEventCount() / controlExpected));
+                point.setControlRatio((float) ((double) controlRawCounts[index] / controlExpected));
             }
             evidence.addSeries(point);
         }
+    }
+
+    /** Converts the baselines, which are counted events, to raw events. The median ignores one robot's long burst. */
+    private double estimateRawEventsPerCounted() {
+        int metricId = layout.getMetricId(metric);
+        double[] ratios = members.stream()
+                .mapToDouble(cohort -> {
+                    CohortCounts all = context.observations.getCohort(cohort);
+                    ModelCounts candidate = context.observations.getCandidate(cohort);
+                    return (double) (all.getRawCount(metricId) - candidate.getRawCount(metricId))
+                            / (double) (all.getEventCount(metricId) - candidate.getEventCount(metricId));
+                })
+                .filter(Double::isFinite)
+                .sorted()
+                .toArray();
+        return ratios.length == 0 ? 1 : Math.max(1, ratios[(ratios.length - 1) / 2]);
+    }
+
+    private boolean isInArm(int cohort, boolean onCandidate) {
+        return members.get(cohort) && (!onCandidate || scope == controlScope || cohort == scope);
     }
 
     private static int countSince(long[] newestFirstMillis, long sinceMillis) {

@@ -98,6 +98,15 @@ final class Monitors implements CountListener {
     }
 
     @Override
+    public void onRawEvents(int cohort, int metricId, long modelId, long eventCount) {
+        int metric = context.layout.findMetric(metricId);
+        if (metric >= 0 && !context.layout.isDense(metric)) {
+            context.rawEventLog.addEvents(
+                    metric, context.getTimeMillis(), cohort, modelId == candidateModelId, eventCount);
+        }
+    }
+
+    @Override
     public void onBacklog(int cohort, long modelId, double workingSeconds) {
         if (modelId == candidateModelId) {
             detectors.addBacklog(cohort, workingSeconds);

@@ -31,6 +31,7 @@ final class RolloutContext {
     /** The minutes of continuing bursts, in which their robots could have no further incident. */
     final EventLog recountLog;
 
+    final RawEventLog rawEventLog;
     final WorkLog workLog;
     final Alarms alarms;
 
@@ -44,6 +45,7 @@ final class RolloutContext {
         stage = new StageState(observations, records);
         eventLog = new EventLog(layout, counts.getTimeMillis());
         recountLog = new EventLog(layout, counts.getTimeMillis());
+        rawEventLog = new RawEventLog(layout, counts.getTimeMillis());
         workLog = new WorkLog(observations, assignments);
         alarms = new Alarms(observations);
     }
