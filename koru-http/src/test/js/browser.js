@@ -15,9 +15,13 @@ export async function launchBrowser(cluster) {
 export async function signIn(browser, url, token, pageOptions) {
   const page = await browser.newPage(pageOptions);
   await page.goto(url);
+  await submitToken(page, token);
+  return page;
+}
+
+export async function submitToken(page, token) {
   await page.getByLabel("API token").fill(token);
   await page.getByRole("button", { name: "Sign in" }).click();
-  return page;
 }
 
 export async function submitAction(page, buttonName, reason = "") {

@@ -68,9 +68,13 @@ export class LocalCluster {
     return this.simulation.child;
   }
 
-  async createToken(role, ...options) {
-    await this.runCommand("token", "create", role, "--role", role, "--secret-file", `${role}.token`, ...options);
-    return readFile(join(this.directory, `${role}.token`), "utf8");
+  createToken(role, ...options) {
+    return this.createNamedToken(role, role, ...options);
+  }
+
+  async createNamedToken(name, role, ...options) {
+    await this.runCommand("token", "create", name, "--role", role, "--secret-file", `${name}.token`, ...options);
+    return readFile(join(this.directory, `${name}.token`), "utf8");
   }
 
   /** Registers the known-good model "v1" and the candidate "v2". */

@@ -51,5 +51,6 @@ test("a rollback for a measured value shows both arms with their baselines", { t
     `${canary}; ${control}; ${ratio}`,
   );
   assert.ok(await page.locator("#evidence").evaluate((panel) => panel.scrollWidth <= panel.clientWidth));
+  await page.getByText("Every robot has confirmed the rollback.").waitFor({ timeout: 120_000 });
   assert.deepEqual(await page.pageErrors(), []);
 });

@@ -1,10 +1,21 @@
 // The buttons that change a rollout, and their confirmation dialog.
 
 /** @import {RolloutStatus, Selector, TokenInfo} from "api-types" */
-import { ApiError, callApi, describeError } from "./api.js";
-import { getElement, getInput, setContent } from "./dom.js";
+import { ApiError, callApi, describeError, hasToken } from "./api.js";
+import { getElement, getInput, setContent, showPage } from "./dom.js";
+import { formatConstant } from "./format.js";
 
-/** @type {{name: string, effect: string, isOffered: (rollout: RolloutStatus) => boolean}[]} */
+/** @typedef {{name: string, effect: string, isOffered: (rollout: RolloutStatus) => boolean}} Action */
+
+/** @type {Action} */
+const ROLLBACK = {
+  name: "rollback",
+  effect:
+    "Every robot of these cohorts returns to its previous model, also if the rollout advances first. This cannot be undone.",
+  isOffered: (rollout) => rollout.state !== "rolled_back" && rollout.state !== "cancelled",
+};
+
+/** @type {Action[]} */
 const ACTIONS = [
   {
     name: "approve",
@@ -26,45 +37,78 @@ const ACTIONS = [
     effect: "The rollout advances again when the gate passes.",
     isOffered: (rollout) => rollout.state === "paused",
   },
-  {
-    name: "rollback",
-    effect: "Every robot of these cohorts returns to its previous model. This cannot be undone.",
-    isOffered: (rollout) => rollout.state !== "rolled_back" && rollout.state !== "cancelled",
-  },
+  ROLLBACK,
 ];
+
+/** These apply to whichever stage the rollout has reached when they arrive. */
+const UNCONDITIONAL_ACTIONS = ["pause", "rollback"];
 
 /** @type {RolloutStatus | undefined} */
 let newestStatus;
-/** The idempotency key of the action that the dialog shows. */
-let openKey = "";
+/** @type {{action: string, rolloutName: string} | undefined} */
+let dialogTarget;
 /** @type {Selector | null} */
 let tokenSelector = null;
-/** @type {string[]} */
-let siteNames = [];
+/** @type {string[] | null} */
+let siteNames = null;
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
 getElement("cancel").onclick = () => dialog.close();
+getElement("rollback-form").onsubmit = (event) => {
+  event.preventDefault();
+  openDialog(ROLLBACK, getInput("rollout-name").value.trim());
+};
 
-/** @param {TokenInfo} token */
+/** @param {Pick<TokenInfo, "role" | "selector"> | null} token null while it is unknown */
 export function enableActions(token) {
-  getElement("actions").hidden = token.role === "viewer";
-  tokenSelector = token.selector;
+  getElement("actions").hidden = token === null || token.role === "viewer";
+  getElement("rollback-form").hidden = token?.role === "viewer";
+  tokenSelector = token?.selector ?? null;
 }
 
-/** @param {string[]} names the sites that can be rolled back alone */
+/** Closes the dialog, and forgets the rollout of the previous view. */
+export function resetActions() {
+  dialog.close();
+  setContent("action-outcome");
+  newestStatus = undefined;
+}
+
+/** @param {string[] | null} names the sites that can be rolled back alone, or null while they are unknown */
 export function setSiteNames(names) {
   siteNames = names;
 }
 
-/** Offers the scopes of a rollback, and returns their selectors. The first is the default. */
+/**
+ * Offers a rollback in place of a rollout's page that cannot be read.
+ * @param {string} rolloutName may be empty
+ */
+export function showRollbackForm(rolloutName) {
+  if (getElement("unavailable").hidden) {
+    getInput("rollout-name").value = rolloutName;
+    showPage("unavailable");
+  }
+}
+
+/** Offers the scopes of a rollback, and returns a function that reads the selected one. The first is the default. */
 function renderScopes() {
+  /** @type {{label: string, selector?: Selector | null}[]} */
   const scopes = [
     ...(tokenSelector ? [{ label: "Those of this token", selector: tokenSelector }] : []),
     { label: "The whole rollout", selector: null },
-    ...siteNames.map((site) => ({ label: `Only site ${site}`, selector: { sites: [site] } })),
+    ...(siteNames?.map((site) => ({ label: `Only site ${site}`, selector: { sites: [site] } })) ?? [
+      { label: "Only one site" },
+    ]),
   ];
+  const getScope = () => scopes[Number(getInput("scope").value)];
+  const needsSiteName = () => getScope().selector === undefined;
+  const renderSiteInput = () => {
+    getElement("site-label").hidden = getInput("site").disabled = !needsSiteName();
+  };
   getElement("scope").replaceChildren(...scopes.map(({ label }, index) => new Option(label, String(index))));
-  return scopes.map(({ selector }) => selector);
+  getElement("scope").onchange = renderSiteInput;
+  getInput("site").value = "";
+  renderSiteInput();
+  return () => (needsSiteName() ? { sites: [getInput("site").value.trim()] } : getScope().selector);
 }
 
 /** @param {RolloutStatus} rollout */
@@ -78,27 +122,42 @@ export function renderActions(rollout) {
     return;
   }
   newestStatus = rollout;
-  for (const { name, effect, isOffered } of ACTIONS) {
-    const button = getElement(name);
-    button.hidden = !isOffered(rollout);
-    button.onclick = () => {
-      setContent("confirmation-title", `${button.textContent}: ${rollout.name}, stage ${rollout.stage}`);
-      setContent("confirmation-text", effect);
-      openDialog(name, rollout);
-    };
+  for (const action of ACTIONS) {
+    const button = getElement(action.name);
+    button.hidden = !action.isOffered(rollout);
+    button.onclick = () => openDialog(action, rollout.name, rollout);
   }
+  if (dialogTarget?.rolloutName === rollout.name && UNCONDITIONAL_ACTIONS.includes(dialogTarget.action)) {
+    renderDialogTitle(dialogTarget.action, rollout.name, rollout);
+  }
+}
+
+/**
+ * @param {string} action
+ * @param {string} rolloutName
+ * @param {RolloutStatus} [rollout]
+ */
+function renderDialogTitle(action, rolloutName, rollout) {
+  const isActive = rollout?.state === "running" || rollout?.state === "paused";
+  const position = rollout ? `, ${isActive ? `stage ${rollout.stage}` : formatConstant(rollout.state)}` : "";
+  setContent("confirmation-title", `${getElement(action).textContent}: ${rolloutName}${position}`);
 }
 
 /**
  * An action that lets the rollout proceed names the revision that was displayed when the dialog opened, so it cannot
  * undo a colleague's later decision.
- * @param {string} action
- * @param {RolloutStatus} rollout
+ * @param {Action} action
+ * @param {string} rolloutName
+ * @param {RolloutStatus} [rollout] absent if it cannot be read
  */
-function openDialog(action, rollout) {
-  const idempotencyKey = crypto.randomUUID();
-  openKey = idempotencyKey;
-  const selectors = renderScopes();
+function openDialog({ name: action, effect }, rolloutName, rollout) {
+  const target = { action, rolloutName };
+  dialogTarget = target;
+  /** @type {Map<string, string>} */
+  const idempotencyKeysByBody = new Map();
+  const getSelector = renderScopes();
+  renderDialogTitle(action, rolloutName, rollout);
+  setContent("confirmation-text", effect);
   getElement("scope-label").hidden = action !== "rollback";
   getInput("reason").value = "";
   getElement("confirm").toggleAttribute("disabled", false);
@@ -107,19 +166,24 @@ function openDialog(action, rollout) {
     event.preventDefault();
     const body = {
       reason: getInput("reason").value || null,
-      ...(action === "rollback" && { selector: selectors[Number(getInput("scope").value)] }),
-      ...(action !== "pause" && action !== "rollback" && { expected_revision: rollout.revision }),
+      ...(action === "rollback" && { selector: getSelector() }),
+      ...(!UNCONDITIONAL_ACTIONS.includes(action) && { expected_revision: rollout?.revision }),
     };
+    // A repeated request keeps its key, and one with another scope or reason needs its own.
+    const idempotencyKey = idempotencyKeysByBody.get(JSON.stringify(body)) ?? crypto.randomUUID();
+    idempotencyKeysByBody.set(JSON.stringify(body), idempotencyKey);
     getElement("confirm").toggleAttribute("disabled", true);
+    setContent("confirmation-error");
     setContent("action-outcome");
-    const failure = await callApi(`rollouts/${rollout.name}/${action}`, { body, idempotencyKey }).then((status) => {
+    const path = `rollouts/${encodeURIComponent(rolloutName)}/${action}`;
+    const failure = await callApi(path, { body, idempotencyKey }).then((status) => {
       if (status.id === newestStatus?.id) {
         renderActions(status);
       }
     }, describeFailure);
     // By now the dialog can be closed, or belong to another action.
-    if (!dialog.open || openKey !== idempotencyKey) {
-      setContent("action-outcome", failure ? `${action} of ${rollout.name}: ${failure}` : "");
+    if (!dialog.open || dialogTarget !== target) {
+      setContent("action-outcome", failure && hasToken() ? `${action} of ${rolloutName}: ${failure}` : "");
     } else if (failure) {
       setContent("confirmation-error", failure);
       getElement("confirm").toggleAttribute("disabled", false);

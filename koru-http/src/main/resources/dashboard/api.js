@@ -17,6 +17,14 @@ const responseTimesByOrigin = new Map();
 /** @type {Map<string, Promise<any>>} */
 const prefetchedResponses = new Map();
 
+/** @type {(message: string) => void} */
+let handleRejectedToken = () => {};
+
+/** @param {(message: string) => void} listener called when the cluster rejects the current token */
+export function setRejectedTokenListener(listener) {
+  handleRejectedToken = listener;
+}
+
 /** @param {string} origin */
 function isSilent(origin) {
   return performance.now() - (responseTimesByOrigin.get(origin) ?? 0) > 1.5 * FAILOVER_DELAY_MILLIS;
@@ -86,6 +94,7 @@ export async function fetchForView(path, signal, parameters = {}) {
  * @returns {Promise<any>}
  */
 export function callApi(path, mutation) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
   const candidates = [...origins];
   /** @type {ApiError[]} */
   const failures = [];
@@ -97,7 +106,11 @@ export function callApi(path, mutation) {
       const origin = candidates.shift();
       if (origin === undefined) {
         if (runningCount === 0) {
-          reject((mutation && failures.find((failure) => !failure.refused)) ?? failures.at(-1));
+          reject(
+            failures.find((failure) => failure.code === "reverting") ??
+              (mutation && failures.find((failure) => !failure.refused)) ??
+              failures.at(-1),
+          );
         }
         return;
       }
@@ -105,7 +118,7 @@ export function callApi(path, mutation) {
       timer = setInterval(() => (mutation || isSilent(origin)) && startAttempt(), FAILOVER_DELAY_MILLIS);
       runningCount++;
       try {
-        resolve(await sendRequest(origin, path, mutation));
+        resolve(await sendRequest(origin, path, token, mutation));
         clearInterval(timer);
         candidates.length = 0;
         origins = [...new Set([origin, ...origins])];
@@ -113,7 +126,8 @@ export function callApi(path, mutation) {
         const failure =
           error instanceof ApiError ? error : new ApiError("unavailable", `${origin} did not answer`, false);
         failures.push(failure);
-        if (!RETRYABLE_CODES.includes(failure.code)) {
+        // A controller that answers "reverting" may be cut off from a majority that can save the request.
+        if (!RETRYABLE_CODES.includes(failure.code) && failure.code !== "reverting") {
           candidates.length = 0;
           if (!mutation || !failure.refused) {
             reject(failure);
@@ -128,16 +142,16 @@ export function callApi(path, mutation) {
 }
 
 /**
- * A rejected token is forgotten.
  * @param {string} origin
  * @param {string} path
+ * @param {string | null} token
  * @param {Mutation} [mutation]
  */
-async function sendRequest(origin, path, mutation) {
+async function sendRequest(origin, path, token, mutation) {
   const response = await fetch(`${origin}/v1/${path}`, {
     method: mutation ? "POST" : "GET",
     headers: {
-      Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+      Authorization: `Bearer ${token}`,
       ...(mutation && { "Content-Type": "application/json", "Idempotency-Key": mutation.idempotencyKey }),
     },
     body: mutation && JSON.stringify(mutation.body),
@@ -148,8 +162,8 @@ async function sendRequest(origin, path, mutation) {
   if (response.ok) {
     return result;
   }
-  if (result.error === "unauthenticated") {
-    clearToken();
+  if (result.error === "unauthenticated" && token === sessionStorage.getItem(TOKEN_KEY)) {
+    handleRejectedToken(result.message);
   }
   throw new ApiError(result.error, result.message, result.refused);
 }
@@ -173,6 +187,14 @@ export class ApiError extends Error {
  */
 export function isUnknownName(error) {
   return error instanceof ApiError && ["invalid", "not_found"].includes(error.code);
+}
+
+/**
+ * Returns whether no controller could serve the request, which another attempt may change.
+ * @param {unknown} error
+ */
+export function isOutage(error) {
+  return error instanceof ApiError && RETRYABLE_CODES.includes(error.code);
 }
 
 /** @param {unknown} error */

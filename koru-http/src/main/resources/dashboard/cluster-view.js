@@ -1,12 +1,23 @@
-/** @import {ClusterStatus} from "api-types" */
+/** @import {ClusterStatus, Stamp} from "api-types" */
 import { addOrigins, fetchForView } from "./api.js";
 import { createElement, createTable, setContent } from "./dom.js";
 import { formatAge, formatCount } from "./format.js";
 
 import { startPolling } from "./poller.js";
 
-/** @param {AbortSignal} signal */
-export function pollCluster(signal) {
+/** @type {Stamp | undefined} */
+let appliedStamp;
+
+/** Returns the position of the decision log, which advances with every saved change. */
+export function getAppliedStamp() {
+  return appliedStamp;
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @param {() => void} handleRestore called when a restore or a recovery has replaced the decision log
+ */
+export function pollCluster(signal, handleRestore) {
   const refresh = async () => {
     /** @type {ClusterStatus} */
     const cluster = await fetchForView("cluster", signal);
@@ -19,6 +30,11 @@ export function pollCluster(signal) {
         ),
     );
     renderCluster(cluster);
+    const previousStamp = appliedStamp;
+    appliedStamp = cluster.stamp;
+    if (previousStamp && cluster.stamp.generation > previousStamp.generation) {
+      handleRestore();
+    }
   };
   startPolling("cluster", refresh, signal);
 }

@@ -28,7 +28,7 @@ export function openFleetPage(signal, site = "", cohortId = "") {
   };
   getElement("fleet-groups").hidden = cohortId !== "";
   if (cohortId === "") {
-    pollNamedSubject("fleet", refresh, signal);
+    pollNamedSubject("fleet", "fleet", refresh, signal);
   }
   pollRobots({ site, cohort_id: cohortId }, signal);
 }
@@ -84,5 +84,5 @@ function pollRobots(parameters, viewSignal) {
     getElement("next-robots").hidden = page.next_cursor === null;
     getElement("next-robots").onclick = () => selectPage(page.next_cursor);
   };
-  pollNamedSubject("robots", refresh, signal);
+  pollNamedSubject("fleet", "robots", refresh, signal);
 }

@@ -1,11 +1,11 @@
 /** @import {TokenInfo} from "api-types" */
-import { enableActions } from "./actions.js";
-import { clearToken, fetchForView, setToken } from "./api.js";
+import { enableActions, resetActions, setSiteNames } from "./actions.js";
+import { clearToken, fetchForView, hasToken, isOutage, setRejectedTokenListener, setToken } from "./api.js";
 import { openAuditPage } from "./audit-page.js";
 import { pollCluster } from "./cluster-view.js";
 import { getElement, getInput, setContent, showMissing, showPage } from "./dom.js";
 import { openFleetPage } from "./fleet-page.js";
-import { pollOnChange, renderSession } from "./poller.js";
+import { pollOnChange } from "./poller.js";
 import { openRobotPage } from "./robot-page.js";
 import { pollRollouts } from "./rollout-page.js";
 import { formatRoute, parseRoute } from "./routes.js";
@@ -20,6 +20,9 @@ const PAGES = new Map([
 /** The roles that may read the fleet and its rollouts. */
 const VIEWING_ROLES = ["viewer", "operator", "admin"];
 
+/** The elements that hold a session's data. They are empty in index.html. */
+const DATA_ELEMENTS = document.querySelectorAll("[id]:empty");
+
 let view = new AbortController();
 /** @type {TokenInfo | undefined} */
 let identity;
@@ -29,7 +32,13 @@ function openView() {
   view.abort();
   view = new AbortController();
   const { signal } = view;
-  renderSession();
+  resetActions();
+  getElement("error-banner").hidden = true;
+  getElement("sign-in").hidden = hasToken();
+  ["application", "identity", "sign-out"].forEach((id) => (getElement(id).hidden = !hasToken()));
+  if (!hasToken()) {
+    return;
+  }
   const isLimited = identity !== undefined && !VIEWING_ROLES.includes(identity.role);
   document.body.classList.toggle("limited", isLimited);
   if (identity?.role === "auditor") {
@@ -55,14 +64,27 @@ function openRoute(signal) {
   }
   pollRollouts(signal, page === "rollout" ? parameters[0] : null);
   PAGES.get(page)?.(signal, ...parameters);
-  pollCluster(signal);
+  pollCluster(signal, openView);
   if (!identity) {
     pollOnChange(
       "identity",
       () => "",
-      async () => setIdentity(await fetchForView("identity", signal)),
+      () => fetchIdentity(signal),
       signal,
     );
+  }
+}
+
+/** @param {AbortSignal} signal */
+async function fetchIdentity(signal) {
+  try {
+    setIdentity(await fetchForView("identity", signal));
+  } catch (error) {
+    if (isOutage(error) && !signal.aborted) {
+      // The read needs a majority and a rollback does not. The controller that receives an action checks the role.
+      enableActions({ role: "operator", selector: null });
+    }
+    throw error;
   }
 }
 
@@ -77,16 +99,29 @@ function setIdentity(token) {
   }
 }
 
+/** Removes the token and its data. The page is not reloaded, because the node that served it may be down. */
+function endSession() {
+  clearToken();
+  identity = undefined;
+  openView();
+  enableActions(null);
+  setSiteNames(null);
+  getElement("audit-link").hidden = true;
+  document.querySelectorAll("form").forEach((form) => form.reset());
+  DATA_ELEMENTS.forEach((element) => element.replaceChildren());
+}
+
 getElement("sign-in").onsubmit = (event) => {
   event.preventDefault();
   setToken(getInput("token").value.trim());
   getInput("token").value = "";
-  identity = undefined;
   openView();
 };
-getElement("sign-out").onclick = () => {
-  clearToken();
-  location.reload();
-};
+getElement("sign-out").onclick = endSession;
+setRejectedTokenListener((message) => {
+  endSession();
+  setContent("error-banner", `Not signed in: ${message}`);
+  getElement("error-banner").hidden = false;
+});
 addEventListener("hashchange", openView);
 openView();

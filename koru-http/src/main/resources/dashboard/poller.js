@@ -1,5 +1,5 @@
-import { describeError, hasToken, isUnknownName } from "./api.js";
-import { getElement, setContent, showMissing } from "./dom.js";
+import { describeError, isUnknownName } from "./api.js";
+import { getElement, setContent, showMissing, showPage } from "./dom.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 /** A panel whose refresh takes longer is marked as out of date. */
@@ -9,7 +9,7 @@ const OVERDUE_MILLIS = 1500;
 const failures = new Map();
 
 /**
- * Calls `refresh` once a second while signed in, until `signal` aborts. Each panel has its own loop, so a slow one
+ * Calls `refresh` once a second until `signal` aborts. Each panel has its own loop, so a slow one
  * delays no other. While a call fails or is overdue, the banner says that the panel is out of date.
  * @param {string} subject
  * @param {() => Promise<void>} refresh
@@ -17,7 +17,7 @@ const failures = new Map();
  */
 export async function startPolling(subject, refresh, signal) {
   signal.addEventListener("abort", () => setFailure(subject, null));
-  while (!signal.aborted && hasToken()) {
+  while (!signal.aborted) {
     const timer = setTimeout(
       () => signal.aborted || setFailure(subject, "no controller has answered yet"),
       OVERDUE_MILLIS,
@@ -28,7 +28,6 @@ export async function startPolling(subject, refresh, signal) {
       return;
     }
     setFailure(subject, failure);
-    renderSession();
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
   }
 }
@@ -54,26 +53,30 @@ export function pollOnChange(subject, getVersion, refresh, signal) {
 }
 
 /**
- * Like {@link startPolling}, for a page about a robot or site that the URL names, which may not exist.
+ * Like {@link startPolling}, for a page about a robot or site that the URL names, which may not exist yet.
+ * @param {string} pageId
  * @param {string} subject
  * @param {() => Promise<void>} refresh
  * @param {AbortSignal} signal
  */
-export function pollNamedSubject(subject, refresh, signal) {
-  /** @param {unknown} error */
-  const handleError = (error) =>
-    isUnknownName(error) && !signal.aborted
-      ? showMissing(`Not found: ${describeError(error)}.`)
-      : Promise.reject(error);
-  return startPolling(subject, () => refresh().catch(handleError), signal);
-}
-
-/** Shows either the sign-in form or the application. */
-export function renderSession() {
-  getElement("sign-in").hidden = hasToken();
-  for (const id of ["application", "identity", "sign-out"]) {
-    getElement(id).hidden = !hasToken();
-  }
+export function pollNamedSubject(pageId, subject, refresh, signal) {
+  let isMissing = false;
+  const refreshPage = async () => {
+    try {
+      await refresh();
+      if (isMissing) {
+        isMissing = false;
+        showPage(pageId);
+      }
+    } catch (error) {
+      if (!isUnknownName(error) || signal.aborted) {
+        throw error;
+      }
+      isMissing = true;
+      showMissing(`Not found: ${describeError(error)}.`);
+    }
+  };
+  return startPolling(subject, refreshPage, signal);
 }
 
 /**
@@ -87,10 +90,7 @@ function setFailure(subject, message) {
     failures.set(subject, message);
   }
   const causes = [...new Set(failures.values())].join("; ");
-  setContent(
-    "error-banner",
-    hasToken() ? `Out of date: ${[...failures.keys()].join(", ")} (${causes})` : `Not signed in: ${causes}`,
-  );
+  setContent("error-banner", `Out of date: ${[...failures.keys()].join(", ")} (${causes})`);
   getElement("error-banner").hidden = failures.size === 0;
   document.body.classList.toggle("stale-status", failures.has("rollouts"));
   document.body.classList.toggle("stale-cluster", failures.has("cluster"));

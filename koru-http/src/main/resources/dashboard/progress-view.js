@@ -14,6 +14,7 @@ export function renderProgress(progress, rollout, models) {
     [progress.unreverted_count, "bad", "without a confirmed rollback"],
     [progress.out_of_service_count, "bad", "without a model to run"],
     [progress.remaining_count, "bad", "still on the model despite the rollback"],
+    [progress.revoked_count, "bad", "revoked before confirming the rollback, and possibly still on the model"],
     [progress.missing_candidate_count, "warning", "assigned the model, but not yet on it"],
   ];
   const unlistedCount = problems.reduce((sum, [count]) => sum + count, 0) - progress.divergent_robots.length;
@@ -45,7 +46,7 @@ export function renderProgress(progress, rollout, models) {
 }
 
 /**
- * Later rollouts change what robots run, so the summary of a finished rollout comes from its saved status.
+ * Later rollouts change what robots run, so the size of a promotion comes from the saved status.
  * @param {RolloutProgress} progress
  * @param {RolloutStatus} rollout
  */
@@ -54,11 +55,9 @@ function createSummary(progress, rollout) {
   const runningCount = desiredCount - progress.missing_candidate_count;
   switch (rollout.state) {
     case "promoted":
-      return `Promoted on ${formatQuantity(rollout.canary_robot_count, "robot")}.`;
+      return `Promoted on ${formatQuantity(rollout.canary_robot_count, "robot")}; ${formatCount(progress.observed_candidate_count)} last reported the model.`;
     case "rolled_back":
-      return progress.unreverted_count + progress.remaining_count === 0
-        ? createElement("span", "good", "Every robot has confirmed the rollback.")
-        : "";
+      return progress.revert_confirmed ? createElement("span", "good", "Every robot has confirmed the rollback.") : "";
     case "cancelled":
       return "Every cohort has left this rollout.";
     default:

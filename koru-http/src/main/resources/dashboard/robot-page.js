@@ -26,7 +26,7 @@ export function openRobotPage(signal, robotId = "") {
       createTable(["From", "Until", "Model", "Rollout", "Decision", "Approved by"], rows.toReversed()),
     );
   };
-  pollNamedSubject("robot", refresh, signal);
+  pollNamedSubject("robot", "robot", refresh, signal);
 }
 
 /** @param {LiveRobot[]} robots */

@@ -1,13 +1,15 @@
-/** @import {Cohort, Decision, FleetSummary, ModelInfo, RolloutStatus} from "api-types" */
-import { renderActions, setSiteNames } from "./actions.js";
-import { fetchForView, hasToken, prefetchPath } from "./api.js";
+/** @import {Cohort, Decision, ModelInfo, RolloutStatus} from "api-types" */
+import { renderActions, setSiteNames, showRollbackForm } from "./actions.js";
+import { fetchForView, isOutage, prefetchPath } from "./api.js";
+import { getAppliedStamp } from "./cluster-view.js";
 import { CohortMap } from "./cohort-map.js";
-import { setContent, showMissing, showPage } from "./dom.js";
+import { getElement, setContent, showMissing, showPage } from "./dom.js";
 import { renderExplanation } from "./evidence-view.js";
 import { FindingView } from "./finding-view.js";
 import { pollOnChange, startPolling } from "./poller.js";
 import { renderProgress } from "./progress-view.js";
 import { renderLabels, renderRolloutList, renderStatus, renderTimeline } from "./rollout-view.js";
+import { createLink } from "./routes.js";
 
 const cohortMap = new CohortMap();
 
@@ -19,16 +21,25 @@ const cohortMap = new CohortMap();
 export function pollRollouts(signal, name) {
   /** @type {RolloutStatus | undefined} */
   let selected;
-  let fleetVersion = "";
+  /** @type {number[]} */
+  let revisions = [];
+  /** @param {unknown} error */
+  const offerRollback = (error) => {
+    if (isOutage(error) && !signal.aborted && !selected) {
+      if (name !== null) {
+        showRollbackForm(name);
+      } else if (!getElement("rollout-list").hasChildNodes()) {
+        setContent("rollout-list", createLink("Roll back by name", "rollout", ""));
+      }
+    }
+    throw error;
+  };
   const refresh = async () => {
-    /** @type {[{items: RolloutStatus[]}, FleetSummary]} */
-    const [{ items: rollouts }, fleet] = await Promise.all([
-      fetchForView("rollouts", signal),
-      fetchForView("fleet", signal),
-    ]);
+    /** @type {{items: RolloutStatus[]}} */
+    const { items: rollouts } = await fetchForView("rollouts", signal).catch(offerRollback);
     const rollout =
       name === "" ? rollouts.at(-1) : rollouts.find((candidate) => [candidate.name, candidate.id].includes(name ?? ""));
-    fleetVersion = JSON.stringify([fleet, rollouts.map(({ revision }) => revision)]);
+    revisions = rollouts.map(({ revision }) => revision);
     renderRolloutList(rollouts, rollout);
     if (rollout) {
       // The view stays on its rollout when a newer one starts, so that no button changes its target.
@@ -39,43 +50,39 @@ export function pollRollouts(signal, name) {
       if (!selected) {
         pollDetails(
           () => selected ?? rollout,
-          () => fleetVersion,
+          () => JSON.stringify([getAppliedStamp(), revisions]),
           signal,
         );
       }
       selected = rollout;
     } else if (name) {
       showMissing(`No rollout is named '${name}'.`);
+    } else if (name === "") {
+      showPage(null);
     }
   };
   startPolling("rollouts", refresh, signal);
-  if (name && hasToken()) {
-    const path = `rollouts/${encodeURIComponent(name)}`;
-    [
-      `${path}/explanation`,
-      "cohorts",
-      `${path}/progress`,
-      "models",
-      `decisions?rollout=${encodeURIComponent(name)}`,
-    ].forEach((detailPath) => prefetchPath(detailPath, signal));
+  if (name) {
+    // The cohorts and the progress must be at least as new as the status, so they are not prefetched.
+    prefetchPath(`rollouts/${encodeURIComponent(name)}/explanation`, signal);
+    prefetchPath(`decisions?rollout=${encodeURIComponent(name)}`, signal);
   }
 }
 
 /**
  * @param {() => RolloutStatus} getStatus
- * @param {() => string} getFleetVersion changes with the size of the fleet and with each decision
+ * @param {() => string} getStateVersion changes with each saved change, such as a decision or a probe's next period
  * @param {AbortSignal} signal
  */
-function pollDetails(getStatus, getFleetVersion, signal) {
+function pollDetails(getStatus, getStateVersion, signal) {
   const { name } = getStatus();
   const finding = new FindingView(name, signal);
   /** @type {ModelInfo[]} */
   let models = [];
   /** @type {Decision[]} */
   const decisions = [];
-  ["action-outcome", "model-labels", "reasons", "evidence", "timeline", "progress"].forEach((elementId) =>
-    setContent(elementId),
-  );
+  ["model-labels", "reasons", "evidence", "timeline", "progress"].forEach((elementId) => setContent(elementId));
+  cohortMap.setCohorts([], []);
   cohortMap.setDecisions([]);
 
   const refreshEvidence = async () => {
@@ -106,12 +113,14 @@ function pollDetails(getStatus, getFleetVersion, signal) {
     cohortMap.setCohorts(cohorts, models);
     setSiteNames([...new Set(cohorts.map(({ site }) => site))].sort());
   };
+  const refreshProgress = async () => {
+    // Progress from before a rollback has no unreverted robots, so it must not meet the status after it.
+    const status = getStatus();
+    const progress = await fetchForView(`rollouts/${name}/progress`, signal);
+    renderProgress(progress, status, models);
+  };
   startPolling("evidence", refreshEvidence, signal);
   startPolling("decisions", refreshDecisions, signal);
-  pollOnChange("cohorts", getFleetVersion, refreshCohorts, signal);
-  startPolling(
-    "observed models",
-    async () => renderProgress(await fetchForView(`rollouts/${name}/progress`, signal), getStatus(), models),
-    signal,
-  );
+  pollOnChange("cohorts", getStateVersion, refreshCohorts, signal);
+  startPolling("observed models", refreshProgress, signal);
 }

@@ -93,6 +93,15 @@ export function renderStatus(rollout) {
       rollout.rolled_back_cohort_count > 0 ? "bad" : "",
     ),
   ];
+  if (rollout.old_arm_cohort_count > 0) {
+    figures.push(
+      createFigure(
+        "Cohorts on the old model for a probe or swap",
+        formatCount(rollout.old_arm_cohort_count),
+        "warning",
+      ),
+    );
+  }
   if (rollout.state === "running" || rollout.state === "paused") {
     figures.push(
       createFigure(

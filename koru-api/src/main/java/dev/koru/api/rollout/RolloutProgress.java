@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param remainingCount robots within the reach of a rollback that keep the model however long one waits: another decision assigns it, or they were retired while they ran it without a lease
  * @param outOfServiceCount connected robots of rolled-back cohorts that have no model to run
  * @param revokedCount robots that were revoked before they confirmed the rollback; no other count of a rollback includes them
+ * @param revertConfirmed whether no robot is unreverted, remaining or revoked, so that none can have a rolled-back model
  */
 public record RolloutProgress(
         int robotCount,
@@ -28,8 +29,14 @@ public record RolloutProgress(
         int missingCandidateCount,
         int remainingCount,
         int outOfServiceCount,
-        int revokedCount) {
+        int revokedCount,
+        boolean revertConfirmed) {
     public static final int MAX_LISTED_ROBOTS = 1000;
+
+    /** Derives {@code revertConfirmed} from the counts, also for the response of a release that lacks the field. */
+    public RolloutProgress {
+        revertConfirmed = unrevertedCount + remainingCount + revokedCount == 0;
+    }
 
     /** Returns the number of robots that may still run the model although their cohort was rolled back. */
     public int countPendingReverts() {

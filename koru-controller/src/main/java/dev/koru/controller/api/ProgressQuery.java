@@ -86,7 +86,8 @@ final class ProgressQuery {
                                 Math.max(0, desiredCount - desired.join().getMatchCount()),
                                 reverts.remaining().count(),
                                 reverts.outOfService().count(),
-                                reverts.revoked().count()));
+                                reverts.revoked().count(),
+                                /* revertConfirmed= */ false));
     }
 
     private int countRobots(BitSet cohortIds, StatuslessRobots statusless) {

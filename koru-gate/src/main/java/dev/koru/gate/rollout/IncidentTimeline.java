@@ -84,11 +84,13 @@ final class IncidentTimeline {
             while (rise.isPresent()) {
                 onsetMillis = rise.get().startMillis();
                 // Controls with few events by chance must not make an interval before the onset look like a rise.
-                rise = findRise(onsetMillis, 1).filter(earlier -> earlier.observedCount() >= MIN_RAMP_RATIO * earlier.expectedCount());
+                rise = findRise(onsetMillis, 1)
+                        .filter(earlier -> earlier.observedCount() >= MIN_RAMP_RATIO * earlier.expectedCount());
             }
             evidence.setOnsetMillis(onsetMillis)
-                    .setRatioSinceOnset(
-                            countSince(canaryMillis, onsetMillis) / (canaryExpectedSince.applyAsDouble(onsetMillis) * computeControlLevel(onsetMillis, endMillis)));
+                    .setRatioSinceOnset(countSince(canaryMillis, onsetMillis)
+                            / (canaryExpectedSince.applyAsDouble(onsetMillis)
+                                    * computeControlLevel(onsetMillis, endMillis)));
         }
         addWorstScopes(evidence, onsetMillis);
         addSeries(
@@ -101,18 +103,22 @@ final class IncidentTimeline {
     /** Returns the most likely rise that lasts until {@code endMillis}. */
     private Optional<Rise> findRise(long endMillis, double minControlLevel) {
         int maxCount = canaryMillis.length - countSince(canaryMillis, endMillis);
-        IntStream coarseCounts = IntStream.iterate(maxCount, count -> count > 0, count -> (int) (count / ONSET_SEARCH_GROWTH));
-        LongToDoubleFunction controlLevelSince = fromMillis -> Math.max(minControlLevel, computeControlLevel(fromMillis, endMillis));
+        IntStream coarseCounts =
+                IntStream.iterate(maxCount, count -> count > 0, count -> (int) (count / ONSET_SEARCH_GROWTH));
+        LongToDoubleFunction controlLevelSince =
+                fromMillis -> Math.max(minControlLevel, computeControlLevel(fromMillis, endMillis));
         return selectStrongest(coarseCounts, endMillis, controlLevelSince)
                 .flatMap(coarse -> {
                     // The noise of a level for each candidate would outweigh the few events between close ones.
                     double controlLevel = controlLevelSince.applyAsDouble(coarse.startMillis());
-                    return selectStrongest(streamNeighbors(coarse.eventCount(), maxCount), endMillis, fromMillis -> controlLevel);
+                    return selectStrongest(
+                            streamNeighbors(coarse.eventCount(), maxCount), endMillis, fromMillis -> controlLevel);
                 })
                 .filter(rise -> rise.computeStrength() > MIN_ONSET_STRENGTH);
     }
 
-    private Optional<Rise> selectStrongest(IntStream eventCounts, long endMillis, LongToDoubleFunction controlLevelSince) {
+    private Optional<Rise> selectStrongest(
+            IntStream eventCounts, long endMillis, LongToDoubleFunction controlLevelSince) {
         int laterCount = countSince(canaryMillis, endMillis);
         return eventCounts
                 .mapToObj(count -> {
@@ -122,7 +128,8 @@ final class IncidentTimeline {
                             count,
                             fromMillis,
                             countSince(canaryMillis, fromMillis) - laterCount,
-                            sumBetween(canaryExpectedSince, fromMillis, endMillis) * controlLevelSince.applyAsDouble(fromMillis));
+                            sumBetween(canaryExpectedSince, fromMillis, endMillis)
+                                    * controlLevelSince.applyAsDouble(fromMillis));
                 })
                 .max(Comparator.comparingDouble(Rise::computeStrength));
     }

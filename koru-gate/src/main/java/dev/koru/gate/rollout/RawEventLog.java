@@ -37,7 +37,7 @@ final class RawEventLog {
         log.visitEvents(
                 metric,
                 sinceMillis,
-                (timeMillis, cohort, flags) ->
-                        visitor.visitEvents(timeMillis, cohort, (flags & EventLog.ON_CANDIDATE) != 0, 1 << (flags >> 1)));
+                (timeMillis, cohort, flags) -> visitor.visitEvents(
+                        timeMillis, cohort, (flags & EventLog.ON_CANDIDATE) != 0, 1 << (flags >> 1)));
     }
 }
