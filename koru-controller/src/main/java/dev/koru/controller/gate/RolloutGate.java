@@ -164,7 +164,7 @@ final class RolloutGate implements AutoCloseable {
     }
 
     /** {@link RolloutAdopter} replaces the plans of the first feature level. */
-    private boolean hasPlan() {
+    boolean hasPlan() {
         return !rollout.getGatePlan().isEmpty()
                 && FeatureLevels.getCommittedLevel(state.getSettings()) > FeatureLevels.FIRST;
     }
