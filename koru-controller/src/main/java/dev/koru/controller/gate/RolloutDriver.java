@@ -155,7 +155,8 @@ final class RolloutDriver implements AutoCloseable {
                             .setGatePlan(extension.get().plan().toByteString())
                             .addAllJoinedCohortIds(extension.get().cohortIds()))
                     .build());
-        } else if (gate.hasPlan() && nowMillis - rollout.getGateTimeMillis()
+        } else if (gate.hasPlan()
+                && nowMillis - rollout.getGateTimeMillis()
                         >= (nextClockStepMillis == 0
                                 ? GateClock.FIRST_STEP_INTERVAL_MILLIS
                                 : GateClock.MAX_STEP_INTERVAL_MILLIS)
