@@ -180,6 +180,7 @@ final class Replica<R> implements ReplicatedLog<R>, MessageReceiver {
     }
 
     private void haltAsSuperseded(long generation) {
+        stateMachine.onSuperseded(listUnappliedCommands());
         haltReplica(LogStatus.SUPERSEDED_REASON + generation, () -> loader.saveSupersedingGeneration(generation));
     }
 

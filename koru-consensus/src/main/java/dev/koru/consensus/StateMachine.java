@@ -3,6 +3,7 @@ package dev.koru.consensus;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 
 /**
  * The deterministic state that a {@link ReplicatedLog} replicates. All methods except {@link #readSnapshot} run on the
@@ -46,4 +47,7 @@ public interface StateMachine<R> {
 
     /** Runs when {@link LogStatus#leaderName} changes. */
     default void onLeaderChanged() {}
+
+    /** Runs before the replica halts because of a later generation. It will never apply {@code unappliedCommands}. */
+    default void onSuperseded(List<ByteString> unappliedCommands) {}
 }

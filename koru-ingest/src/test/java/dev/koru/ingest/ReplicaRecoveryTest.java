@@ -216,6 +216,29 @@ class ReplicaRecoveryTest {
     }
 
     @Test
+    void emptyReplicaThatALaterAttemptAtItsSplitHasHaltedIsReplaced() throws IOException {
+        cluster.controller.view.getTopologyBuilder().addNewPartitionsBuilder().addAllNodeNames(INITIAL_NODES);
+        prepareSplit(5);
+        cluster.getMachine("b").kill();
+        prepareSplit(6);
+
+        // The peers answer node b before it learns of the second attempt.
+        cluster.controller.view.getTopologyBuilder().getNewPartitionsBuilder(0).setFirstGeneration(5);
+        cluster.startNode("b");
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(IngestNode.readGeneration(cluster.getDisk("b").getRoot(), 1)).isEqualTo(6);
+
+        prepareSplit(7);
+        assertThat(IngestNode.readGeneration(cluster.getDisk("b").getRoot(), 1)).isEqualTo(7);
+    }
+
+    private void prepareSplit(long generation) {
+        cluster.controller.view.getTopologyBuilder().getNewPartitionsBuilder(0).setFirstGeneration(generation);
+        cluster.controller.publishView();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    @Test
     void onlyAnOperatorOfTheRestoredGenerationShortensTheRetention() {
         ViewUpdate.Builder view = cluster.controller.view;
         view.getSettingsBuilder().setReportRetentionDays(45).setRetentionGeneration(1);

@@ -11,6 +11,7 @@ import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.controller.state.AccessControl;
+import dev.koru.controller.state.BaselineExposure;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.ImportExposure;
 import dev.koru.controller.state.Lineages;
@@ -47,6 +48,7 @@ final class RolloutRules {
         }
         if (command.hasSetBaseline() || command.getRegisterModel().getBaseline()) {
             checkBaseline(state, command);
+            checkBaselineOfMovedRobots(state, command);
         }
         if (command.getOperation().getAction().equals("rollout.override")) {
             require(mayOverride(), "an override needs a token in override_tokens");
@@ -84,6 +86,20 @@ final class RolloutRules {
                         || IntStream.of(Cohorts.getLastCohortIds(state.getInventory()))
                                 .noneMatch(cohortId -> cohortId != Cohorts.RETIRED && recalledCohorts.get(cohortId)),
                 "a baseline for cohorts whose last model was recalled needs a token in override_tokens");
+    }
+
+    private void checkBaselineOfMovedRobots(ControllerState state, Command command) {
+        int robotCount = command.hasSetBaseline()
+                ? BaselineExposure.countExposedRobots(
+                        state,
+                        command.getSetBaseline().getDigest(),
+                        Cohorts.toSet(command.getSetBaseline().getCohortIdsList())::get)
+                : BaselineExposure.countExposedRobots(
+                        state, command.getRegisterModel().getManifest().getDigest(), cohortId -> true);
+        require(
+                robotCount == 0 || mayOverride(),
+                "a baseline that switches " + robotCount
+                        + " robots from the models of their former cohorts needs a token in override_tokens");
     }
 
     /** An import that moves many robots to a model widens its use as an override does. */

@@ -23,7 +23,7 @@ public final class ImportExposure {
         this.before = before;
         this.after = after;
         ImportImpact impact = new ImportImpact(before, after);
-        routineLimit = impact.getRoutineLimit();
+        routineLimit = ImportImpact.getRoutineLimit(before.getInventory());
         impact.listChanges().stream()
                 .filter(change -> change.toModel() != null)
                 .forEach(change -> switchCountsByModel.merge(
@@ -38,7 +38,7 @@ public final class ImportExposure {
         return switchCountsByModel.entrySet().stream()
                 .filter(entry -> entry.getValue() > routineLimit)
                 .map(Map.Entry::getKey)
-                .filter(modelName -> 2L * countKnownGoodRobots(modelName) <= fleetRobotCount)
+                .filter(modelName -> !isMajorityModel(before, Models.getModel(before, modelName).getManifest().getDigest(), fleetRobotCount))
                 .toList();
     }
 
@@ -53,11 +53,10 @@ public final class ImportExposure {
                 .toList();
     }
 
-    private int countKnownGoodRobots(String modelName) {
-        String digest = Models.getModel(before, modelName).getManifest().getDigest();
-        return Cohorts.countRobots(
-                before.getInventory(),
-                Lineages.findCohorts(before.getLineages(), lineage -> Lineages.isKnownGood(lineage, digest)));
+    /** Returns whether {@code digest} is the known-good model of over half of {@code fleetRobotCount} robots. */
+    static boolean isMajorityModel(ControllerState state, String digest, int fleetRobotCount) {
+        BitSet cohortIds = Lineages.findCohorts(state.getLineages(), lineage -> Lineages.isKnownGood(lineage, digest));
+        return 2L * Cohorts.countRobots(state.getInventory(), cohortIds) > fleetRobotCount;
     }
 
     /** Counts the robots in the cohorts of {@code rollout} that were elsewhere when its current stage began. */

@@ -57,7 +57,7 @@ public final class ImportImpact {
     /** Lists the effects that need a confirmation, as verb phrases. */
     List<String> listConsequences() {
         List<String> consequences = new ArrayList<>(changes.describeChanges());
-        if (retiredCount > getRoutineLimit()) {
+        if (retiredCount > getRoutineLimit(before)) {
             consequences.add("retire " + retiredCount + " of "
                     + Cohorts.summarizeFleet(before).robotCount() + " robots");
         }
@@ -68,10 +68,10 @@ public final class ImportImpact {
         return changes.listChanges();
     }
 
-    int getRoutineLimit() {
+    static int getRoutineLimit(Inventory inventory) {
         return Math.min(
                 MAX_ROUTINE_ROBOT_COUNT,
-                Math.max(1, Cohorts.summarizeFleet(before).robotCount() * MAX_ROUTINE_PERCENT / 100));
+                Math.max(1, Cohorts.summarizeFleet(inventory).robotCount() * MAX_ROUTINE_PERCENT / 100));
     }
 
     private void compareRobots(Assignments previousAssignments) {

@@ -35,6 +35,29 @@ class RolloutRulesTest {
     }
 
     @Test
+    void baselineDoesNotSwitchTheRobotsThatImportsHaveMoved() {
+        fixture.importRows(PIPELINE, createRows(400, 1, "lab", "rev-new", "pick"));
+        fixture.importRows(PIPELINE, createRows(0, 30, "lab", "rev-new", "pick"));
+        fixture.importRows(PIPELINE, createRows(30, 30, "lab", "rev-new", "pick"));
+
+        assertFails(
+                ErrorCode.FORBIDDEN,
+                "a baseline that switches 60 robots",
+                () -> fixture.setBaseline(PIPELINE, "v2", selectSite("lab")));
+        fixture.setBaseline(PIPELINE, "v1", selectSite("lab"));
+        assertThat(fixture.countRobots("v1")).isEqualTo(401);
+    }
+
+    @Test
+    void baselineMayCoverAnyNumberOfNewRobots() {
+        fixture.importRows(PIPELINE, createRows(400, 200, "lab", "rev-new", "pick"));
+        fixture.importRows(PIPELINE, createRows(0, 30, "lab", "rev-new", "pick"));
+
+        fixture.setBaseline(PIPELINE, "v2", selectSite("lab"));
+        assertThat(fixture.countRobots("v2")).isEqualTo(230);
+    }
+
+    @Test
     void importMayReturnManyRobotsToTheModelOfMostOfTheFleet() {
         fixture.startRollout(
                 ADMIN, "release", "v2", new Selector(List.of("site-0", "site-1"), List.of(), List.of()), 50);

@@ -67,7 +67,9 @@ final class PartitionLog {
     /** Returns true if this replica's snapshot or log may hold anything but the log clock, committed or not. */
     boolean mayHaveData() {
         return getState().getConfiguration().hasInventory()
-                || group.getStatus().participation() == LogStatus.Participation.HALTED
+                // A halted replica does not list its entries. The next attempt at a split can halt an empty one.
+                || (group.getStatus().participation() == LogStatus.Participation.HALTED
+                        && !stateMachine.isSupersededWithoutChanges())
                 || group.listUnappliedCommands().stream().anyMatch(EntryParser::hasBody);
     }
 

@@ -43,6 +43,7 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
     private final EntryParser parser = new EntryParser();
     private PartitionState state = PartitionState.createEmpty();
     private LogPosition position = new LogPosition(0, 0, 0);
+    private boolean supersededWithoutChanges;
 
     public PartitionStateMachine(SegmentSink segments, Listener listener) {
 
@@ -110,6 +111,16 @@ public final class PartitionStateMachine implements StateMachine<ApplyResult> {
             segments.setCatalog(state.catalog);
             listener.onStateChanged();
         };
+    }
+
+    /** Returns true if a later generation has halted the replica, and its unapplied entries only advance the log clock. */
+    public boolean isSupersededWithoutChanges() {
+        return supersededWithoutChanges;
+    }
+
+    @Override
+    public void onSuperseded(List<ByteString> unappliedCommands) {
+        supersededWithoutChanges = unappliedCommands.stream().noneMatch(EntryParser::hasBody);
     }
 
     /** A snapshot only lists the sealed segments. */

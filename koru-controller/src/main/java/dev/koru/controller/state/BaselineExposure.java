@@ -1,0 +1,51 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Departures;
+import dev.koru.controller.proto.Lineage;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/** An import into cohorts without a known-good model, followed by their baseline, switches robots as one import could. */
+public final class BaselineExposure {
+    private BaselineExposure() {}
+
+    /**
+     * Returns the number of robots that the baseline would switch from the models of their former cohorts, or 0 if an import
+     * could switch that many to {@code digest} without an override.
+     */
+    public static int countExposedRobots(ControllerState state, String digest, IntPredicate isSelected) {
+        int[] cohortIds = Cohorts.getLastCohortIds(state.getInventory());
+        BitSet acceptingIds = Lineages.findCohorts(state.getLineages(), lineage -> lineage.getPromotionsCount() == 0);
+        BitSet holderIds = Lineages.findCohorts(state.getLineages(), lineage -> hasPromotion(lineage, digest));
+        BitSet managedIds = Lineages.findCohorts(
+                state.getLineages(), lineage -> lineage.getPromotionsCount() + lineage.getRevokedDigestsCount() > 0);
+        BitSet switchedRobotIds = new BitSet();
+        for (Departures departures : state.getInventory().getDeparturesList()) {
+            for (int index = 0; index < departures.getRobotIdsCount(); index++) {
+                int formerCohortId = departures.getCohortIds(index);
+                if (managedIds.get(formerCohortId)) {
+                    switchedRobotIds.set(departures.getRobotIds(index), !holderIds.get(formerCohortId));
+                }
+            }
+        }
+        int robotCount = (int) switchedRobotIds.stream()
+                .map(robotId -> cohortIds[robotId])
+                .filter(cohortId -> cohortId != Cohorts.RETIRED
+                        && isSelected.test(cohortId)
+                        && acceptingIds.get(cohortId)
+                        && !holderIds.get(cohortId))
+                .count();
+        int fleetRobotCount = Cohorts.summarizeFleet(state.getInventory()).robotCount();
+        return robotCount <= ImportImpact.getRoutineLimit(state.getInventory())
+                        || ImportExposure.isMajorityModel(state, digest, fleetRobotCount)
+                ? 0
+                : robotCount;
+    }
+
+    private static boolean hasPromotion(Lineage lineage, String digest) {
+        return Stream.concat(lineage.getPromotionsList().stream(), lineage.getClearedPromotionsList().stream())
+                .anyMatch(promotion -> promotion.getDigest().equals(digest));
+    }
+}
