@@ -211,6 +211,7 @@ final class PartitionState {
             timelineClock.observeEntry(Math.max(clockMillis, entry.getClockMillis()), epochMillis);
         }
         if (hasThirdLevel() && !hadThirdLevel) {
+            clearCohortsOfRemovedRobots();
             robots.getRobotsWithSlots().forEach(this::raiseToThirdLevel);
         }
     }
@@ -256,6 +257,7 @@ final class PartitionState {
                     .toList();
             indexInventory(change.getInventory());
             absentRobots.forEach(this::recordReturn);
+            clearCohortsOfRemovedRobots();
         } else {
             merged.setInventory(previous.getInventory());
         }
@@ -266,6 +268,15 @@ final class PartitionState {
         indexMetrics();
         CounterConfigurer.configureCounter(counter, previous, configuration);
         return ApplyResult.APPLIED;
+    }
+
+    /** A replica that reads a snapshot knows no cohort of a robot that the inventory lacks, so no replica may keep one. */
+    private void clearCohortsOfRemovedRobots() {
+        if (hasThirdLevel()) {
+            robots.getRobotsWithSlots().stream()
+                    .filter(robot -> robot.id == RobotState.NO_ID)
+                    .forEach(robot -> robot.cohortId = RobotState.NO_COHORT);
+        }
     }
 
     private void recordReturn(RobotState robot) {

@@ -9,6 +9,7 @@ import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.ingest.segment.SegmentSummer;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.report.SummaryBatchWriter;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.FleetTable;
@@ -205,6 +206,34 @@ class MovedRobotTest {
         partition.readReports().forEach(summer::addReport);
 
         assertThat(summer.listSums()).extracting(StoredReportPage.Sum::getTask).containsExactly("pick");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "2, 1", "3, 0", "3, 1"})
+    void replicasAgreeOnARobotThatARestoreRemovedAndAnImportReturned(int restoreLevel, int cohortId)
+            throws IOException {
+        TestPartition running = TestPartition.createAtLevel(restoreLevel);
+        TestPartition restarted = TestPartition.createAtLevel(restoreLevel);
+        FleetTable fleet = TestFleet.createFleet();
+        for (TestPartition replica : new TestPartition[] {running, restarted}) {
+            replica.applySummaries(
+                    1,
+                    TestFleet.createSummaryFrame(0, 1, 0)
+                            .setStatus(RobotStatus.newBuilder()
+                                    .setSequence(1)
+                                    .setRunningModelId(TestFleet.KNOWN_GOOD_ID)));
+            replica.configure(
+                    2, "pick", fleet.toBuilder().setRobotNames(0, "other").build());
+        }
+
+        restarted.restartFromSnapshot();
+        for (TestPartition replica : new TestPartition[] {running, restarted}) {
+            replica.featureLevel = FeatureLevels.THIRD;
+            replica.configure(
+                    2, "pick", fleet.toBuilder().setRobotCohortIds(0, cohortId).build());
+        }
+
+        assertThat(restarted.writeSnapshot()).isEqualTo(running.writeSnapshot());
     }
 
     private void sendThreeTakeovers(boolean rerouted, int ageMillis) {

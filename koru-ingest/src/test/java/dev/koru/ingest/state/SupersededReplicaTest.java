@@ -9,8 +9,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SupersededReplicaTest {
-    private static final PartitionEntry CLOCK_ENTRY =
-            PartitionEntry.newBuilder().setFeatureLevel(FeatureLevels.THIRD).setClockMillis(500).build();
+    private static final PartitionEntry CLOCK_ENTRY = PartitionEntry.newBuilder()
+            .setFeatureLevel(FeatureLevels.THIRD)
+            .setClockMillis(500)
+            .build();
 
     @Test
     void onlyUnappliedEntriesWithABodyCountAsChanges() {
@@ -18,7 +20,10 @@ class SupersededReplicaTest {
                 new PartitionStateMachine(new TestPartition(), new PartitionStateMachine.Listener() {});
         assertThat(stateMachine.isSupersededWithoutChanges()).isFalse();
 
-        ByteString change = CLOCK_ENTRY.toBuilder().setConfiguration(ByteString.copyFromUtf8("inventory")).build().toByteString();
+        ByteString change = CLOCK_ENTRY.toBuilder()
+                .setConfiguration(ByteString.copyFromUtf8("inventory"))
+                .build()
+                .toByteString();
         stateMachine.onSuperseded(List.of(CLOCK_ENTRY.toByteString(), change));
         assertThat(stateMachine.isSupersededWithoutChanges()).isFalse();
 

@@ -72,7 +72,7 @@ final class TestPartition implements SegmentSink {
                         .build());
     }
 
-    private void configure(long generation, String task, FleetTable fleet) {
+    void configure(long generation, String task, FleetTable fleet) {
         PartitionConfiguration.Builder configuration = PartitionConfiguration.newBuilder()
                 .setStamp(Stamp.newBuilder().setGeneration(generation))
                 .setRetentionDays(30)
