@@ -6,11 +6,13 @@ start.
 **Cause.** The agent assumed that no process exists if none attaches in 20 s. The clients selected their old fallback before they
 had read the new agent's assignment.
 
-**Fix.** `control.attached` records an attachment for the present boot, and the next agent confirms nothing until a process
+**Fix.** The empty file `control.attached.BOOT_ID` records an attachment for the present boot, and the next agent confirms nothing until a process
 attaches. A process id was rejected: Java 17 cannot read the peer's, and containers have their own. Both clients wait up to 0.5 s
 for the first assignment.
 
-**Test.** `SocketControlProcessTest`, `clients/python/tests/test_runner.py`.
+**Failed attempt.** The marker was first a symbolic link to the boot id. A copy of the directory that follows links failed on it.
+
+**Test.** `SocketControlProcessTest`, `AttachmentMarkerTest`, `clients/python/tests/test_runner.py`.
 
 **Cost.** If the control process ends while no agent runs, the robot stays unconfirmed until another attaches or the machine
 reboots.

@@ -9,6 +9,13 @@ model that was never loaded.
 failure: the agent cannot tell it from a model that fails its health check after 2 s, and ignoring those would hide real crashes
 from the gate. The reproducer's hook therefore now exits with 75.
 
+**Rejected rules.** A second model tester looked for a rule that covers a hook that still exits with 1. The agent's log now names
+the remedy instead.
+
+- Ignoring late failures: an early stage passes with half of the canary robots on the candidate, so a model that cannot start on one hardware revision would pass.
+- Counting only the Nth late failure: a hook that usually misses the deadline still rolls back a good model, only later, and a crashing one runs N times.
+- Repeating the hook for the known-good model as a control: the next safe point is independent of the last, so one control only halves the false crashes, and more delay every real one.
+
 **Test.** `HookSwitchTest`.
 
 **Cost.** A hook that checks the deadline must change its exit code.

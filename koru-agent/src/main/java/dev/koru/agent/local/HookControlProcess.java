@@ -227,6 +227,13 @@ public final class HookControlProcess extends LocalControlProcess {
             if (granted && exitCode == DECLINED_EXIT_CODE) {
                 declineGrant(grantDeadlineMillis);
             } else if (exitCode != 0) {
+                if (granted && eventLoop.getTimeMillis() >= grantDeadlineMillis) {
+                    LOG.warn(
+                            "Exit code {} of activate counts as a failure of the model. A hook that declines a switch"
+                                    + " because KORU_GRANT_DEADLINE_MILLIS has passed must exit with {}",
+                            exitCode,
+                            DECLINED_EXIT_CODE);
+                }
                 reportFailure(digest);
             } else if (safeStop.getStartCount() != stopCount) {
                 safeStop.cancelRetries();
