@@ -96,25 +96,26 @@ final class Attachment {
         fileStates.keySet().retainAll(digests);
         loadedDigests.retainAll(digests);
         for (String digest : digests) {
-            if (fileStates.putIfAbsent(digest, FileState.CHECKING) == null) {
+            // The built-in model has no file.
+            if (!digest.isEmpty() && fileStates.putIfAbsent(digest, FileState.CHECKING) == null) {
                 checkFile(digest);
             }
         }
         sendOrHoldAssignment();
     }
 
-    void recordLoadedModel(String digest) {
+    void recordLoadedModel(@Nullable String digest) {
         if (!announcesLoads()) {
             loadedDigests.clear();
         }
-        if (listAssignedDigests().contains(digest) && loadedDigests.add(digest)) {
+        if (digest != null && listAssignedDigests().contains(digest) && loadedDigests.add(digest)) {
             sendOrHoldAssignment();
         }
     }
 
     /** A client of the previous agent must not keep a withdrawn model while the fallback is being checked. */
     void recordRunningModel(@Nullable String digest) {
-        recordLoadedModel(Objects.requireNonNullElse(digest, ""));
+        recordLoadedModel(digest);
         if (sentAssignment == null && !assignment.allowsModel(digest) && !holdTimer.isPending()) {
             holdTimer.setDelay(MAX_HOLD_MILLIS);
         }
@@ -146,7 +147,7 @@ final class Attachment {
                         assignment.preloadDigest(),
                         findRetainedDigest(),
                         permit == null ? null : permit.digest())
-                .filter(digest -> digest != null && !digest.isEmpty())
+                .filter(Objects::nonNull)
                 .toList();
     }
 

@@ -113,6 +113,21 @@ class SocketControlProcessTest implements ControlProcess.Listener {
         assertThat(events).isEqualTo(loaded ? List.of() : List.of("failed " + OLD));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadOfTheBuiltInModelEndsWithItsAnnouncement(boolean loaded) throws IOException {
+        attachClient(2);
+        assignModels("", null, null);
+        control.handleRequest(client, new ControlRequest.Running(null, 0));
+        if (loaded) {
+            control.handleRequest(client, new ControlRequest.Loaded(""));
+        }
+
+        simulation.runFor(Duration.ofHours(1));
+
+        assertThat(events).isEqualTo(loaded ? List.of() : List.of("failed "));
+    }
+
     @Test
     void withdrawnPermitMayBeInUseUntilTheClientReturnsItsSequence() throws IOException {
         attachClient(1);
