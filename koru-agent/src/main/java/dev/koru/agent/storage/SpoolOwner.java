@@ -24,7 +24,10 @@ public final class SpoolOwner {
         }
     }
 
-    /** Makes {@code robotId} the owner, after renaming another robot's spool if its reports have no site. */
+    /**
+     * Makes {@code robotId} the owner, after dropping another robot's undelivered signals, and renaming its spool if the
+     * reports have no site.
+     */
     public static void claimSpool(Disk disk, String robotId) throws IOException {
         List<ByteString> records = new RecordFile(disk, FILE_NAME)
                 .readRecords()
@@ -33,6 +36,9 @@ public final class SpoolOwner {
         String ownerId = records.isEmpty()
                 ? robotId
                 : OwnerRecord.parseFrom(records.get(0)).getRobotId();
+        if (!ownerId.equals(robotId)) {
+            dropSignals(disk);
+        }
         if (!ownerId.equals(robotId) && disk.exists(SpoolFile.FILE_NAME) && !hasSite(disk)) {
             LOG.warn("The spool belongs to robot {}. It is renamed to spool.foreign, and will not be sent.", ownerId);
             disk.delete(SpoolFile.INDEX_FILE_NAME);
@@ -42,6 +48,16 @@ public final class SpoolOwner {
         }
         if (records.isEmpty() || !ownerId.equals(robotId)) {
             writeOwner(disk, robotId);
+        }
+    }
+
+    /** Each copy would count the failures again, and become an owner of their boot, whose reports it would store again. */
+    private static void dropSignals(Disk disk) throws IOException {
+        StateFile file = new StateFile(disk);
+        AgentState state = file.readState(false).orElse(AgentState.getDefaultInstance());
+        if (state.getUndeliveredSignalsCount() > 0) {
+            file.replaceRecords(
+                    List.of(state.toBuilder().clearUndeliveredSignals().build()));
         }
     }
 
