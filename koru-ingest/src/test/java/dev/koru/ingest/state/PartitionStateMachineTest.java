@@ -10,6 +10,7 @@ import dev.koru.consensus.UnreadableDataException;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionEntry;
+import dev.koru.ingest.proto.UnwrittenSegment;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.Batch;
 import dev.koru.protocol.wire.RobotStatus;
@@ -26,10 +27,32 @@ import org.junit.jupiter.api.Test;
 class PartitionStateMachineTest {
     @Property(seed = "2", tries = 20)
     void reachesTheSameStateWithAndWithoutRestarts(@ForAll long seed) throws IOException {
+        for (int upgradeStep : List.of(1, 150, Integer.MAX_VALUE)) {
+            compareReplicas(seed, upgradeStep);
+        }
+    }
+
+    @Test
+    void snapshotOfLevel2FailsWhileASegmentIsUnwritten() {
+        TestPartition partition = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
+        partition.unwrittenSegments =
+                List.of(UnwrittenSegment.newBuilder().setNumber(7).build());
+
+        assertThatThrownBy(partition::writeSnapshot)
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("segment 7 cannot be written");
+    }
+
+    /** The entries have feature level 2 before {@code upgradeStep}, and the latest level from then on. */
+    private static void compareReplicas(long seed, int upgradeStep) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
-        TestPartition continuous = new TestPartition();
-        TestPartition restarted = new TestPartition();
+        TestPartition continuous = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
+        TestPartition restarted = TestPartition.createAtLevel(FeatureLevels.MIN_WRITTEN);
         for (int step = 1; step <= 300; step++) {
+            if (step == upgradeStep) {
+                continuous.featureLevel = FeatureLevels.MAX_SUPPORTED;
+                restarted.featureLevel = FeatureLevels.MAX_SUPPORTED;
+            }
             PartitionEntry.Builder entry = createRandomEntry(random, step);
             continuous.clockMillis += random.nextInt(1 + random.nextInt(3000));
             restarted.clockMillis = continuous.clockMillis;

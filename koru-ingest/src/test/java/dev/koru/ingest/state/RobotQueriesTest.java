@@ -89,8 +89,10 @@ class RobotQueriesTest {
         assertThat(listRobotIds(connected)).containsExactly(0);
     }
 
-    @Test
-    void datesAnOfflineRevertByItsLateReports() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"2", "3"})
+    void datesAnOfflineRevertByItsLateReports(int featureLevel) throws IOException {
+        TestPartition partition = TestPartition.createAtLevel(featureLevel);
         partition.applySummaries(1, createStatusFrame(0, 1, TestFleet.CANDIDATE_ID));
         partition.clockMillis = 600_000;
         partition.applySummaries(1, createStatusFrame(0, 2, TestFleet.KNOWN_GOOD_ID));

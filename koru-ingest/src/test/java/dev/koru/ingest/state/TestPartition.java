@@ -39,6 +39,7 @@ final class TestPartition implements SegmentSink {
     long clockMillis;
     long term = 1;
     int featureLevel = FeatureLevels.MAX_SUPPORTED;
+    List<UnwrittenSegment> unwrittenSegments = List.of();
 
     private final List<SegmentRows> segments = new ArrayList<>();
 
@@ -172,6 +173,6 @@ final class TestPartition implements SegmentSink {
 
     @Override
     public BlockingWorker.Task<List<UnwrittenSegment>> capturePendingWrites() {
-        return List::of;
+        return () -> unwrittenSegments;
     }
 }
