@@ -98,7 +98,8 @@ public final class Controller {
         ControllerState ownState;
         try {
             ownState = replayLog(nodeDisk);
-        } catch (IOException | IllegalStateException e) {
+        } catch (IOException | RuntimeException e) {
+            // A restore is also the remedy for a log with an entry that this release cannot read or apply.
             LOG.debug("The restore uses only the backup: {}", e.toString());
             ownState = ControllerState.getDefaultInstance();
         }
@@ -227,7 +228,7 @@ public final class Controller {
     private static void startGeneration(
             Disk nodeDisk, String nodeName, ControllerState backup, SurvivingState survivor, Instant time)
             throws IOException {
-        ControllerState state = survivor.updateBackup(backup);
+        ControllerState state = survivor.updateBackup(backup, nodeName);
         List<String> controllerNames = listControllers(state);
         if (!controllerNames.contains(nodeName)) {
             throw new IllegalArgumentException(

@@ -15,8 +15,11 @@ import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.consensus.GroupAdmin;
+import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
+import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.testing.ControllerCluster;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.PartitionUpdate;
 import dev.koru.runtime.Disk;
@@ -109,6 +112,72 @@ class ControllerRestoreTest {
     }
 
     @Test
+    void removedControllerRestoresABackupThatListsIt() throws IOException {
+        byte[] backup = createBackup();
+        cluster.mutate(
+                (api, context) -> api.cluster().replaceNode(context, "c1", ControllerCluster.createNodeSpec("c4")));
+        cluster.runSeconds(5);
+
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+
+        assertThat(cluster.call(api -> api.cluster().getStatus()).nodes())
+                .extracting(node -> node.node().name())
+                .containsExactlyInAnyOrder("c1", "c2", "c3", ControllerCluster.EDGE_NAME);
+    }
+
+    @Test
+    void restoreReplacesALogOfALaterFeatureLevel() throws IOException {
+        byte[] backup = createBackup();
+        ControllerState.Builder unreadable = StateCodec.readState(new ByteArrayInputStream(backup)).toBuilder();
+        unreadable.getSettingsBuilder().setFeatureLevel(FeatureLevels.MAX_SUPPORTED + 1);
+        unreadable.getStampBuilder().setGeneration(2);
+        cluster.getMachine("c1").kill();
+        Controller.format(getDisk("c1"), "c1", unreadable.build());
+
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+
+        assertThat(cluster.call(api -> api.cluster().getStatus()).leader()).isEqualTo("c1");
+    }
+
+    @Test
+    void repeatedRestoreKeepsAnEnrollmentReset() throws IOException {
+        setClocksAfterAuthorityCreation();
+        String withdrawnPem = enrollRobot();
+        cluster.runSeconds(5);
+        byte[] backup = createBackup();
+        cluster.mutate(
+                (api, context) -> api.enrollment().resetEnrollment(context, new RobotRevocation("robot-7", null)));
+        cluster.runSeconds(1);
+
+        restoreBackup("c1", backup);
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+
+        assertFails(ErrorCode.FORBIDDEN, "was replaced or reset", () -> renewCertificate(withdrawnPem));
+    }
+
+    @Test
+    void restoreOfALaterBackupIgnoresTheKeysOfAnEarlierOne() throws IOException {
+        setClocksAfterAuthorityCreation();
+        String replacedPem = enrollRobot();
+        cluster.runSeconds(5);
+        byte[] earlierBackup = createBackup();
+        enrollRobot();
+        cluster.runSeconds(5);
+        byte[] laterBackup = createBackup();
+        cluster.getMachine("c1").kill();
+        cluster.getMachine("c1").getDisk().wipe();
+
+        restoreBackup("c1", earlierBackup);
+        restoreBackup("c1", laterBackup);
+        cluster.startController("c1");
+
+        assertFails(ErrorCode.FORBIDDEN, "was replaced or reset", () -> renewCertificate(replacedPem));
+    }
+
+    @Test
     void controllersThatMissedARestoreRefuseChangesWhichGatewaysWouldIgnore() throws IOException {
         restoreBackup("c1", createBackup());
         cluster.startController("c1");
@@ -130,9 +199,7 @@ class ControllerRestoreTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void robotRenewsTheKeyThatItEnrolledAfterTheBackup(boolean isLogLost) throws IOException {
-        // Certificates get no earlier time than their authority's.
-        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name)
-                .setWallClockOffset(Duration.between(Simulation.START_TIME, TIME.minusSeconds(3600))));
+        setClocksAfterAuthorityCreation();
         String replacedPem = enrollRobot();
         cluster.runSeconds(5);
         byte[] backup = createBackup();
@@ -152,6 +219,12 @@ class ControllerRestoreTest {
         cluster.mutate(
                 (api, context) -> api.enrollment().resetEnrollment(context, new RobotRevocation("robot-7", null)));
         assertFails(ErrorCode.FORBIDDEN, "was replaced or reset", () -> renewCertificate(currentPem));
+    }
+
+    /** Certificates get no earlier time than their authority's. */
+    private void setClocksAfterAuthorityCreation() {
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name)
+                .setWallClockOffset(Duration.between(Simulation.START_TIME, TIME.minusSeconds(3600))));
     }
 
     private String enrollRobot() {

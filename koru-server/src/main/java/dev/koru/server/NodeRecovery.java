@@ -2,8 +2,10 @@ package dev.koru.server;
 
 import dev.koru.api.ApiException;
 import dev.koru.api.Validation;
+import dev.koru.cluster.SitePartitions;
 import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.Controller;
+import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
 import dev.koru.protocol.wire.Topology;
@@ -67,12 +69,15 @@ public final class NodeRecovery implements Closeable {
         Topology topology =
                 TopologyCache.readTopology(disk).orElse(config.knownCluster().toTopology());
         for (int partitionId : partitionIds) {
-            long minimum = Math.max(Instant.now().getEpochSecond(), IngestNode.readGeneration(disk, partitionId) + 1);
-            List<String> replicaNames = partitionId < topology.getPartitionsCount()
-                    ? topology.getPartitions(partitionId).getNodeNamesList()
-                    : List.of();
+            Topology.Partition partition = SitePartitions.getPartition(topology, partitionId);
+            // No node uses a generation below that of an earlier recovery, whose machine may have had a faster clock.
+            long previous = Math.max(IngestNode.readGeneration(disk, partitionId), partition.getRecoveredGeneration());
+            long minimum = Generations.getMinimumGeneration(previous, Instant.now());
             IngestNode.forceRecovery(
-                    disk, nodeName, partitionId, GroupAdmin.selectGeneration(minimum, nodeName, replicaNames));
+                    disk,
+                    nodeName,
+                    partitionId,
+                    GroupAdmin.selectGeneration(minimum, nodeName, partition.getNodeNamesList()));
         }
     }
 

@@ -41,7 +41,7 @@ final class TopologyCache {
         return prependDigest(body).equals(content) ? Optional.of(Topology.parseFrom(body)) : Optional.empty();
     }
 
-    private static void writeTopology(Disk disk, Topology topology) {
+    static void writeTopology(Disk disk, Topology topology) {
         try {
             disk.replaceFile(FILE_NAME, prependDigest(topology.toByteString()).toByteArray());
         } catch (IOException e) {

@@ -18,6 +18,7 @@ import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
 import dev.koru.protocol.wire.ModelManifest;
+import dev.koru.protocol.wire.Topology;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.server.backup.ClusterRebuilder;
@@ -177,6 +178,22 @@ class ClusterDirectoryTest {
         }
 
         assertThat(generations).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void partitionRecoveryExceedsTheGenerationOfOneOnAFasterClock() throws IOException {
+        NodeDirectoryLayout layout = ClusterDirectory.create(root, SPEC).getNodeLayout("first");
+        Disk disk = LocalDisk.open(layout.getDataDirectory());
+        long recoveredGeneration = Instant.now().plusSeconds(86_400).getEpochSecond();
+        Topology.Builder topology = SPEC.toTopology().toBuilder();
+        topology.getPartitionsBuilder(0).setRecoveredGeneration(recoveredGeneration);
+        TopologyCache.writeTopology(disk, topology.build());
+
+        try (NodeRecovery recovery = new NodeRecovery(layout)) {
+            recovery.recoverGroups(false, List.of(0));
+        }
+
+        assertThat(IngestNode.readGeneration(disk, 0)).isGreaterThan(recoveredGeneration);
     }
 
     private static List<Path> listFiles(Path directory) throws IOException {

@@ -2,6 +2,7 @@ package dev.koru.controller.api;
 
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.cluster.NodeContext;
+import dev.koru.cluster.SitePartitions;
 import dev.koru.controller.model.ModelCopies;
 import dev.koru.controller.peer.NodeReplicas;
 import dev.koru.controller.peer.PartitionCaller;
@@ -258,6 +259,7 @@ record ClusterDescriber(
         if (report.isEmpty()) {
             warnings.add("Partition " + partitionId
                     + " has no reachable leader. Its robots spool their reports, and no stage advances.");
+            addRecoveryWarning(partitionId, warnings);
             return;
         }
         if (!report.get().getFullyReplicated()) {
@@ -273,6 +275,23 @@ record ClusterDescriber(
         if (!report.get().getBulkLaneStopReason().isEmpty()) {
             warnings.add("Partition " + partitionId + " accepts no raw reports: "
                     + report.get().getBulkLaneStopReason());
+        }
+    }
+
+    /** Replicas that never heard from the recovered one do not halt, but no node uses them. */
+    private void addRecoveryWarning(int partitionId, List<String> warnings) {
+        long recoveredGeneration =
+                SitePartitions.getPartition(topology, partitionId).getRecoveredGeneration();
+        long logGeneration = nodes.stream()
+                .map(node -> node.partitions().getOrDefault(partitionId, ReplicaStatus.getDefaultInstance()))
+                .mapToLong(ReplicaStatus::getGeneration)
+                .max()
+                .orElse(0);
+        if (logGeneration > 0 && logGeneration < recoveredGeneration) {
+            warnings.add(
+                    ("Partition %1$d was recovered into generation %2$d, which no reachable replica has. Start the recovered node."
+                                    + " If its data is lost, stop one of the partition's nodes and run on it: koru cluster recover --partitions %1$d")
+                            .formatted(partitionId, recoveredGeneration));
         }
     }
 

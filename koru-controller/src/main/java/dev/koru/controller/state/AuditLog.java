@@ -71,6 +71,14 @@ public final class AuditLog {
                 .orElse(0));
     }
 
+    /** Returns whether {@code state} has the last record of {@code other}, and so every audited change of it. */
+    static boolean containsLastRecord(ControllerState state, ControllerState other) {
+        return streamRecords(other)
+                .reduce((earlier, later) -> later)
+                .filter(last -> streamRecords(state).anyMatch(last::equals))
+                .isPresent();
+    }
+
     static void appendRecord(ControllerState.Builder state, Command command) {
         if (!command.hasOperation()) {
             return;

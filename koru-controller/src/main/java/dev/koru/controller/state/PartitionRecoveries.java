@@ -46,13 +46,14 @@ public final class PartitionRecoveries {
                 .setPartitionRecoveryStamp(state.getStamp());
         if (transaction.hasThirdLevel()) {
             Topology.Builder topology = state.getTopology().toBuilder();
-            topology.getPartitionsBuilder(recovery.getPartitionId()).setRecoveredGeneration(recovery.getGeneration());
+            Topology.Partition.Builder partition = topology.getPartitionsBuilder(recovery.getPartitionId());
+            // A restore keeps the present topology, which may name a later recovery than the backup knows.
+            partition.setRecoveredGeneration(Math.max(partition.getRecoveredGeneration(), recovery.getGeneration()));
             state.setTopology(topology);
         }
         FleetTable table = state.getInventory().getTable();
-        // Level 2 compares the clocks of two machines. A start needs an answer from every partition, so a recovery that
-        // is
-        // unknown by then precedes it by no more than one update.
+        // Level 2 compares the clocks of two machines. A start needs an answer from every partition, so a recovery
+        // that is unknown by then precedes it by no more than one update.
         RollbackControl.rollBackMatches(
                 transaction,
                 rollout -> Rollouts.isActive(rollout)

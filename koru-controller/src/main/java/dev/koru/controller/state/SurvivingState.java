@@ -14,9 +14,11 @@ import java.time.Instant;
  * @param state the result of that log, or the default instance if the node has none
  */
 public record SurvivingState(ControllerState state) {
-    /** Returns {@code backup} with the present nodes and enrollments. */
-    public ControllerState updateBackup(ControllerState backup) {
-        return updateEnrollments(updateTopology(backup));
+    /** Returns {@code backup} with the present enrollments, and with the present nodes if {@code nodeName} is a controller among them. */
+    public ControllerState updateBackup(ControllerState backup, String nodeName) {
+        boolean isController = state.getTopology().getNodesList().stream()
+                .anyMatch(node -> node.getController() && node.getName().equals(nodeName));
+        return updateEnrollments(isController ? updateTopology(backup) : backup);
     }
 
     /** Returns {@code backup} with the nodes that run now, unless the log is older than the backup. */
@@ -40,11 +42,11 @@ public record SurvivingState(ControllerState state) {
                 .build();
     }
 
-    /** Returns {@code backup} with the robots' present keys, unless the log is of an earlier state or another generation. */
+    /** Returns {@code backup} with the robots' present keys, if the log continues the backup's history. */
     private ControllerState updateEnrollments(ControllerState backup) {
-        boolean isSuccessor =
-                state.getStamp().getGeneration() == backup.getStamp().getGeneration()
-                        && Stamps.isOlder(backup.getStamp(), state.getStamp());
+        boolean isSuccessor = Stamps.isOlder(backup.getStamp(), state.getStamp())
+                && (state.getStamp().getGeneration() == backup.getStamp().getGeneration()
+                        || AuditLog.containsLastRecord(state, backup));
         return isSuccessor
                 ? backup.toBuilder()
                         .setAccess(Enrollments.copyKeys(state, backup))

@@ -3,6 +3,7 @@ package dev.koru.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.controller.proto.ControllerState;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,5 +25,18 @@ class PartitionRecoveriesTest {
         assertThat(Rollouts.isActive(state.getRollouts(0))).isEqualTo(expectedActive);
         assertThat(state.getTopology().getPartitions(partitionId).getRecoveredGeneration())
                 .isEqualTo(featureLevel == 3 ? 400 : 0);
+    }
+
+    @Test
+    void earlierRecoveryDoesNotLowerTheGenerationOfTheTopology() {
+        ControllerState.Builder restored = new StateFixture(3).getState().toBuilder();
+        restored.getTopologyBuilder().getPartitionsBuilder(0).setRecoveredGeneration(500);
+
+        ControllerState state = Commands.applyCommand(
+                restored.build(),
+                PartitionRecoveries.createCommand(restored.build(), 0, 400).orElseThrow());
+
+        assertThat(state.getTopology().getPartitions(0).getRecoveredGeneration())
+                .isEqualTo(500);
     }
 }

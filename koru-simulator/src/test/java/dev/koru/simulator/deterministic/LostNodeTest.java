@@ -108,6 +108,21 @@ class LostNodeTest {
         assertThat(readStatus().warnings()).noneMatch(warning -> warning.contains("does not list it"));
     }
 
+    @Test
+    void statusPrintsTheCommandThatRecoversAPartitionWhoseRecoveredReplicaIsLost() throws IOException {
+        byte[] backup = client.call(api -> api.cluster().createBackup());
+        ControllerState.Builder state = StateCodec.readState(new ByteArrayInputStream(backup)).toBuilder();
+        state.getTopologyBuilder().getPartitionsBuilder(0).setRecoveredGeneration(7);
+
+        restoreBackup(StateCodec.encodeState(state.build()), 0, false);
+
+        assertThat(readStatus().warnings())
+                .filteredOn(warning -> warning.contains("koru cluster recover"))
+                .singleElement()
+                .asString()
+                .endsWith("koru cluster recover --partitions 0");
+    }
+
     private void restoreBackup(byte[] backup, int offsetSeconds, boolean disksLost) throws IOException {
         ControllerState state = Generations.createRecoveredState(
                 StateCodec.readState(new ByteArrayInputStream(backup)),
