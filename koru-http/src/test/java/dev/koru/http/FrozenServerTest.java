@@ -38,8 +38,6 @@ class FrozenServerTest {
     private final StubNode leader = new StubNode();
     private final StubNode follower = new StubNode();
     private final FreezableRelay relay = new FreezableRelay(leader.getUrl());
-    private final HttpsTransport transport =
-            new HttpsTransport(ServerTrust.of(StubNode.AUTHORITY.getTrustRoots().node()), new ProxySettings(Map.of()));
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Semaphore arrivals = new Semaphore(0);
     private final CompletableFuture<Optional<?>> tokenLookup = new CompletableFuture<>();
@@ -101,7 +99,10 @@ class FrozenServerTest {
         return results;
     }
 
+    /** Each request has a transport of its own, or it could reuse the open connection of another's health probe. */
     private CompletableFuture<ErrorCode> sendRequest(URI server, Endpoint.Kind kind) {
+        HttpsTransport transport = new HttpsTransport(
+                ServerTrust.of(StubNode.AUTHORITY.getTrustRoots().node()), new ProxySettings(Map.of()));
         return CompletableFuture.runAsync(
                         () -> transport.send(server, createRequest(kind), Duration.ofMinutes(11)), threads)
                 .handle((result, failure) ->
