@@ -94,9 +94,9 @@ class Robot:
     def get_model_file(self, digest: str) -> Path:
         return self._directory / "models" / digest
 
-    def has_intact_model(self, digest: str) -> bool:
+    def has_intact_model(self, digest: str | None) -> bool:
         try:
-            return hashlib.sha256(self.get_model_file(digest).read_bytes()).hexdigest() == digest
+            return bool(digest) and hashlib.sha256(self.get_model_file(digest).read_bytes()).hexdigest() == digest
         except FileNotFoundError:
             return False
 

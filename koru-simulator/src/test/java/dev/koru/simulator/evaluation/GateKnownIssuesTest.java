@@ -1,0 +1,146 @@
+package dev.koru.simulator.evaluation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import dev.koru.simulator.scenario.Scenario;
+import dev.koru.simulator.scenario.ScenarioLoader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/**
+ * Open bugs of the gate, each with a file in {@code scenarios/gate/known-issues}. Only a failure in {@code assertAll} is
+ * expected. A test ends as soon as it has failed. A scenario must show its bug in at least a tenth of the trials, so
+ * that the test still fails after a change of the random draws.
+ */
+class GateKnownIssuesTest {
+    private static final int TRIAL_COUNT = 100;
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void tenfoldHarmInAQuietCohortDoesNotEscape() {
+        assertNoEscape("quiet-cohort-x10");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void harmAtTheOnlySiteDoesNotEscape() {
+        assertNoEscape("only-site");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void harmToOneRobotInSevenDoesNotEscape() {
+        assertNoEscape("mild-rise");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void riseOfARareMetricDoesNotEscape() {
+        assertNoEscape("rare-metric");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void leakInOneTaskDoesNotEscape() {
+        assertNoEscape("task-leak");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void orderlyShutdownDoesNotEscape() {
+        assertNoEscape("shutdown");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void lostWorkingTimeAtOneSiteDoesNotEscape() {
+        assertNoEscape("site-idle");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void lossOfEveryLinkDoesNotEscape() {
+        assertNoEscape("outage");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void restartLoopIsRolledBackWithinNineMinutes() {
+        assertNoEscape("restart-loop");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void tenfoldHarmInOneCohortIsRevertedWithinThirtySeconds() {
+        assertTimelyRevert("cohort-x10");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void threefoldHarmInTheFleetIsRevertedWithinThirtySeconds() {
+        assertTimelyRevert("fleet-x3");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void shockInOneCanaryRollsBackAtMostOnePercent() {
+        assertRareFalseRollbacks("canary-shock");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void surgeAfterThePromotionRollsBackAtMostOnePercent() {
+        assertRareFalseRollbacks("fleet-surge");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void smallFleetPassesEachStageWithinAWeek() {
+        assertAtMostTrials(
+                0,
+                "small-fleet",
+                result -> !result.promoted() && result.rollbacks().isEmpty());
+    }
+
+    private static void assertNoEscape(String scenarioName) {
+        assertAtMostTrials(0, scenarioName, result -> getHarm(result).escaped());
+    }
+
+    private static void assertTimelyRevert(String scenarioName) {
+        assertAtMostTrials(0, scenarioName, result -> getHarm(result).revertSeconds() > 30);
+    }
+
+    private static void assertRareFalseRollbacks(String scenarioName) {
+        assertAtMostTrials(TRIAL_COUNT / 100, scenarioName, TrialResult::hasFalseRollback);
+    }
+
+    private static void assertAtMostTrials(int maxCount, String scenarioName, Predicate<TrialResult> violation) {
+        Scenario scenario = ScenarioLoader.load(Path.of("../scenarios/gate/known-issues", scenarioName + ".yaml"));
+        List<Long> violatingSeeds = LongStream.rangeClosed(1, TRIAL_COUNT)
+                .filter(seed -> violation.test(runTrial(scenario, seed)))
+                .limit(maxCount + 1L)
+                .boxed()
+                .toList();
+        assertAll(() -> assertThat(violatingSeeds)
+                .as("seeds of %s with a violation", scenarioName)
+                .hasSizeLessThanOrEqualTo(maxCount));
+    }
+
+    private static TrialResult runTrial(Scenario scenario, long seed) {
+        return new TrialRunner(seed, 1, 1, () -> {})
+                .runTrials(List.of(scenario), GateTrial::runTrial)
+                .get(0)
+                .get(0);
+    }
+
+    private static TrialResult.Harm getHarm(TrialResult result) {
+        return Objects.requireNonNull(result.harm(), "the scenario harmed no robot");
+    }
+}
