@@ -4,6 +4,7 @@ import dev.koru.agent.storage.Activation;
 import dev.koru.agent.storage.AgentState;
 import dev.koru.agent.storage.AgentStateOrBuilder;
 import dev.koru.agent.storage.AgentStorage;
+import dev.koru.agent.storage.ClockReading;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.Stamps;
@@ -147,8 +148,18 @@ final class FencingState {
         updateState(next);
     }
 
-    void recordUndeliveredSignals(List<Summary> signals) {
+    /** Returns the signals that are saved, with their ages at {@code nowMillis}. */
+    List<Summary.Builder> listUndeliveredSignals(long nowMillis) {
+        long elapsedMillis = Math.max(0, nowMillis - state.getSignalTime().getClockMillis());
+        return state.getUndeliveredSignalsList().stream()
+                .map(signal -> signal.toBuilder()
+                        .setAgeMillis((int) Math.min(Integer.MAX_VALUE, signal.getAgeMillis() + elapsedMillis)))
+                .toList();
+    }
+
+    void recordUndeliveredSignals(List<Summary> signals, long nowMillis) {
         updateState(state.toBuilder()
+                .setSignalTime(ClockReading.newBuilder().setClockMillis(nowMillis))
                 .clearUndeliveredSignals()
                 .addAllUndeliveredSignals(keepNewest(signals, MAX_FAILURES)));
     }

@@ -45,7 +45,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         /** {@code granted} is false for a revert. */
         void onModelChanged(long modelId, boolean granted);
 
-        /** {@code signal} has only a model and one flag. */
+        /** {@code signal} has a model and one flag, and its origin and age if it is from an earlier run. */
         void onSignal(Summary.Builder signal);
     }
 
@@ -83,7 +83,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     public void start() {
-        getState().getUndeliveredSignalsList().forEach(signal -> listener.onSignal(signal.toBuilder()));
+        state.listUndeliveredSignals(eventLoop.getTimeMillis()).forEach(listener::onSignal);
         if (getState().hasRunningModelId()) {
             listener.onSignal(Summary.newBuilder()
                     .setModelId(getState().getRunningModelId())
@@ -107,7 +107,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     }
 
     public void recordUndeliveredSignals(List<Summary> signals) {
-        state.recordUndeliveredSignals(signals);
+        state.recordUndeliveredSignals(signals, eventLoop.getTimeMillis());
     }
 
     public AgentState getState() {

@@ -48,7 +48,16 @@ public final class FrameSender {
         }
 
         int getAgeMillis(long nowMillis) {
-            return isSignal() ? 0 : (int) Math.min(Integer.MAX_VALUE, nowMillis - endMillis);
+            return (int) Math.min(Integer.MAX_VALUE, nowMillis - endMillis);
+        }
+
+        Summary withAge(long nowMillis) {
+            return summary.toBuilder().setAgeMillis(getAgeMillis(nowMillis)).build();
+        }
+
+        /** The gate takes a signal of this boot as current. One of an earlier boot can predate the rollout. */
+        Summary toWire(long nowMillis) {
+            return isSignal() && !summary.hasOrigin() ? summary : withAge(nowMillis);
         }
     }
 
@@ -92,7 +101,7 @@ public final class FrameSender {
         flushTimer = new DeadlineTimer(eventLoop, this::flush);
     }
 
-    /** Passes the unacknowledged signals of failures, each with its origin, to {@code listener} whenever they change. */
+    /** Passes the unacknowledged signals of failures, each with its origin and age, to {@code listener} whenever they change. */
     public void setFailureListener(long bootId, Consumer<List<Summary>> listener) {
         failureListener = signals -> listener.accept(signals.stream()
                 .map(signal -> signal.hasOrigin()
@@ -112,7 +121,8 @@ public final class FrameSender {
         statusSent = false;
         long nowMillis = eventLoop.getTimeMillis();
         encoder = new FrameEncoder(nowMillis);
-        summaries.removeIf(queued -> queued.getAgeMillis(nowMillis) > RobotLimits.SUMMARY_EXPIRY_MILLIS);
+        summaries.removeIf(
+                queued -> !queued.isSignal() && queued.getAgeMillis(nowMillis) > RobotLimits.SUMMARY_EXPIRY_MILLIS);
         spool.restartSending();
         // Only an outage delays the backlog, or an unstable connection would postpone it repeatedly.
         if (lastContactMillis < nowMillis - RobotLimits.LATE_AGE_MILLIS) {
@@ -225,7 +235,7 @@ public final class FrameSender {
                 && summaryLimiter.tryAcquire(1, nowMillis)) {
             QueuedSummary queued = summaries.get(sentSummaryCount++);
             summaryBytes += queued.summary().getSerializedSize();
-            frame.addSummaries(queued.summary().toBuilder().setAgeMillis(queued.getAgeMillis(nowMillis)));
+            frame.addSummaries(queued.toWire(nowMillis));
         }
 
         if (frame.getSummariesCount() + frame.getBlocksCount() > 0
@@ -267,7 +277,7 @@ public final class FrameSender {
         if (changed.isFailure()) {
             failureListener.accept(summaries.stream()
                     .filter(QueuedSummary::isFailure)
-                    .map(QueuedSummary::summary)
+                    .map(queued -> queued.withAge(eventLoop.getTimeMillis()))
                     .toList());
         }
     }

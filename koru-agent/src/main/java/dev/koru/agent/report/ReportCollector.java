@@ -109,13 +109,14 @@ public final class ReportCollector {
         return blockBuilder.getLastSequence();
     }
 
-    /** Sends a summary that covers no time, and carries only a model and a flag. */
+    /** Sends a summary that covers no time, and carries a model and a flag. A repeated one has its origin and age. */
     public void addSignal(Summary.Builder signal) {
         closeSummary();
         sender.requestAcknowledgement();
         // The site selects the partition that deduplicates a repeated signal.
         boolean keepsSite = signal.hasOrigin() && signal.getSiteId() != SpoolBlock.Site.UNKNOWN.id();
-        sender.addSummary(keepsSite ? signal : signal.setSiteId(site.id()), eventLoop.getTimeMillis());
+        sender.addSummary(
+                keepsSite ? signal : signal.setSiteId(site.id()), eventLoop.getTimeMillis() - signal.getAgeMillis());
         sender.flush();
     }
 

@@ -72,8 +72,11 @@ public final class DiskStorage implements AgentStorage {
         addressWriter = new RecordWriter<>(addressFile, eventLoop, worker);
         long epochOffsetMillis = getEpochOffsetMillis();
         SpoolFile.Content spool = spoolFile.readBlocks(record -> getEndTime(record, epochOffsetMillis), maxSpoolBytes);
-        initialState = stateFile.readState(addressFile.readRecords().isPresent()
-                || spool.blocks().stream().anyMatch(block -> !block.site().equals(SpoolBlock.Site.UNKNOWN)));
+        initialState = stateFile
+                .readState(addressFile.readRecords().isPresent()
+                        || spool.blocks().stream()
+                                .anyMatch(block -> !block.site().equals(SpoolBlock.Site.UNKNOWN)))
+                .map(state -> convertSignalTime(state, epochOffsetMillis));
         if (!spool.readError()) {
             initialBlocks = Optional.of(convertBlocks(spool, epochOffsetMillis));
         }
@@ -91,7 +94,13 @@ public final class DiskStorage implements AgentStorage {
 
     @Override
     public void saveState(AgentState state, Runnable onDurable) {
-        stateWriter.replaceRecords(List.of(state), onDurable);
+        AgentState.Builder saved = state.toBuilder();
+        if (state.hasSignalTime()) {
+            saved.getSignalTimeBuilder()
+                    .setClockId(clockId)
+                    .setEpochMillis(state.getSignalTime().getClockMillis() + getEpochOffsetMillis());
+        }
+        stateWriter.replaceRecords(List.of(saved.build()), onDurable);
     }
 
     @Override
@@ -146,8 +155,22 @@ public final class DiskStorage implements AgentStorage {
                 cause -> eventLoop.schedule(RecordWriter.RETRY_DELAY, () -> recoverSpool(onRecovered)));
     }
 
+    private boolean isCurrentClock(String savedClockId) {
+        return !clockId.isEmpty() && clockId.equals(savedClockId);
+    }
+
+    private AgentState convertSignalTime(AgentState state, long epochOffsetMillis) {
+        ClockReading time = state.getSignalTime();
+        if (!state.hasSignalTime() || isCurrentClock(time.getClockId())) {
+            return state;
+        }
+        return state.toBuilder()
+                .setSignalTime(ClockReading.newBuilder().setClockMillis(time.getEpochMillis() - epochOffsetMillis))
+                .build();
+    }
+
     private long getEndTime(SpoolRecord record, long epochOffsetMillis) {
-        return !clockId.isEmpty() && clockId.equals(record.getClockId())
+        return isCurrentClock(record.getClockId())
                 ? record.getEndClockMillis() + epochOffsetMillis
                 : record.getEndEpochMillis();
     }

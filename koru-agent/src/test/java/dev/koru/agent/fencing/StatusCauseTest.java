@@ -71,6 +71,27 @@ class StatusCauseTest extends SingleRobotFixture {
     }
 
     @Test
+    void repeatedCrashKeepsItsAgeAcrossRestarts() {
+        activateCandidate();
+        robot.disconnect();
+        cluster.runSeconds(30);
+        robot.control.crash();
+        cluster.runSeconds(100);
+        robot.cyclePower();
+        cluster.runSeconds(100);
+        robot.machine.losePower();
+        cluster.runSeconds(3400);
+        cluster.simulation.getNetwork().heal();
+        robot.start();
+        cluster.runSeconds(15);
+
+        assertThat(cluster.listSummaries())
+                .filteredOn(Summary::getCrashed)
+                .singleElement()
+                .satisfies(signal -> assertThat(signal.getAgeMillis()).isBetween(3_600_000, 3_615_000));
+    }
+
+    @Test
     void fullDiskIsReportedWithoutConfirmingTheRecall() {
         promoteCandidate();
         robot.machine.getDisk().setFreeBytes(0);

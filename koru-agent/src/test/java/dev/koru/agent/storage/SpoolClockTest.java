@@ -48,4 +48,28 @@ class SpoolClockTest {
                 .extracting(loaded -> Math.round((eventLoop.getTimeMillis() - loaded.endMillis()) / 1000.0))
                 .containsExactly(expectedAgeSeconds);
     }
+
+    @ParameterizedTest
+    @CsvSource({"boot-1, 3600, 60", "boot-1, -3600, 60", "boot-2, 3600, 3660"})
+    void datesSignalsByTheWallClockOnlyAfterAReboot(String clockId, long stepSeconds, long expectedAgeSeconds)
+            throws IOException {
+        Environment environment = machine.start();
+        EventLoop eventLoop = environment.createEventLoop("agent");
+        AgentState state = AgentState.newBuilder()
+                .setSignalTime(ClockReading.newBuilder().setClockMillis(eventLoop.getTimeMillis()))
+                .build();
+        new DiskStorage(environment, eventLoop, environment.createWorker("first"), "boot-1", Long.MAX_VALUE)
+                .saveState(state, () -> {});
+        simulation.runFor(Duration.ofSeconds(60));
+        machine.setWallClockOffset(Duration.ofSeconds(stepSeconds));
+
+        AgentState loaded = new DiskStorage(
+                        environment, eventLoop, environment.createWorker("second"), clockId, Long.MAX_VALUE)
+                .loadState()
+                .orElseThrow();
+
+        assertThat(Math.round(
+                        (eventLoop.getTimeMillis() - loaded.getSignalTime().getClockMillis()) / 1000.0))
+                .isEqualTo(expectedAgeSeconds);
+    }
 }
