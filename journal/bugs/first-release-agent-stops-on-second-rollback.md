@@ -16,3 +16,5 @@
 | Withhold the revocation until the robot has switched with a grant | The robot keeps the harmful model for a download, or without a majority for good, and confirms a stamp whose revocation it lacks |
 
 Later agents store two fallbacks. `docs/reverts.md` states the limit.
+
+**Test.** `tools/promise_check/known_issues.py`, an expected failure.

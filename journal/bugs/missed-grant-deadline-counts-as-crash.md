@@ -16,6 +16,6 @@ the remedy instead.
 - Counting only the Nth late failure: a hook that usually misses the deadline still rolls back a good model, only later, and a crashing one runs N times.
 - Repeating the hook for the known-good model as a control: the next safe point is independent of the last, so one control only halves the false crashes, and more delay every real one.
 
-**Test.** `HookSwitchTest`.
+**Test.** `HookSwitchTest`. Its `hookThatExitsWithOneAfterTheGrantDeadlineIsNoFailure` is expected to fail.
 
 **Cost.** A hook that checks the deadline must change its exit code.

@@ -1,6 +1,7 @@
 package dev.koru.agent.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.control.ControlProcess;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Real hooks and watchdogs. The file {@code running} names the model that the robot runs, or {@code none}. */
 @EnabledOnOs(OS.LINUX)
@@ -208,6 +211,27 @@ class HookSwitchTest implements ControlProcess.Listener {
         runCandidate("good");
         assertThat(events).doesNotContain("failed new");
         assertThat(readFile("calls")).isEqualTo("new\nnew");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void hookThatExitsWithOneAfterTheGrantDeadlineIsNoFailure() throws Exception {
+        int grantMillis = 2000;
+        runModel("good");
+        writeHook("activate", "[[ $model != new ]] || { touch started; await release; exit 1; }; switch");
+        waitUntil(() -> {
+            runOnLoop(() -> applyAssignment(createPermit("good", grantMillis, 600_000)));
+            return Files.exists(directory.resolve("started"));
+        });
+        long deadlineMillis = callOnLoop(eventLoop::getTimeMillis) + grantMillis;
+        waitUntil(() -> callOnLoop(eventLoop::getTimeMillis) > deadlineMillis);
+        events.clear();
+
+        Files.createFile(directory.resolve("release"));
+        waitUntil(() -> events.contains("failed new") || events.contains("safe point new"));
+        waitForModel("good");
+
+        assertAll(() -> assertThat(events).doesNotContain("failed new"));
     }
 
     @Test

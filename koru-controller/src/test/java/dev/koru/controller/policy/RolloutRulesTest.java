@@ -6,6 +6,8 @@ import static dev.koru.controller.policy.PolicyFixture.createRows;
 import static dev.koru.controller.policy.PolicyFixture.selectSite;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ErrorCode;
 import dev.koru.api.fleet.Cohort;
@@ -16,6 +18,8 @@ import dev.koru.api.policy.Policy;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class RolloutRulesTest {
     private final PolicyFixture fixture = new PolicyFixture();
@@ -32,6 +36,23 @@ class RolloutRulesTest {
         setPolicy(Map.of("override_tokens", List.of(PIPELINE)));
         fixture.importRows(PIPELINE, createRows(0, 400, "site-0", "rev-new", "pick"));
         assertThat(fixture.countRobots("v2")).isEqualTo(401);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void smallImportsDoNotSpreadTheBaselineOfOneRobot() {
+        fixture.importRows(PIPELINE, createRows(400, 1, "lab", "rev-new", "pick"));
+        fixture.setBaseline(PIPELINE, "v2", selectSite("lab"));
+
+        Throwable refusal = catchThrowable(() -> {
+            for (int firstRobot = 0; firstRobot < 400; firstRobot += 40) {
+                fixture.importRows(PIPELINE, createRows(firstRobot, 40, "lab", "rev-new", "pick"));
+            }
+        });
+
+        int robotCount = fixture.countRobots("v2");
+        assertAll(() ->
+                assertThat(robotCount).as("robots on v2; refusal: %s", refusal).isLessThanOrEqualTo(101));
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.DecisionRecord;
@@ -10,6 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class RollbackControlTest {
     private final StateFixture fixture = new StateFixture();
@@ -34,6 +37,20 @@ class RollbackControlTest {
         fixture.rollBack("release");
 
         assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v1 v1 v1 v1 v1 v1");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void rolledBackModelDoesNotReturnWhenTheLastOtherOneIsRecalled() {
+        fixture.promoteModel("release", "v2");
+        fixture.promoteModel("downgrade", "v1");
+        fixture.rollBack("downgrade");
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v2 [v1]");
+
+        fixture.recallModel("v2");
+
+        String slots = fixture.formatSlots(0);
+        assertAll(() -> assertThat(slots).doesNotContain("v1"));
     }
 
     @Test

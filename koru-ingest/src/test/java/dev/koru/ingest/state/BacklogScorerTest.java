@@ -1,6 +1,7 @@
 package dev.koru.ingest.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.MetricSums;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Raw reports whose summaries are lost or arrive later. */
 class BacklogScorerTest {
@@ -96,6 +99,20 @@ class BacklogScorerTest {
 
         assertThat(countEvents(BuiltInMetrics.TAKEOVER)).isEqualTo(10);
         assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void countsCriticalEventOfTheOldestOfManyLostSummaries() {
+        int lostSummaryCount = 300;
+        for (int index = 0; index <= lostSummaryCount; index++) {
+            partition.applySummaries(1, createSummary(1 + 2 * index, List.of(createReport(0, 0))));
+        }
+
+        partition.applyReports(createBlock(2, List.of(createReport(0, 1)), 0));
+
+        long eventCount = countEvents(TestFleet.COLLISION.getId());
+        assertAll(() -> assertThat(eventCount).isEqualTo(1));
     }
 
     @Test
