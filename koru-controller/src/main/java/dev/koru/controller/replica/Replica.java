@@ -43,6 +43,8 @@ public final class Replica {
     private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
     /** Four heartbeats of a node. */
     private static final long LEADER_REPORT_VALIDITY_MILLIS = 1000;
+    /** A partition publishes at least once a second. */
+    private static final long LEADERLESS_COUNTS_VALIDITY_MILLIS = 3000;
 
     /** How long a heartbeat from a later generation blocks mutations. */
     private static final long LATER_GENERATION_TIMEOUT_MILLIS = 3000;
@@ -61,6 +63,7 @@ public final class Replica {
     private long laterGeneration;
     private long laterGenerationEndMillis = Long.MIN_VALUE;
     private long outdatedUntilMillis = Long.MIN_VALUE;
+    private long leaderlessCountsUntilMillis = Long.MIN_VALUE;
     private boolean leader;
 
     private volatile boolean caughtUp;
@@ -111,9 +114,15 @@ public final class Replica {
 
     /** Records that another node reaches a leader, and has the view at {@code stamp}. */
     public void recordLeaderView(Stamp stamp) {
-        if (Stamps.isOlder(getState().getStamp(), stamp)) {
+        if (Stamps.isOlder(getState().getStamp(), stamp) && eventLoop.getTimeMillis() >= leaderlessCountsUntilMillis) {
             outdatedUntilMillis = eventLoop.getTimeMillis() + LEADER_REPORT_VALIDITY_MILLIS;
         }
+    }
+
+    /** Records counts from a node that reaches no leader. No leader can act on them, so this replica must, however outdated. */
+    public void recordLeaderlessCounts() {
+        leaderlessCountsUntilMillis = eventLoop.getTimeMillis() + LEADERLESS_COUNTS_VALIDITY_MILLIS;
+        outdatedUntilMillis = Long.MIN_VALUE;
     }
 
     /** Does nothing unless this replica leads, and {@code nodeName} is another active voter. */

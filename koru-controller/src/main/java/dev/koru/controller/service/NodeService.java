@@ -138,6 +138,10 @@ public final class NodeService {
             case PARTITION_UPDATE -> {
                 recovery.checkPartition(request.getPartitionUpdate());
                 if (!PartitionRecoveries.isSuperseded(replica.getState(), request.getPartitionUpdate())) {
+                    Contact contact = subscribers.get(session);
+                    if (contact != null && !contact.heartbeat.getLeaderReachable()) {
+                        replica.recordLeaderlessCounts();
+                    }
                     gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
                 }
             }

@@ -76,7 +76,7 @@ public final class RollbackScope {
 
     /**
      * Returns the rollback that saves an order with a request, or empty if it covers no cohort. The issuer may have lacked
-     * imports, so the request is evaluated again, but never beyond the selector of the token.
+     * imports, so the request is evaluated again. That only adds cohorts, and none beyond the selector of the token.
      */
     static Optional<RollBack> resolveOrderedRequest(ControllerState state, RollBack request, RevertOrder order) {
         RolloutRecord rollout = Rollouts.getRollout(state, request.getRollout());
@@ -87,13 +87,15 @@ public final class RollbackScope {
         if (isWholeRollout(request)) {
             selected = RollbackControl.findSelectableCohorts(state, rollout);
             authorized = WatchCopies.findOriginalTargets(state, rollout);
-        } else if (OrderControl.predatesRestore(state, order)) {
-            // A restore can reassign cohort ids, and lose labels.
+        } else {
+            // The listed cohorts have reverted, and may have lost a label since. A restore can reassign cohort ids.
             selected = Cohorts.unite(
                     listed,
-                    matchCohorts(state, request.toBuilder().clearCohortIds().build()));
-        } else {
-            selected = matchCohorts(state, request);
+                    matchCohorts(
+                            state,
+                            OrderControl.predatesRestore(state, order)
+                                    ? request.toBuilder().clearCohortIds().build()
+                                    : request));
         }
         BitSet forbidden = Cohorts.subtract(findCohortsOutsideToken(state, order.getActor(), selected), authorized);
         if (isWholeRollout(request) && forbidden.isEmpty()) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.rollout.PauseRequest;
 import dev.koru.api.rollout.RolloutState;
+import dev.koru.cluster.ControllerClient;
+import dev.koru.cluster.NodeContext;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import java.time.Duration;
@@ -40,6 +42,22 @@ class IsolatedReplicaTest {
         cluster.runSeconds(6);
         edge.setTakeoverFactors(cohortId -> edge.isCanary(cohortId) ? 300 : 1);
         cluster.runSeconds(60);
+        assertThat(edge.getReceivedOrders()).isNotEmpty();
+    }
+
+    @Test
+    void outdatedFollowerActsOnCountsThatTheLeaderDoesNotReceive() {
+        NodeContext gateway = cluster.startProcess("gateway");
+        new ControllerClient(gateway, gateway.environment().createEventLoop("control"), view -> {}).start();
+        cluster.getSimulation()
+                .getNetwork()
+                .partition(List.of(follower, ControllerCluster.EDGE_NAME), ControllerCluster.listOthers(follower));
+        cluster.registerModel("v3", false);
+        cluster.runSeconds(6);
+        edge.harmCanaries();
+
+        cluster.runSeconds(40);
+
         assertThat(edge.getReceivedOrders()).isNotEmpty();
     }
 

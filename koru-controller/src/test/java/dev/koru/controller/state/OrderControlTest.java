@@ -4,6 +4,7 @@ import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.api.ErrorCode;
+import dev.koru.controller.proto.CohortLabels;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.DecisionRecord;
@@ -45,6 +46,25 @@ class OrderControlTest {
 
         assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v2 v2 v2 v1 v2 v1 v1 v1");
         assertThat(AuditLog.containsRequest(fixture.getState(), command)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cohortOfTheOrderIsRolledBackAlthoughItHasLostItsLabel(boolean hasCommand) {
+        ControllerState unlabeled = fixture.getState();
+        ControllerState.Builder labeled = unlabeled.toBuilder();
+        labeled.getInventoryBuilder()
+                .putCohortLabels(0, CohortLabels.newBuilder().addLabels("zone=cold").build());
+        fixture.setState(labeled.build());
+        RollBack.Builder request = RollBack.newBuilder()
+                .setRollout("second")
+                .setSelector(StoredSelector.newBuilder().addLabels("zone=cold"));
+        RevertOrder order = createOrder(createRollback("admin", request), hasCommand);
+        fixture.setState(unlabeled);
+
+        saveOrder(order);
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v2 v2 v2 v2 v2 v1 v1");
     }
 
     @ParameterizedTest
