@@ -2,6 +2,7 @@ package dev.koru.cli.rollout;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.AdvanceRequest;
+import dev.koru.api.rollout.RolloutStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,8 +20,12 @@ final class AdvanceCommand extends DecisionCommand {
 
     @Override
     protected void execute(KoruClient client) {
-        AdvanceRequest request =
-                new AdvanceRequest(revision.resolveRevision(client, rollout), override, reason.getText(), ignoreFreeze);
-        output.printResult(client.rollouts().advanceRollout(rollout, request), RolloutText::formatStatus);
+        RolloutStatus status = revision.sendStageDecision(
+                client,
+                rollout,
+                expected -> client.rollouts()
+                        .advanceRollout(
+                                rollout, new AdvanceRequest(expected, override, reason.getText(), ignoreFreeze)));
+        output.printResult(status, RolloutText::formatStatus);
     }
 }

@@ -3,6 +3,7 @@ package dev.koru.cli.rollout;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.endpoint.RolloutEndpoints;
 import dev.koru.api.rollout.ApprovalRequest;
+import dev.koru.api.rollout.RolloutStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -13,8 +14,12 @@ final class ApproveCommand extends DecisionCommand {
 
     @Override
     protected void execute(KoruClient client) {
-        ApprovalRequest request = new ApprovalRequest(revision.resolveRevision(client, rollout), reason.getText());
-        output.printResult(
-                client.call(RolloutEndpoints.APPROVE_STAGE.forName(rollout), request), RolloutText::formatStatus);
+        RolloutStatus status = revision.sendStageDecision(
+                client,
+                rollout,
+                expected -> client.call(
+                        RolloutEndpoints.APPROVE_STAGE.forName(rollout),
+                        new ApprovalRequest(expected, reason.getText())));
+        output.printResult(status, RolloutText::formatStatus);
     }
 }

@@ -54,7 +54,8 @@ class OrderControlTest {
         ControllerState unlabeled = fixture.getState();
         ControllerState.Builder labeled = unlabeled.toBuilder();
         labeled.getInventoryBuilder()
-                .putCohortLabels(0, CohortLabels.newBuilder().addLabels("zone=cold").build());
+                .putCohortLabels(
+                        0, CohortLabels.newBuilder().addLabels("zone=cold").build());
         fixture.setState(labeled.build());
         RollBack.Builder request = RollBack.newBuilder()
                 .setRollout("second")
