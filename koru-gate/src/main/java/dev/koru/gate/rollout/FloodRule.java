@@ -33,6 +33,9 @@ final class FloodRule {
     private static final int MIN_ROLLBACK_SITE_COUNT = 4;
     private static final double OVERWHELMING_SHARE = 0.9;
 
+    /** Faulty robots flood while idle too, so between shifts they outnumber those that work. They are a smaller share than this. */
+    private static final double MIN_PRESENT_SHARE = 0.1;
+
     /** The flood of one cohort and metric. */
     private static final class Flood {
         final int cohort;
@@ -50,12 +53,15 @@ final class FloodRule {
     private static final class Totals {
         final Set<Integer> floodedSites = new HashSet<>();
         int floodedCohortCount;
+        double presentCount;
         int workingCount;
         int floodingCount;
         boolean beganOnCandidate = true;
 
         boolean isFlooded() {
-            return floodingCount > 0 && 2 * floodingCount >= workingCount;
+            return floodingCount > 0
+                    && 2 * floodingCount >= workingCount
+                    && floodingCount >= MIN_PRESENT_SHARE * presentCount;
         }
     }
 
@@ -147,7 +153,7 @@ final class FloodRule {
     private boolean isFlooded(int cohort, int metric) {
         int floodingCount = isWatched(cohort) ? countFloodingRobots(cohort, metric, true) : 0;
         int workingCount = context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING);
-        return floodingCount > 0
+        return floodingCount >= (context.observations.getRobotCount(cohort) > MIN_ROBOT_COUNT ? MIN_ROBOT_COUNT : 1)
                 && 3 * floodingCount
                         >= (floodingCount > RateComparison.RARE_OBSTRUCTED_ROBOT_COUNT ? 1 : 2) * workingCount
                 && Arrays.stream(layout.getScopes(cohort)).noneMatch(context.offsets::acceptsFlood);
@@ -231,7 +237,17 @@ final class FloodRule {
                 .filter(context.assignments::isOnCandidate)
                 .map(cohort -> context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING))
                 .sum();
+        totals.presentCount =
+                sumPresentRobots(Arrays.stream(layout.getMembers(scope)).filter(context.assignments::isOnCandidate));
         return totals;
+    }
+
+    /** Includes idle robots, and those that usually work but are switched off. */
+    private double sumPresentRobots(IntStream cohorts) {
+        return cohorts.mapToDouble(cohort -> Math.max(
+                        context.observations.getUsualWorkingCount(cohort),
+                        context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING)))
+                .sum();
     }
 
     private void addFlood(Totals totals, Flood flood) {
@@ -248,7 +264,11 @@ final class FloodRule {
         totals.floodingCount = streamControls(scope)
                 .map(cohort -> countFloodingRobots(cohort, metric, false))
                 .sum();
-        return totals.floodingCount >= MIN_ROBOT_COUNT && totals.isFlooded();
+        if (totals.floodingCount < MIN_ROBOT_COUNT) {
+            return false;
+        }
+        totals.presentCount = sumPresentRobots(streamControls(scope));
+        return totals.isFlooded();
     }
 
     /** Probed cohorts are no controls, because they were selected for their events. */

@@ -6,6 +6,7 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.gate.count.PartitionCounter;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
@@ -160,6 +161,37 @@ class FloodRuleTest {
         fleet.setBehavior(multiplyTakeovers(FLOOD_RATIO, robot -> robot.robotId == ROBOTS_PER_COHORT));
         fleet.runFor(Duration.ofMinutes(30));
         assertNoReaction(fleet);
+    }
+
+    /** One cohort per site has faulty robots, which flood on any model, also while they do not work. */
+    @ParameterizedTest
+    @CsvSource({"1, true, false", "1, false, true", "2, true, false", "2, false, false"})
+    void keepsTheCandidateWhenOnlyFaultyRobotsRemainAfterAShift(
+            int faultyCount, boolean idleRobotsReport, boolean probes) {
+        SimulatedFleet fleet = new SimulatedFleet(4, 1);
+        fleet.importHistory(age -> 1);
+        fleet.startWatch(createSpec(1).setProbesOff(!probes));
+        long shiftEndMillis = fleet.nowMillis + Duration.ofMinutes(5).toMillis();
+        fleet.setBehavior(robot -> {
+            boolean faulty = robot.robotId % (COHORTS_PER_SITE * ROBOTS_PER_COHORT) < faultyCount;
+            robot.takeoverFactor = faulty ? FLOOD_RATIO : 1;
+            robot.working = fleet.nowMillis < shiftEndMillis + 1000L * (robot.robotId % 60);
+            if (!robot.working && !faulty && !idleRobotsReport) {
+                robot.flags = PartitionCounter.STOPPED;
+            }
+        });
+        fleet.runFor(Duration.ofMinutes(30));
+        assertNoReaction(fleet);
+    }
+
+    @Test
+    void rollsBackAFloodThatHaltsTheRobots() {
+        SimulatedFleet fleet = new SimulatedFleet(4, 1);
+        fleet.setBehavior(multiplyTakeovers(FLOOD_RATIO).andThen(robot -> robot.working = !robot.onCandidate));
+        fleet.start(createSpec(1).setWarmUpMillis(WARM_UP_MILLIS));
+        assertThat(fleet.awaitRollback(REVERT_TIMEOUT.plusMillis(WARM_UP_MILLIS))
+                        .getCohortIdsList())
+                .isEmpty();
     }
 
     @Test
