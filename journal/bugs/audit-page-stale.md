@@ -6,7 +6,7 @@
 
 **Cause.** It read the log once.
 
-**Fix.** It polls the selected page and filter like every other panel.
+**Fix.** It polls the selected page and filter like every other panel. A first version emptied the table at each change of the filter, which `dashboard-actions.test.js` caught.
 
 **Test.** `dashboard-freshness.test.js`.
 

@@ -149,7 +149,14 @@ test("the audit log shows new entries and outages, until its token is revoked", 
   await page.getByRole("cell", { name: "latecomer" }).waitFor();
   await page.route("**/v1/audit?*", (route) => route.abort());
   await page.getByText(/Out of date: .*audit log/).waitFor();
-  await page.unrouteAll();
+  assert.equal(await page.getByRole("cell", { name: "latecomer" }).count(), 1);
+  await page.getByLabel("Target").fill("v1");
+  await page.getByRole("button", { name: "Filter" }).click();
+  await page.getByRole("cell", { name: "latecomer" }).waitFor({ state: "detached" });
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.getByLabel("Target").clear();
+  await page.getByRole("button", { name: "Filter" }).click();
+  await page.getByRole("cell", { name: "latecomer" }).waitFor();
   await cluster.runCommand("token", "revoke", "auditor");
   await page.getByLabel("API token").waitFor();
   assert.doesNotMatch(await page.content(), /latecomer/);

@@ -18,7 +18,7 @@ export function openAuditPage(viewSignal) {
     selection.abort();
     selection = new AbortController();
     const signal = AbortSignal.any([viewSignal, selection.signal]);
-    renderEntries();
+    let hasResponse = false;
     const refresh = async () => {
       try {
         /** @type {{items: AuditEntry[]}} */
@@ -27,14 +27,19 @@ export function openAuditPage(viewSignal) {
           newest_first: "true",
           limit: PAGE_SIZE,
         });
+        hasResponse = true;
         renderEntries(items);
         getElement("next-entries").onclick = () =>
           pollEntries({ ...parameters, before_sequence: items[items.length - 1].sequence });
       } catch (error) {
-        if (isOutage(error) || signal.aborted) {
+        if (signal.aborted || (isOutage(error) && hasResponse)) {
           throw error;
         }
+        // The displayed entries can belong to the previous page or filter.
         renderEntries();
+        if (isOutage(error)) {
+          throw error;
+        }
         setContent("audit-entries", describeError(error));
       }
     };
@@ -44,6 +49,7 @@ export function openAuditPage(viewSignal) {
     event.preventDefault();
     pollEntries(readFilters(form));
   };
+  renderEntries();
   pollEntries(readFilters(form));
 }
 
