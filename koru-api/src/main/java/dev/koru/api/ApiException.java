@@ -18,15 +18,21 @@ public final class ApiException extends RuntimeException {
 
     private final ErrorCode code;
     private final @Nullable URI leaderUrl;
+    private final boolean provisional;
 
     public ApiException(ErrorCode code, String message) {
         this(code, message, null);
     }
 
     public ApiException(ErrorCode code, String message, @Nullable URI leaderUrl) {
+        this(code, message, leaderUrl, false);
+    }
+
+    private ApiException(ErrorCode code, String message, @Nullable URI leaderUrl, boolean provisional) {
         super(message);
         this.code = code;
         this.leaderUrl = leaderUrl;
+        this.provisional = provisional;
     }
 
     public static ApiException invalid(String message) {
@@ -91,6 +97,15 @@ public final class ApiException extends RuntimeException {
         return new ApiException(
                 code.isRefusal() ? ErrorCode.OUTCOME_UNKNOWN : code,
                 effect + ". The next step failed: " + getMessage());
+    }
+
+    /** Returns this refusal as that of a controller whose state may be outdated, so that another one may accept. */
+    public ApiException toProvisional() {
+        return new ApiException(code, getMessage(), leaderUrl, true);
+    }
+
+    public boolean isProvisional() {
+        return provisional;
     }
 
     public ErrorCode code() {

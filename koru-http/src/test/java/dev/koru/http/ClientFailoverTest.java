@@ -128,6 +128,34 @@ class ClientFailoverTest {
     }
 
     @Test
+    void provisionalRefusalDoesNotKeepARevertFromTheOtherControllers() {
+        first.setFailure(RECALL_METHOD, ApiException.conflict("no fallback").toProvisional());
+        ModelInfo recalled = new ModelInfo("m", "", 1, Instant.EPOCH, "admin", false, true);
+        second.setAnswer(RECALL_METHOD, arguments -> recalled);
+
+        assertThat(recallModel(client)).isEqualTo(recalled);
+        assertThat(second.getMutations()).hasSize(1).isEqualTo(first.getMutations());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NO_MAJORITY, CONFLICT",
+        "FORBIDDEN, FORBIDDEN",
+        "REVERTING, REVERTING",
+        "OUTCOME_UNKNOWN, OUTCOME_UNKNOWN"
+    })
+    void provisionalRefusalEndsTheCallAfterOneRound(ErrorCode secondCode, ErrorCode expectedCode) {
+        first.setFailure(RECALL_METHOD, ApiException.conflict("no fallback").toProvisional());
+        second.setFailure(RECALL_METHOD, new ApiException(secondCode, "failed"));
+
+        assertThat(catchThrowableOfType(
+                                ApiException.class, () -> recallModel(client.withRetryTimeout(Duration.ofMinutes(1))))
+                        .code())
+                .isEqualTo(expectedCode);
+        assertThat(second.getMutations()).hasSize(1);
+    }
+
+    @Test
     void laterClientReachesALearnedLeaderAfterTheListedEndpointIsGone(@TempDir Path directory) {
         LearnedEndpoints learned = new LearnedEndpoints(directory.resolve("learned"));
         URI listed = first.getUrl();

@@ -58,6 +58,8 @@ final class AttemptRace<R> {
     private @Nullable ApiException finalFailure;
     /** It does not end the round, because its sender may be cut off from a majority that can save the request. */
     private @Nullable ApiException revertingResponse;
+    /** It does not end the round either, and is the result only if no other controller gives one. */
+    private @Nullable ApiException provisionalRefusal;
 
     AttemptRace(
             List<URI> servers,
@@ -96,6 +98,9 @@ final class AttemptRace<R> {
         }
         if (winner == null && revertingResponse != null) {
             throw revertingResponse;
+        }
+        if (winner == null && provisionalRefusal != null) {
+            throw failures.concludeWith(provisionalRefusal);
         }
         return Optional.ofNullable(winner);
     }
@@ -158,6 +163,8 @@ final class AttemptRace<R> {
             if (leader != null && unresolvedServers.remove(leader)) {
                 unresolvedServers.addFirst(leader);
             }
+        } else if (failure.isProvisional()) {
+            provisionalRefusal = failure;
         } else {
             forbidSending();
             finalFailure = failure;

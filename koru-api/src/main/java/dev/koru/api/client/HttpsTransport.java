@@ -296,7 +296,9 @@ public final class HttpsTransport {
             if (input == null || !String.valueOf(connection.getContentType()).startsWith("application/json")) {
                 throw new IOException("HTTP status " + connection.getResponseCode());
             }
-            return Json.MAPPER.readValue(input, ErrorResponse.class).toException();
+            ApiException error =
+                    Json.MAPPER.readValue(input, ErrorResponse.class).toException();
+            return connection.getHeaderField(ApiHeaders.PROVISIONAL_REFUSAL) == null ? error : error.toProvisional();
         }
     }
 }

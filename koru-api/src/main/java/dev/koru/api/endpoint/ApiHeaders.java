@@ -5,6 +5,8 @@ public final class ApiHeaders {
     public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
     /** If present, a follower answers {@code not_leader} instead of forwarding the request to the leader. */
     public static final String NO_FORWARD = "Koru-No-Forward";
+    /** If present in the refusal of a rollback or recall, another controller may accept the request. */
+    public static final String PROVISIONAL_REFUSAL = "Koru-Provisional-Refusal";
 
     private ApiHeaders() {}
 }

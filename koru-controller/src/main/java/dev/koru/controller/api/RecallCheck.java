@@ -48,9 +48,10 @@ record RecallCheck(PartitionTracker tracker) {
         }
         if (!tracker.hasCurrentObservations(state.getTopology().getPartitionsCount())) {
             throw createRefusal(
-                    state,
-                    unmanaged,
-                    "have no known-good model and may run this one, because an ingest partition has not reported its robots");
+                            state,
+                            unmanaged,
+                            "have no known-good model and may run this one, because an ingest partition has not reported its robots")
+                    .toProvisional();
         }
     }
 

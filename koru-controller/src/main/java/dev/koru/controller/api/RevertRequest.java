@@ -29,9 +29,9 @@ record RevertRequest(Replica replica, Command command) {
                 // This replica may lag, so the leader decides.
                 return replica.confirmAndPropose(command);
             }
-            // A majority may have a rollout, model, cohort or label that this replica lacks.
+            // A majority may have a rollout, model, cohort, label or fallback that this replica lacks.
             throw rejection.code() != ErrorCode.NOT_FOUND && rejection.code() != ErrorCode.INVALID
-                    ? rejection
+                    ? rejection.toProvisional()
                     : new ApiException(
                             ErrorCode.NO_MAJORITY,
                             "the controller cannot reach a majority, and as far as it knows, "

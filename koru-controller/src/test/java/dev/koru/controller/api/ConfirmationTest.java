@@ -2,7 +2,9 @@ package dev.koru.controller.api;
 
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.model.ModelInfo;
@@ -53,6 +55,10 @@ class ConfirmationTest {
 
         assertFails(ErrorCode.UNAVAILABLE, "has not reported", () -> cluster.registerModel("other", true));
         assertFails(ErrorCode.CONFLICT, "has not reported", () -> recallModel("installed", false));
+        assertThatThrownBy(() -> recallModel("installed", false))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        refusal -> assertThat(refusal.isProvisional()).isTrue());
         assertThat(recallModel("installed", true).recalled()).isTrue();
     }
 

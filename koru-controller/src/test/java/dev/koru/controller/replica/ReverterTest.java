@@ -2,8 +2,10 @@ package dev.koru.controller.replica;
 
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.Role;
@@ -125,6 +127,10 @@ class ReverterTest {
                 ErrorCode.FORBIDDEN,
                 "limited by a selector",
                 () -> cluster.await(requestRollback(follower, new MutationContext("local", "key"))));
+        assertThatThrownBy(() -> cluster.await(requestRollback(follower, new MutationContext("local", "key"))))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        refusal -> assertThat(refusal.isProvisional()).isTrue());
     }
 
     @Test

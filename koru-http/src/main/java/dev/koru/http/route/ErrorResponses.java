@@ -3,6 +3,7 @@ package dev.koru.http.route;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.ErrorResponse;
+import dev.koru.api.endpoint.ApiHeaders;
 import dev.koru.api.json.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -32,6 +33,10 @@ public final class ErrorResponses {
     private static void writeError(ApiException exception, Context context) {
         if (exception.code() == ErrorCode.UNAUTHENTICATED) {
             context.header("WWW-Authenticate", "Bearer");
+        }
+        if (exception.isProvisional()) {
+            // Not a field of the body, because earlier clients reject unknown ones.
+            context.header(ApiHeaders.PROVISIONAL_REFUSAL, "true");
         }
         context.status(exception.code().httpStatus())
                 .contentType("application/json")
