@@ -10,6 +10,9 @@
 
 **Test.** `UntestedStageTest.certifiesAMetricWhoseFirstEventsOccurInTheStage` and `waitsForAFirstEventOnlyIfTheLimitIsStated`, `GateInventoryTest.refusesALimitInTheLastStage`.
 
-**Cost.** A first rollout without history now takes as long as its certification does.
+**What failed.** The first fix also added the default limits at a first event. One chance takeover then held the tutorial's good model, whose plan
+said 60 s, for the 12 minutes until the check was examined. Only stated limits are added now (`firstEventsAddNoDefaultLimitThatThePlanLacks`).
+
+**Cost.** With a stated limit, a first rollout without history now takes as long as its certification does.
 
 **Not changed.** Always creating the default limit would hold a fleet that reports no takeovers for ever. For the same reason, a stated limit still omits classes and further metrics that are too rare to show it; the plan lists them.

@@ -90,9 +90,8 @@ public record Forecast(List<Stage> stages, List<Test> testsLeftToWatch, List<Str
                 .collect(Collectors.joining(", "));
         return names.isEmpty()
                 ? Stream.empty()
-                : Stream.of(
-                        "The history has no event of " + names
-                                + ". A metric gets its limits with its first event, and a stage that states a limit waits until one has.");
+                : Stream.of("The history has no event of " + names
+                        + ". A stage that states a limit waits for a first event, and then sets that metric's limits.");
     }
 
     private static Stage forecastStage(Layout layout, Baselines baselines, double[] workingCounts, int index) {

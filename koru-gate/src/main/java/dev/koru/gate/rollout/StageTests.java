@@ -127,7 +127,8 @@ final class StageTests {
      */
     private boolean planMissingLimits() {
         StageRecord record = stage.getRecord();
-        if (record.getEventlessMetricsCount() == 0) {
+        // A default limit that the plan did not list would hold a small fleet for hours after one chance event.
+        if (record.getEventlessMetricsCount() == 0 || !stage.getSchedule().hasStatedLimit()) {
             return false;
         }
         if (context.getTimeMillis() < nextPlanMillis) {

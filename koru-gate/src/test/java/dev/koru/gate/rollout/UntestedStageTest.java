@@ -28,10 +28,17 @@ class UntestedStageTest {
 
     private final SimulatedFleet fleet = new SimulatedFleet(4, 1);
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void certifiesAMetricWhoseFirstEventsOccurInTheStage(boolean stated) {
-        startWithoutEvents(stated ? createStage(0.5).setFleetLimit(1.2) : createStage(0.5));
+    @Test
+    void firstEventsAddNoDefaultLimitThatThePlanLacks() {
+        startWithoutEvents(createStage(0.5));
+        fleet.hourlyTakeoverCount = 4;
+        fleet.runFor(Duration.ofMinutes(5));
+        assertThat(fleet.gate.getSaved().stageIndex()).isOne();
+    }
+
+    @Test
+    void certifiesAMetricWhoseFirstEventsOccurInTheStage() {
+        startWithoutEvents(createStage(0.5).setFleetLimit(1.2));
         fleet.hourlyTakeoverCount = 4;
         fleet.runFor(Duration.ofMinutes(5));
         assertThat(fleet.gate.getSaved().stageIndex()).isZero();
