@@ -1,7 +1,7 @@
 """An example control process: a gripper that computes its grip force with a linear model.
 
 A model file is JSON such as {"gain": 2.0, "offset": 1.0}, which is the ideal model. A force that is
-too far from the ideal drops the item, and an operator takes over. Some items slip with any model.
+too far from the ideal drops the item, and an operator takes over.
 """
 
 import argparse
@@ -19,7 +19,6 @@ from typing import Protocol
 from koru_agent import HealthReport, ModelRunner
 
 FORCE_TOLERANCE = 0.5
-SLIP_PROBABILITY = 0.00003
 
 
 class ForceModel(Protocol):
@@ -50,7 +49,7 @@ def stop_robot(reason: str) -> None:
 def pick_item(model: ForceModel, pick_millis: int) -> HealthReport:
     mass = random.uniform(0.1, 2.0)
     force_error = abs(model.compute_force(mass) - IDEAL_MODEL.compute_force(mass))
-    drop_count = int(force_error > FORCE_TOLERANCE or random.random() < SLIP_PROBABILITY)
+    drop_count = int(force_error > FORCE_TOLERANCE)
     return HealthReport(
         pick_millis,
         working=True,
