@@ -16,8 +16,11 @@ public final class FeatureLevels {
     /** Until this level is committed, nodes of level 2 may run, so its fields and log rules must stay unused. */
     public static final int THIRD = 3;
 
+    /** Until this level is committed, nodes of levels 2 and 3 may run, so its fields and log rules must stay unused. */
+    public static final int FOURTH = 4;
+
     /** The highest level that this release can apply. */
-    public static final int MAX_SUPPORTED = THIRD;
+    public static final int MAX_SUPPORTED = FOURTH;
 
     private FeatureLevels() {}
 
@@ -27,5 +30,9 @@ public final class FeatureLevels {
 
     public static boolean hasThirdLevel(ClusterSettings settings) {
         return getCommittedLevel(settings) >= THIRD;
+    }
+
+    public static boolean hasFourthLevel(ClusterSettings settings) {
+        return getCommittedLevel(settings) >= FOURTH;
     }
 }

@@ -61,6 +61,10 @@ final class Transaction {
         return FeatureLevels.hasThirdLevel(state.getSettings());
     }
 
+    boolean hasFourthLevel() {
+        return FeatureLevels.hasFourthLevel(state.getSettings());
+    }
+
     /** Returns whether the command saves a revert order, which its issuer has validated. */
     boolean hasRevertOrder() {
         return command.hasRevertOrder();
