@@ -38,7 +38,7 @@ final class RolloutRules {
 
     /** Throws {@link ApiException} with every violation. */
     void checkCommand(ControllerState state, Command command) {
-        if (isExempt()) {
+        if (AccessControl.isExempt(state, token)) {
             return;
         }
         if (command.hasStartRollout()) {
@@ -51,10 +51,10 @@ final class RolloutRules {
             checkBaselineOfMovedRobots(state, command);
         }
         if (command.getOperation().getAction().equals("rollout.override")) {
-            require(mayOverride(), "an override needs a token in override_tokens");
+            require(AccessControl.mayOverride(state, token), "an override needs a token in override_tokens");
         }
         require(
-                command.getStepRollout().getUnfrozenSiteIdsCount() == 0 || mayOverride(),
+                command.getStepRollout().getUnfrozenSiteIdsCount() == 0 || AccessControl.mayOverride(state, token),
                 "ignoring a freeze needs a token in override_tokens");
         if (command.getChangeRollout().hasApproveAtRevision() && !policy.allowSelfApproval()) {
             require(
@@ -82,7 +82,7 @@ final class RolloutRules {
         }
         // A retired robot returns to its last cohort without a change of its model.
         require(
-                mayOverride()
+                AccessControl.mayOverride(state, token)
                         || IntStream.of(Cohorts.getLastCohortIds(state.getInventory()))
                                 .noneMatch(cohortId -> cohortId != Cohorts.RETIRED && recalledCohorts.get(cohortId)),
                 "a baseline for cohorts whose last model was recalled needs a token in override_tokens");
@@ -97,14 +97,14 @@ final class RolloutRules {
                 : BaselineExposure.countExposedRobots(
                         state, command.getRegisterModel().getManifest().getDigest(), cohortId -> true);
         require(
-                robotCount == 0 || mayOverride(),
+                robotCount == 0 || AccessControl.mayOverride(state, token),
                 "a baseline that switches " + robotCount
                         + " robots from the models of their former cohorts needs a token in override_tokens");
     }
 
     /** An import that moves many robots to a model widens its use as an override does. */
     void checkImport(ControllerState before, ControllerState after) {
-        if (isExempt() || mayOverride()) {
+        if (AccessControl.mayOverride(before, token)) {
             return;
         }
         ImportExposure exposure = new ImportExposure(before, after);
@@ -146,10 +146,6 @@ final class RolloutRules {
                 Cohorts.intersect(Rollouts.getExposedCohorts(rollout), cohortIds)
                         .cardinality(),
                 Math.max(Math.min(1, cohortIds.cardinality()), (int) (cohortIds.cardinality() * percent / 100)));
-    }
-
-    private boolean isExempt() {
-        return AccessControl.isAdmin(token) && !policy.appliesToAdmins();
     }
 
     private void throwViolations() {
@@ -215,10 +211,6 @@ final class RolloutRules {
         require(
                 limit == null || (stage.maxFleetRateRatio() != null && stage.maxFleetRateRatio() <= limit),
                 prefix + "a max_fleet_rate_ratio of at most " + limit);
-    }
-
-    private boolean mayOverride() {
-        return policy.overrideTokens().contains(token.getName());
     }
 
     private void require(boolean condition, String violation) {

@@ -33,6 +33,17 @@ public final class AccessControl {
         return token.getRole().equals(Role.ADMIN.name());
     }
 
+    /** Returns whether the policy lets {@code token} skip the gate. */
+    public static boolean mayOverride(ControllerState state, TokenRecord token) {
+        return isExempt(state, token)
+                || state.getAccess().getPolicy().getOverrideTokensList().contains(token.getName());
+    }
+
+    /** Returns whether the policy does not apply to {@code token}. */
+    public static boolean isExempt(ControllerState state, TokenRecord token) {
+        return isAdmin(token) && !state.getAccess().getPolicy().getAppliesToAdmins();
+    }
+
     static void changeAccess(Transaction transaction, ChangeAccess command) {
         AccessState.Builder access = transaction.getState().getAccess().toBuilder();
         switch (command.getChangeCase()) {

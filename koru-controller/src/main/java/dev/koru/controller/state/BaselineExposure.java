@@ -16,6 +16,16 @@ public final class BaselineExposure {
      * could switch that many to {@code digest} without an override.
      */
     public static int countExposedRobots(ControllerState state, String digest, IntPredicate isSelected) {
+        int robotCount = findSwitchedRobots(state, digest, isSelected).cardinality();
+        int fleetRobotCount = Cohorts.summarizeFleet(state.getInventory()).robotCount();
+        return robotCount <= ImportImpact.getRoutineLimit(state.getInventory())
+                        || ImportExposure.isMajorityModel(state, digest, fleetRobotCount)
+                ? 0
+                : robotCount;
+    }
+
+    /** Returns the ids of the robots that the baseline would switch from the models of their former cohorts. */
+    static BitSet findSwitchedRobots(ControllerState state, String digest, IntPredicate isSelected) {
         int[] cohortIds = Cohorts.getLastCohortIds(state.getInventory());
         BitSet acceptingIds = Lineages.findCohorts(state.getLineages(), lineage -> lineage.getPromotionsCount() == 0);
         BitSet holderIds = Lineages.findCohorts(state.getLineages(), lineage -> hasPromotion(lineage, digest));
@@ -30,18 +40,13 @@ public final class BaselineExposure {
                 }
             }
         }
-        int robotCount = (int) switchedRobotIds.stream()
-                .map(robotId -> cohortIds[robotId])
-                .filter(cohortId -> cohortId != Cohorts.RETIRED
-                        && isSelected.test(cohortId)
-                        && acceptingIds.get(cohortId)
-                        && !holderIds.get(cohortId))
-                .count();
-        int fleetRobotCount = Cohorts.summarizeFleet(state.getInventory()).robotCount();
-        return robotCount <= ImportImpact.getRoutineLimit(state.getInventory())
-                        || ImportExposure.isMajorityModel(state, digest, fleetRobotCount)
-                ? 0
-                : robotCount;
+        return Cohorts.toSet(switchedRobotIds.stream().filter(robotId -> {
+            int cohortId = cohortIds[robotId];
+            return cohortId != Cohorts.RETIRED
+                    && isSelected.test(cohortId)
+                    && acceptingIds.get(cohortId)
+                    && !holderIds.get(cohortId);
+        }));
     }
 
     private static boolean hasPromotion(Lineage lineage, String digest) {

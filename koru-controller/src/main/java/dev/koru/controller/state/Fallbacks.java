@@ -4,6 +4,7 @@ import dev.koru.api.ApiException;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.LineageTable;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.ArrayList;
@@ -41,13 +42,26 @@ final class Fallbacks {
                         && Lineages.listFallbacks(lineage).isEmpty());
     }
 
+    /** Returns the cohorts whose known-good model was revoked before the transaction. */
+    static BitSet findLiftedCohorts(Transaction transaction) {
+        LineageTable before = transaction.getPreviousState().getLineages();
+        LineageTable after = transaction.getState().getLineages();
+        return Cohorts.toSet(Cohorts.findOccupied(transaction.getPreviousState().getInventory()).stream()
+                .filter(cohortId -> Lineages.getLineage(after, cohortId).getLiftedRevocationCount()
+                        > Lineages.getLineage(before, cohortId).getLiftedRevocationCount()));
+    }
+
     /** Throws {@link ApiException} if the transaction took a cohort's last model or last fallback without a confirmation. */
     static void checkRecall(Transaction transaction) {
         Inventory inventory = transaction.getState().getInventory();
         List<String> consequences = new ArrayList<>();
         BitSet stopped = findNewMatches(transaction, lineage -> lineage.getPromotionsCount() == 0);
         if (!stopped.isEmpty()) {
-            consequences.add("stop " + Cohorts.describeSet(inventory, stopped) + ", which have no other model");
+            boolean hadFallback = stopped.intersects(Lineages.findCohorts(
+                    transaction.getPreviousState().getLineages(),
+                    lineage -> !Lineages.listFallbacks(lineage).isEmpty()));
+            consequences.add("stop " + Cohorts.describeSet(inventory, stopped) + ", which have no other model"
+                    + (hadFallback ? " than a rolled-back one, to which 'koru rollout rollback' returns them" : ""));
         }
         BitSet unprotected = findNewlyUnprotectedCohorts(transaction);
         if (!unprotected.isEmpty()) {

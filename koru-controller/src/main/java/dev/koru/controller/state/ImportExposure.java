@@ -17,6 +17,7 @@ public final class ImportExposure {
     private final ControllerState before;
     private final ControllerState after;
     private final int routineLimit;
+    private final int stageLimit;
     private final Map<String, Integer> switchCountsByModel = new TreeMap<>();
 
     public ImportExposure(ControllerState before, ControllerState after) {
@@ -24,6 +25,7 @@ public final class ImportExposure {
         this.after = after;
         ImportImpact impact = new ImportImpact(before, after);
         routineLimit = ImportImpact.getRoutineLimit(before.getInventory());
+        stageLimit = ImportImpact.getRoutineLimit(new VerifiedRobots(before).countFleet());
         impact.listChanges().stream()
                 .filter(change -> change.toModel() != null)
                 .forEach(change -> switchCountsByModel.merge(
@@ -48,7 +50,7 @@ public final class ImportExposure {
         return Rollouts.listActive(after).stream()
                 .filter(rollout -> {
                     int arrivalCount = countArrivals(after, rollout);
-                    return arrivalCount > routineLimit && arrivalCount > countArrivals(before, rollout);
+                    return arrivalCount > stageLimit && arrivalCount > countArrivals(before, rollout);
                 })
                 .map(RolloutRecord::getName)
                 .toList();

@@ -69,9 +69,11 @@ public final class ImportImpact {
     }
 
     static int getRoutineLimit(Inventory inventory) {
-        return Math.min(
-                MAX_ROUTINE_ROBOT_COUNT,
-                Math.max(1, Cohorts.summarizeFleet(inventory).robotCount() * MAX_ROUTINE_PERCENT / 100));
+        return getRoutineLimit(Cohorts.summarizeFleet(inventory).robotCount());
+    }
+
+    static int getRoutineLimit(int fleetRobotCount) {
+        return Math.min(MAX_ROUTINE_ROBOT_COUNT, Math.max(1, fleetRobotCount * MAX_ROUTINE_PERCENT / 100));
     }
 
     private void compareRobots(Assignments previousAssignments) {

@@ -35,6 +35,9 @@ final class InventoryControl {
         CohortInheritance.assignLineages(state, previous);
         recordDepartures(state, previous.getTable());
         RolloutReconciler.reconcileRollouts(transaction);
+        if (transaction.hasFourthLevel()) {
+            new ModelSpread(transaction).recordImport();
+        }
         if (previous.getTable().getRobotNamesCount() > 0) {
             transaction.requireConfirmation(
                     "the import", new ImportImpact(transaction.getPreviousState(), state).listConsequences());

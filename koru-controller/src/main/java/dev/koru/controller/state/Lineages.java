@@ -115,6 +115,18 @@ public final class Lineages {
                 .build();
     }
 
+    /** If {@code digest} is the known-good model, removes the revoked fallbacks to which its recall would return. */
+    static Lineage removeRevokedFallbacks(Lineage lineage, String digest) {
+        Lineage remainder = lineage;
+        for (String fallback : isKnownGood(lineage, digest) ? listFallbacks(lineage) : List.<String>of()) {
+            if (!lineage.getRevokedDigestsList().contains(fallback)) {
+                break;
+            }
+            remainder = removeModel(remainder, fallback);
+        }
+        return remainder;
+    }
+
     /** Makes the first fallback, which must exist, the known-good model. Revokes nothing. */
     static Lineage demoteKnownGood(Lineage lineage) {
         int count = lineage.getPromotionsCount();

@@ -94,6 +94,10 @@ final class ModelControl {
     static void recallModel(Transaction transaction, String nameOrDigest) {
         String digest = markRecalled(transaction.getState(), nameOrDigest);
         int decisionCount = transaction.getState().getDecisionsCount();
+        if (transaction.hasFourthLevel()) {
+            Lineages.changeAllCohorts(
+                    transaction.getState(), lineage -> Lineages.removeRevokedFallbacks(lineage, digest));
+        }
         RollbackControl.rollBackMatches(
                 transaction, rollout -> Rollouts.hasModel(rollout, digest), DecisionRecord.Kind.RECALL);
         ControllerState previous = transaction.getPreviousState();
@@ -139,10 +143,11 @@ final class ModelControl {
                     "model '" + manifest.getName() + "' cannot be a baseline: " + Rollouts.describeState(latest.get()));
         }
         BitSet accepting = Lineages.findCohorts(state.getLineages(), lineage -> acceptsBaseline(lineage, digest));
-        Models.checkHardware(
-                state.getInventory().getTable(),
-                manifest,
-                Cohorts.toSet(accepting.stream().filter(cohortFilter)));
+        BitSet selected = Cohorts.toSet(accepting.stream().filter(cohortFilter));
+        Models.checkHardware(state.getInventory().getTable(), manifest, selected);
+        if (transaction.hasFourthLevel()) {
+            new ModelSpread(transaction).recordBaseline(digest, selected);
+        }
         int modelIndex = Models.getIndex(state, digest);
         state.setModels(modelIndex, state.getModels(modelIndex).toBuilder().setBaseline(true));
         long interruptedRolloutId = latest.filter(rollout -> rollout.getState() != RolloutRecord.State.PROMOTED)

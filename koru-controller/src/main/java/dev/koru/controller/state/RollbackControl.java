@@ -156,6 +156,13 @@ final class RollbackControl {
                     .withReason(Fallbacks.describeDependentCohorts(state, rollout, omitted))
                     .saveDecision(index, rollout, DecisionRecord.Kind.PAGE, omitted);
         }
+        BitSet lifted = transaction.hasFourthLevel() ? Fallbacks.findLiftedCohorts(transaction) : new BitSet();
+        if (!lifted.isEmpty()) {
+            transaction
+                    .withReason(Cohorts.describeSet(state.getInventory(), lifted)
+                            + ", return to a model that was rolled back, because they have no other.")
+                    .saveDecision(index, rollout, DecisionRecord.Kind.PAGE, lifted);
+        }
         BitSet unprotected = Fallbacks.findNewlyUnprotectedCohorts(transaction);
         if (!unprotected.isEmpty()) {
             transaction

@@ -6,8 +6,6 @@ import static dev.koru.controller.policy.PolicyFixture.createRows;
 import static dev.koru.controller.policy.PolicyFixture.selectSite;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ErrorCode;
 import dev.koru.api.fleet.Cohort;
@@ -18,8 +16,6 @@ import dev.koru.api.policy.Policy;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class RolloutRulesTest {
     private final PolicyFixture fixture = new PolicyFixture();
@@ -39,20 +35,81 @@ class RolloutRulesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void smallImportsDoNotSpreadTheBaselineOfOneRobot() {
-        fixture.importRows(PIPELINE, createRows(400, 1, "lab", "rev-new", "pick"));
-        fixture.setBaseline(PIPELINE, "v2", selectSite("lab"));
+        createLab(1);
+        moveToLab(PIPELINE, 0, 40);
 
-        Throwable refusal = catchThrowable(() -> {
-            for (int firstRobot = 0; firstRobot < 400; firstRobot += 40) {
-                fixture.importRows(PIPELINE, createRows(firstRobot, 40, "lab", "rev-new", "pick"));
-            }
-        });
+        assertFails(ErrorCode.FORBIDDEN, "41 robots in all, of at most 40", () -> moveToLab(PIPELINE, 40, 1));
 
-        int robotCount = fixture.countRobots("v2");
-        assertAll(() ->
-                assertThat(robotCount).as("robots on v2; refusal: %s", refusal).isLessThanOrEqualTo(101));
+        assertThat(fixture.countRobots("v2")).isEqualTo(41);
+    }
+
+    @Test
+    void smallImportsDoNotSpreadAPromotedModel() {
+        fixture.startRollout(ADMIN, "release", "v2", selectSite("site-0"), 50);
+        fixture.promoteRollout("release");
+        Cohort holder = fixture.listCohorts("v2").get(0);
+        moveRobots(100, 40, holder);
+
+        assertFails(ErrorCode.FORBIDDEN, "to the model 'v2'", () -> moveRobots(140, 40, holder));
+    }
+
+    @Test
+    void smallBaselinesAddUp() {
+        fixture.importRows(PIPELINE, createRows(400, 1, "first", "rev-a", "pick"));
+        fixture.importRows(PIPELINE, createRows(401, 1, "second", "rev-b", "pick"));
+        fixture.importRows(PIPELINE, createRows(0, 30, "first", "rev-a", "pick"));
+        fixture.importRows(PIPELINE, createRows(30, 30, "second", "rev-b", "pick"));
+        fixture.setBaseline(PIPELINE, "v2", selectSite("first"));
+
+        assertFails(
+                ErrorCode.FORBIDDEN,
+                "60 robots in all",
+                () -> fixture.setBaseline(PIPELINE, "v2", selectSite("second")));
+    }
+
+    @Test
+    void robotsThatNeverEnrolledMakeNoMajorityAndNoRoom() {
+        createLab(2000);
+
+        assertFails(ErrorCode.FORBIDDEN, "to the model 'v2'", () -> moveToLab(PIPELINE, 0, 400));
+        moveToLab(PIPELINE, 0, 40);
+        fixture.importRows(PIPELINE, createRows(400, 40, "site-0", "rev-0", "pick"));
+        assertFails(ErrorCode.FORBIDDEN, "to the model 'v2'", () -> moveToLab(PIPELINE, 40, 40));
+    }
+
+    @Test
+    void importsDoNotSpreadABaselineAsAFallback() {
+        createLab(4);
+        fixture.startRollout(ADMIN, "release", "v1", selectSite("lab"), 50);
+        fixture.promoteRollout("release");
+
+        assertFails(ErrorCode.FORBIDDEN, "to the model 'v2'", () -> moveToLab(PIPELINE, 0, 400));
+    }
+
+    @Test
+    void robotsMayRotateBetweenTwoModelsWithoutEnd() {
+        createLab(1);
+        moveToLab(ADMIN, 0, 100);
+
+        for (int firstRobot = 0; firstRobot < 300; firstRobot += 30) {
+            moveToLab(PIPELINE, firstRobot + 100, 30);
+            fixture.importRows(PIPELINE, createRows(firstRobot, 30, "site-0", "rev-0", "pick"));
+        }
+        fixture.importRows(PIPELINE, createRows(300, 100, "renamed-lab", "rev-new", "pick"));
+
+        assertThat(fixture.countRobots("v2")).isEqualTo(101);
+    }
+
+    @Test
+    void importOfAnAdminRenewsTheLimit() {
+        createLab(1);
+        moveToLab(PIPELINE, 0, 40);
+
+        moveToLab(ADMIN, 40, 1);
+        moveToLab(PIPELINE, 41, 40);
+
+        assertThat(fixture.countRobots("v2")).isEqualTo(82);
     }
 
     @Test
@@ -127,6 +184,16 @@ class RolloutRulesTest {
                 () -> fixture.startRollout(PIPELINE, "third", "v2", selectSite("site-2"), 5));
         fixture.advanceRollout("first");
         fixture.startRollout(PIPELINE, "third", "v2", selectSite("site-2"), 5);
+    }
+
+    /** Adds {@code robotCount} robots with the baseline "v2". */
+    private void createLab(int robotCount) {
+        fixture.importRows(PIPELINE, createRows(400, robotCount, "lab", "rev-new", "pick"));
+        fixture.setBaseline(PIPELINE, "v2", selectSite("lab"));
+    }
+
+    private void moveToLab(String actor, int firstRobot, int robotCount) {
+        fixture.importRows(actor, createRows(firstRobot, robotCount, "lab", "rev-new", "pick"));
     }
 
     private void moveRobots(int firstRobot, int robotCount, Cohort cohort) {

@@ -367,6 +367,8 @@ final class ReferenceFleet {
                 countRobots(id) > 0 && cohorts.get(id).listLastKnownModels().contains(model))) {
             List<Entry> others = cohorts.get(cohortId).listLastKnownEntries().stream()
                     .filter(entry -> !entry.model.equals(model))
+                    .dropWhile(entry -> cohorts.get(cohortId).getKnownGood().equals(model)
+                            && cohorts.get(cohortId).revoked.contains(entry.model))
                     .toList();
             if (!confirmed
                     && (others.isEmpty()
@@ -379,6 +381,13 @@ final class ReferenceFleet {
             }
         }
         recalled.add(model);
+        cohorts.stream().filter(cohort -> cohort.getKnownGood().equals(model)).forEach(cohort -> {
+            List<String> skipped = cohort.listModels().stream()
+                    .skip(1)
+                    .takeWhile(cohort.revoked::contains)
+                    .toList();
+            cohort.history.removeIf(entry -> skipped.contains(entry.model));
+        });
         releases.stream()
                 .filter(release -> release.model.equals(model) && release.state != RolloutState.ROLLED_BACK)
                 .forEach(release -> {

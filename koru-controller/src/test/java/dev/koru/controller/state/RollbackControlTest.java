@@ -2,7 +2,6 @@ package dev.koru.controller.state;
 
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.DecisionRecord;
@@ -11,8 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class RollbackControlTest {
     private final StateFixture fixture = new StateFixture();
@@ -40,17 +37,28 @@ class RollbackControlTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void rolledBackModelDoesNotReturnWhenTheLastOtherOneIsRecalled() {
-        fixture.promoteModel("release", "v2");
-        fixture.promoteModel("downgrade", "v1");
-        fixture.rollBack("downgrade");
-        assertThat(fixture.formatSlots(0)).isEqualTo("- v2 [v1]");
+        rollBackPromotedDowngrade();
 
+        assertFails(
+                ErrorCode.CONFLICT,
+                "no other model than a rolled-back one",
+                () -> fixture.applyCommand(command -> command.setRecallModel("v2")));
         fixture.recallModel("v2");
 
-        String slots = fixture.formatSlots(0);
-        assertAll(() -> assertThat(slots).doesNotContain("v1"));
+        assertThat(fixture.formatSlots(0)).isEqualTo("- - []");
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v1", "v2");
+    }
+
+    @Test
+    void rollbackPagesIfTheOnlyOtherModelWasRolledBack() {
+        rollBackPromotedDowngrade();
+
+        fixture.rollBack("release");
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v1 []");
+        assertThat(fixture.getLastDecision().getKind()).isEqualTo(DecisionRecord.Kind.PAGE);
+        assertThat(fixture.getLastDecision().getReason()).contains("6 robots", "a model that was rolled back");
     }
 
     @Test
@@ -116,6 +124,13 @@ class RollbackControlTest {
                 ErrorCode.CONFLICT,
                 "koru rollout retry downgrade",
                 () -> fixture.startRollout("again", "v1", false, List.of(List.of(0))));
+    }
+
+    private void rollBackPromotedDowngrade() {
+        fixture.promoteModel("release", "v2");
+        fixture.promoteModel("downgrade", "v1");
+        fixture.rollBack("downgrade");
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v2 [v1]");
     }
 
     private List<String> formatWithdrawals() {
