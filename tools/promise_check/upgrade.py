@@ -1,16 +1,17 @@
 #!/usr/bin/env python3
 """Checks the promises across upgrades, while robots report and an operator writes.
 
-One cluster of the first release stops all servers during a rollout, to upgrade to the second. It then upgrades node by
-node to this tree, with agents of all three. Two more clusters go from the first release directly to this tree: one as
-documented, and one node by node, against the instructions.
+For each later release, a cluster of the first release stops all servers during a rollout, to upgrade to that one. It
+then upgrades node by node to this tree, with agents of all three. Two more clusters go from the first release directly
+to this tree: one as documented, and one node by node, against the instructions.
 
-Usage: upgrade.py LAUNCHER_OF_THE_FIRST_RELEASE LAUNCHER_OF_THE_SECOND_RELEASE
+Usage: upgrade.py LAUNCHER_OF_THE_FIRST_RELEASE LAUNCHER_OF_A_LATER_RELEASE...
 """
 
 import signal
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 from cluster import LAUNCHER, NODE_NAMES, reserve_port_blocks
@@ -18,6 +19,7 @@ from harness import PromiseCheck, run_check
 from robot import Robot
 from timing import get_time, require_condition
 
+EXPECTED_FEATURE_LEVEL = 4
 MIXED_RELEASE_SECONDS = 10
 # Several of the periods in which the leader compares the levels of the nodes.
 LEVEL_CHECK_SECONDS = 3
@@ -65,35 +67,52 @@ def upgrade_with_full_stop(check: PromiseCheck, launcher: Path) -> None:
     require_model(check, promoted_digest)
 
 
+def start_site_rollout(check: PromiseCheck, name: str, robots: list[Robot]) -> str:
+    return check.start_rollout(name, len(robots), selector={"sites": [f"site-{robot.name}" for robot in robots]})
+
+
+def check_no_switch(check: PromiseCheck, robots: list[Robot], start_time: float, period: str) -> None:
+    check.violations += [
+        f"{robot.name} left the candidate during {period}" for robot in robots if robot.switches[-1][0] > start_time
+    ]
+
+
 def upgrade_node_by_node(check: PromiseCheck) -> None:
-    """The last node to be upgraded is only a gateway, whose level the leader learns from its heartbeats."""
+    """The last node to be upgraded is only a gateway, whose level the leader learns from its heartbeats.
+
+    One rollout spans the upgrade, and another is started and rolled back around each node's restart. Each has an agent
+    of every release.
+    """
     check.run_koru(f"node add gateway --roles gateway --host 127.0.0.1 --base-port {next(reserve_port_blocks())}")
     check.recover_cluster()
     level = check.read_resource("/cluster")["feature_level"]
     upgrade_agents(check.robots[4:], LAUNCHER)
     check.launcher = LAUNCHER
+    restart_robots, spanning_robots = check.robots[::2], check.robots[1::2]
+    spanning_digest = start_site_rollout(check, "spanning", spanning_robots)
+    upgrade_start_time = get_time()
     for name in [*NODE_NAMES, "gateway"]:
-        digest = check.start_rollout(f"during-{name}", len(check.robots))
+        digest = start_site_rollout(check, f"during-{name}", restart_robots)
         start_time = get_time()
         time.sleep(LEVEL_CHECK_SECONDS)
         if check.read_resource("/cluster")["feature_level"] != level:
             check.violations.append(f"the feature level rose before {name} was upgraded")
         check.signal_nodes([name], signal.SIGKILL)
         check.recover_cluster()
-        check.violations += [
-            f"{robot.name} left the candidate during the upgrade of {name}"
-            for robot in check.robots
-            if robot.switches[-1][0] > start_time
-        ]
-        roll_back_in_two_steps(check, f"during-{name}", digest)
-    require_condition("next feature level", lambda: check.read_resource("/cluster")["feature_level"] == level + 1)
-    roll_back_in_two_steps(check, "upgraded", promote_model(check, "upgraded"))
+        check_no_switch(check, restart_robots, start_time, f"the upgrade of {name}")
+        roll_back_in_two_steps(check, f"during-{name}", digest, restart_robots)
+    require_condition(
+        "latest feature level", lambda: check.read_resource("/cluster")["feature_level"] == EXPECTED_FEATURE_LEVEL
+    )
+    check_no_switch(check, spanning_robots, upgrade_start_time, "the rolling upgrade")
+    roll_back_in_two_steps(check, "spanning", spanning_digest, spanning_robots)
+    roll_back_in_two_steps(check, "upgraded", promote_model(check, "upgraded"), check.robots)
 
 
-def roll_back_in_two_steps(check: PromiseCheck, name: str, digest: str) -> None:
+def roll_back_in_two_steps(check: PromiseCheck, name: str, digest: str, robots: list[Robot]) -> None:
     """The first order has a selector, and must be obeyed by an agent of the first release."""
-    check.run_koru(f"rollout rollback {name} --site site-{check.robots[0].name} --wait")
-    require_condition("rollback of one site", lambda: check.count_robots(digest) == len(check.robots) - 1)
+    check.run_koru(f"rollout rollback {name} --site site-{robots[0].name} --wait")
+    require_condition("rollback of one site", lambda: check.count_robots(digest) == len(robots) - 1)
     check.roll_back(name, digest)
 
 
@@ -121,8 +140,8 @@ def upgrade_without_full_stop(check: PromiseCheck) -> None:
     check.check_robots([])
 
 
-def upgrade_twice(check: PromiseCheck) -> None:
-    upgrade_with_full_stop(check, Path(sys.argv[2]).resolve())
+def upgrade_twice(check: PromiseCheck, intermediate_launcher: Path) -> None:
+    upgrade_with_full_stop(check, intermediate_launcher)
     upgrade_node_by_node(check)
     check.check_robots([])
 
@@ -133,5 +152,7 @@ def upgrade_directly(check: PromiseCheck) -> None:
 
 
 if __name__ == "__main__":
-    scripts = (upgrade_twice, upgrade_directly, upgrade_without_full_stop)
-    sys.exit(max(run_check(Path(sys.argv[1]).resolve(), script) for script in scripts))
+    first_launcher, *later_launchers = (Path(argument).resolve() for argument in sys.argv[1:])
+    scripts = [partial(upgrade_twice, intermediate_launcher=launcher) for launcher in later_launchers]
+    scripts += [upgrade_directly, upgrade_without_full_stop]
+    sys.exit(max(run_check(first_launcher, script) for script in scripts))

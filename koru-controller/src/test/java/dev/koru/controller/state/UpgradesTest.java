@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first release wrote both resources of level 1: a snapshot followed by about 500 commands, and the snapshot after them. */
 class UpgradesTest {
@@ -42,11 +44,15 @@ class UpgradesTest {
         assertThat(replayed.build()).isEqualTo(readSnapshot());
     }
 
-    /** 7ed38c35 wrote the resource from random histories: each time a snapshot, counted commands and the resulting state. */
-    @Test
-    void secondLevelEntriesReplayToTheStatesThatTheSecondReleaseReached() throws IOException {
+    /**
+     * 7ed38c35 and 2b70d7d2 wrote the resources from random histories: each time a snapshot, counted commands and the
+     * resulting state.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"level-2-logs.gz", "level-3-logs.gz"})
+    void entriesReplayToTheStatesThatTheirReleaseReached(String resourceName) throws IOException {
         int historyCount = 0;
-        try (InputStream resource = openResource("level-2-logs.gz")) {
+        try (InputStream resource = openResource(resourceName)) {
             DataInputStream log = new DataInputStream(new ByteArrayInputStream(resource.readAllBytes()));
             for (; log.available() > 0; historyCount++) {
                 DecisionStateMachine stateMachine = new DecisionStateMachine(new DecisionStateMachine.Listener() {});

@@ -46,7 +46,15 @@ import org.junit.jupiter.params.provider.ValueSource;
  * archive has every command as a log entry, and the other has the resulting state in snapshots.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1197fe1-logs", "1197fe1-snapshots", "7ed38c35-logs", "7ed38c35-snapshots"})
+@ValueSource(
+        strings = {
+            "1197fe1-logs",
+            "1197fe1-snapshots",
+            "7ed38c35-logs",
+            "7ed38c35-snapshots",
+            "2b70d7d2-logs",
+            "2b70d7d2-snapshots"
+        })
 class ReleaseDataTest {
     private static final String SERVER = "127.0.0.2";
     private static final String GATEWAY = "127.0.0.3";
