@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the gate's own decisions during faults: it keeps a good model, and reverts a grossly bad one within 30 s.
+"""Checks the gate's own decisions during faults: it promotes a good model, and reverts a grossly bad one within 30 s.
 
 Usage: gate.py [SEED]. It keeps its temporary directory after a failure.
 """
@@ -19,6 +19,7 @@ SPEC = {"shadow": False, "metrics": ["takeover"], "stages": [{"percent": 50}, {"
 # Per report. These are about 5 takeovers per robot-hour and 2 per robot-second.
 GOOD_TAKEOVER_PROBABILITY = 0.00003
 BAD_TAKEOVER_PROBABILITY = 0.04
+PROMOTION_TIMEOUT_SECONDS = 600
 # The gross harm rule compares a promoted model with its own last minutes.
 BASELINE_SECONDS = 60
 # Exceeds the gate's debounce, so that the takeovers of one round do not hide those of the next.
@@ -26,33 +27,47 @@ ROUND_PAUSE_SECONDS = 35
 
 
 def start_canaries(check: PromiseCheck, name: str, **spec_fields) -> str:
-    digest = check.start_rollout(name, 0, **SPEC, **spec_fields)
+    digest = check.start_rollout(name, 0, **(SPEC | spec_fields))
     canary_count = len(check.read_resource(f"/decisions?rollout={name}")["items"][0]["cohort_ids"])
     require_condition("activation", lambda: check.count_robots(digest) == canary_count)
     return digest
 
 
 class GateCheck:
-    def __init__(self, check: PromiseCheck):
+    def __init__(self, check: PromiseCheck, good_probability: float = GOOD_TAKEOVER_PROBABILITY):
         self.check = check
+        self.good_probability = good_probability
         self.bad_digests: set[str | None] = set()
         self.event_random = random.Random(random.random())
         for robot in check.robots:
             robot.create_events = self.create_events
 
     def create_events(self, report_index: int, running_digest: str | None) -> dict[str, int]:
-        probability = BAD_TAKEOVER_PROBABILITY if running_digest in self.bad_digests else GOOD_TAKEOVER_PROBABILITY
+        probability = BAD_TAKEOVER_PROBABILITY if running_digest in self.bad_digests else self.good_probability
         takeover_count = int(self.event_random.random() < probability)
         return create_periodic_events(report_index, running_digest) | {"takeover_count": takeover_count}
 
-    def promote_good_model(self, name: str) -> str:
+    def run_good_model(self, name: str, **spec_fields) -> str:
         """A restart of all nodes makes every robot silent, and then replay its reports."""
-        digest = start_canaries(self.check, name)
+        digest = start_canaries(self.check, name, **spec_fields)
         for fault in random.sample([*FAULTS, "kill all"], 3):
             print(f"Good model: {fault}", flush=True)
             with self.check.inject_fault(fault, self.check.recover_cluster()):
                 time.sleep(random.uniform(1, 15))
         self.check.recover_cluster()
+        return digest
+
+    def await_promotion(self, name: str) -> str:
+        stages = [{"percent": 50, "min_soak_seconds": 60}, {"percent": 100, "min_soak_seconds": 10}]
+        digest = self.run_good_model(name, stages=stages)
+        wait_until(lambda: self.read_state(name) != "running", PROMOTION_TIMEOUT_SECONDS)
+        if (state := self.read_state(name)) != "promoted":
+            self.check.add_violation(f"gate: the good model {name} is {state}, expected promoted")
+        time.sleep(BASELINE_SECONDS)
+        return digest
+
+    def promote_good_model(self, name: str) -> str:
+        digest = self.run_good_model(name)
         time.sleep(ROUND_PAUSE_SECONDS)
         for decision in self.check.read_resource(f"/decisions?rollout={name}")["items"]:
             if "rollback" in decision["kind"]:
@@ -100,5 +115,13 @@ def check_gate(check: PromiseCheck) -> None:
     check.check_robots([])
 
 
+def check_promotion(check: PromiseCheck) -> None:
+    """Without takeovers there is no rate to certify, so the gate itself must promote within minutes."""
+    gate_check = GateCheck(check, good_probability=0)
+    check.await_fleet()
+    gate_check.revert_bad_model("promoted", gate_check.await_promotion("promoted"), random.choice(FAULTS))
+    check.check_robots([])
+
+
 if __name__ == "__main__":
-    run_seeded_check(check_gate, fleet=FLEET)
+    run_seeded_check(check_gate, check_promotion, fleet=FLEET)
