@@ -7,7 +7,7 @@
 **Cause.** The restore clears the histories, and a watch without a cohort that can revert was ended.
 
 **Fix.** A cleared history that a baseline can resume keeps the watch, which has no cohorts until then. A baseline of another
-model ends it. A promotion that followed the backup has no plan in it, so it is not watched.
+model ends it. A promotion that followed the backup is [another bug](lost-promotion-not-watched.md).
 
 **Test.** `ControllerRestoreTest.gateRollsBackAPromotedModelAfterARestoreAndItsBaseline` and `baselineOfAnotherModelEndsTheWatch`.
 

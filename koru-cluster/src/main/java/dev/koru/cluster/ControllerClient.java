@@ -109,7 +109,9 @@ public final class ControllerClient {
             context.directory().findAnnouncedLeaderName().ifPresent(names::add);
         }
         replicas.forEach((name, replica) -> {
-            if (eventLoop.getTimeMillis() - replica.lastMessageMillis > SILENCE_TIMEOUT_MILLIS) {
+            // A rebuild can give a controller's name to another machine.
+            if (eventLoop.getTimeMillis() - replica.lastMessageMillis > SILENCE_TIMEOUT_MILLIS
+                    || !context.directory().findAddress(name).equals(Optional.of(replica.address))) {
                 replica.connection.close();
             }
         });
@@ -123,6 +125,7 @@ public final class ControllerClient {
 
     private final class Replica implements ConnectionListener<ControllerResponse> {
         private final String name;
+        private final NodeAddress address;
         private final Connection<ControllerRequest> connection;
         private ClusterView replicaView = ClusterView.EMPTY;
         private final NodeHeartbeat.Builder heartbeat = NodeHeartbeat.newBuilder()
@@ -133,6 +136,7 @@ public final class ControllerClient {
         private ByteString receivedChunks = ByteString.EMPTY;
 
         Replica(NodeAddress address) {
+            this.address = address;
             name = address.name();
             connection = context.environment().getNetwork().connect(Services.CONTROLLER, address, eventLoop, this);
         }

@@ -117,7 +117,16 @@ public final class Controller {
 
     /** Like {@link #restore}, from this node's own log. That state is first written to a backup file in {@code nodeDisk}. */
     public static void recover(Disk nodeDisk, String nodeName, Instant time) throws IOException {
-        ControllerState state = replayLog(nodeDisk);
+        recoverState(nodeDisk, nodeName, replayLog(nodeDisk), time);
+    }
+
+    /** Like the other overload, but also for a removed controller, which {@code node} adds to the cluster again. */
+    public static void recover(Disk nodeDisk, Topology.Node node, Instant time) throws IOException {
+        recoverState(nodeDisk, node.getName(), Generations.addRemovedNode(replayLog(nodeDisk), node), time);
+    }
+
+    private static void recoverState(Disk nodeDisk, String nodeName, ControllerState state, Instant time)
+            throws IOException {
         Validation.require(
                 state.hasTopology(),
                 "the decision log of node " + nodeName + " is empty; recover another node, or restore a backup");
@@ -193,7 +202,7 @@ public final class Controller {
                         new RobotService(requests, partitions, tracker),
                         new ClusterService(context, requests, observer, nodes, partitions, modelCopies, modelStore),
                         new AccessService(requests, tokenCache),
-                        new EnrollmentService(requests, context.trustRoots(), options.robotAuthority()),
+                        new EnrollmentService(requests, partitions, context.trustRoots(), options.robotAuthority()),
                         new PolicyService(requests, context.trustRoots()),
                         new WebhookService(requests)));
     }
@@ -202,9 +211,10 @@ public final class Controller {
         return api;
     }
 
-    /** Returns whether the replica has copied the log and the model files, votes, and can write. Thread-safe. */
+    /** Returns whether the replica has copied the log and the model files, has a leader, votes, and can write. Thread-safe. */
     public boolean isReady() {
         return modelFiles.hasCaughtUp()
+                && hasLeader()
                 && replica.getLogStatus().participation() == LogStatus.Participation.ACTIVE
                 && replica.getLogStatus().storageProblem().isEmpty();
     }

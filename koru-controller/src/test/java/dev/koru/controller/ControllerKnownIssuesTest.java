@@ -9,6 +9,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.MutationContext;
 import dev.koru.api.access.EnrollmentRequest;
 import dev.koru.api.access.Role;
+import dev.koru.api.access.TokenInfo;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.fleet.Selector;
@@ -40,9 +41,9 @@ class ControllerKnownIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void promotionAfterTheBackupIsWatchedAfterTheRestore() throws IOException {
-        startRelease();
+    void rolloutThatNoSurvivingLogHasIsWatchedAfterTheRestore() throws IOException {
         byte[] backup = createBackup();
+        startRelease();
         promoteRelease();
         restoreBackup(backup);
         cluster.runSeconds(60);
@@ -50,13 +51,33 @@ class ControllerKnownIssuesTest {
         cluster.mutate(
                 (api, context) -> api.models().setBaseline(context, "v2", BaselineRequest.of(Selector.ALL, true)));
 
-        RolloutStatus status = cluster.getReleaseStatus();
-        assertAll(() -> assertThat(status.watchedUntil()).as("end of the watch").isNotNull());
+        int monitoredCount = cluster.awaitView().rollouts().getRolloutsCount();
+        assertAll(() -> assertThat(monitoredCount).as("watched rollouts").isOne());
     }
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void robotThatEnrolledAfterTheBackupCannotBeEnrolledAgain() throws IOException {
+    void writeThatTheLoserOfTwoRestoresConfirmedSurvives() throws IOException {
+        byte[] backup = createBackup();
+        restoreBackup(backup);
+        Controller.restore(
+                cluster.getMachine("c2").getDisk().getRoot(),
+                "c2",
+                new ByteArrayInputStream(backup),
+                RESTORE_TIME.plusSeconds(10));
+        TokenRequest token = new TokenRequest("late", Role.VIEWER, TokenSecrets.computeDigest("late"), null, null);
+        cluster.mutate((api, context) -> api.access().createToken(context, token));
+
+        cluster.startController("c2");
+        cluster.runSeconds(10);
+
+        List<TokenInfo> tokens = cluster.await(cluster.getApi("c2").access().listTokens());
+        assertAll(() -> assertThat(tokens).extracting(TokenInfo::name).contains("late"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void robotThatEnrolledAfterTheBackupAndNeverConnectedCannotBeEnrolledAgain() throws IOException {
         // Certificates get no earlier time than their authority's.
         setWallClockOffsets(Duration.between(Simulation.START_TIME, RESTORE_TIME.minusSeconds(3600)));
         TokenRequest token =

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.koru.api.ErrorCode;
+import dev.koru.api.MutationContext;
 import dev.koru.api.access.EnrollmentRequest;
 import dev.koru.api.access.RenewalRequest;
 import dev.koru.api.access.RobotRevocation;
+import dev.koru.api.access.Role;
+import dev.koru.api.access.TokenRequest;
+import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.RecallRequest;
@@ -15,13 +19,16 @@ import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.consensus.GroupAdmin;
+import dev.koru.controller.api.NodeSpecs;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.replica.Replica;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.wire.ControllerRequest;
+import dev.koru.protocol.wire.IngestResponse;
 import dev.koru.protocol.wire.PartitionUpdate;
+import dev.koru.protocol.wire.RobotStatusPage;
 import dev.koru.runtime.Disk;
 import dev.koru.security.Identity;
 import dev.koru.security.Pem;
@@ -32,9 +39,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerRestoreTest {
@@ -257,6 +267,141 @@ class ControllerRestoreTest {
         cluster.awaitRelease(status -> status.state() == RolloutState.ROLLED_BACK);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void gateWatchesAPromotionThatFollowedTheBackup(boolean backupHasRollout, boolean isLogLost) throws IOException {
+        byte[] earlierBackup = createBackup();
+        cluster.startRelease();
+        byte[] backup = backupHasRollout ? createBackup() : earlierBackup;
+        advanceToPromotion();
+        cluster.runSeconds(5);
+        if (isLogLost) {
+            cluster.getMachine("c1").kill();
+            cluster.getMachine("c1").getDisk().wipe();
+        }
+        restoreBackup("c1", backup);
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+        cluster.runSeconds(60);
+
+        Selector firstSite = new Selector(List.of("site-0"), List.of(), List.of());
+        cluster.mutate((api, context) -> api.models().setBaseline(context, "v2", BaselineRequest.of(firstSite, true)));
+        setBaseline("v2");
+        cluster.runSeconds(600);
+
+        assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.PROMOTED);
+        assertThat(cluster.getReleaseStatus().watchedUntil()).isNotNull();
+        assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v2"));
+        cluster.getEdge().setTakeoverFactors(cohortId -> isRunning(cohortId, "v2") ? 30 : 1);
+        cluster.awaitRelease(status -> status.state() == RolloutState.ROLLED_BACK);
+        cluster.runSeconds(1);
+        assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v1"));
+        assertThat(cluster.call(api -> api.rollouts().explainRollout("release")).reasons())
+                .noneMatch(reason -> reason.contains("recovered from index"));
+    }
+
+    @Test
+    void baselineOfTheEarlierModelLeavesAnInterruptedRolloutEnded() throws IOException {
+        cluster.startRelease();
+        restoreBackup("c1", createBackup());
+        cluster.startController("c1");
+
+        setBaseline("v1");
+
+        assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.ROLLED_BACK);
+    }
+
+    private boolean isRunning(int cohortId, String model) {
+        return cluster.getEdge().getDesiredDigest(cohortId).equals(ControllerCluster.getDigest(model));
+    }
+
+    @Test
+    void enrollerCannotReplaceTheLostKeyOfARobotThatHasConnected() throws IOException {
+        setClocksAfterAuthorityCreation();
+        TokenRequest token =
+                new TokenRequest("factory", Role.ENROLLER, TokenSecrets.computeDigest("factory"), null, null);
+        cluster.mutate((api, context) -> api.access().createToken(context, token));
+        restoreBackup("c1", createBackup());
+        cluster.startController("c1");
+        int connectedId = cluster.awaitView().fleet().getRobotNamesList().indexOf("robot-7");
+        cluster.getEdge()
+                .setQueryHandler(request -> IngestResponse.newBuilder()
+                        .setRobotStatusPage(RobotStatusPage.newBuilder()
+                                .setMatchCount(Collections.frequency(
+                                        request.getRobotStatusQuery().getRobotIdsList(), connectedId))));
+
+        assertFails(ErrorCode.CONFLICT, "koru enrollment reset", () -> enrollAsFactory("robot-7"));
+        enrollAsFactory("robot-8");
+        cluster.mutate(
+                (api, context) -> api.enrollment().resetEnrollment(context, new RobotRevocation("robot-7", null)));
+        enrollAsFactory("robot-7");
+    }
+
+    private void enrollAsFactory(String robotName) {
+        EnrollmentRequest request = new EnrollmentRequest(
+                robotName, Pem.formatPublicKey(Identity.generateKeyPair().getPublic()));
+        cluster.call(api -> api.enrollment().enrollRobot(new MutationContext("factory", "key"), request));
+    }
+
+    @Test
+    void statusPrintsTheCommandThatAddsADedicatedControllerWhichTheBackupLacks() throws IOException {
+        byte[] backup = createBackup();
+        addController("c4");
+        cluster.getMachine("c1").kill();
+        cluster.getMachine("c1").getDisk().wipe();
+
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+        cluster.runSeconds(10);
+
+        assertThat(cluster.await(cluster.getApi("c1").cluster().getStatus()).warnings())
+                .anyMatch(
+                        warning -> warning.endsWith("koru node add c4 --host c4 --base-port 7000 --roles controller"));
+    }
+
+    @Test
+    void restoreOfALaterBackupIgnoresTheNodesOfAnEarlierOne() throws IOException {
+        byte[] earlierBackup = createBackup();
+        addController("c4");
+        byte[] laterBackup = createBackup();
+        cluster.getMachine("c4").kill();
+        cluster.getMachine("c1").kill();
+        cluster.getMachine("c1").getDisk().wipe();
+
+        restoreBackup("c1", earlierBackup);
+        restoreBackup("c1", laterBackup);
+        cluster.startController("c1");
+
+        assertThat(listNodeNames()).contains("c4");
+    }
+
+    @Test
+    void removedControllerRecoversAsTheOnlySurvivor() throws IOException {
+        cluster.runSeconds(5);
+        cluster.mutate((api, context) -> api.cluster().removeNode(context, "c1"));
+        cluster.runSeconds(5);
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+
+        Controller.recover(getDisk("c1"), NodeSpecs.toTopologyNode(ControllerCluster.createNodeSpec("c1")), TIME);
+        cluster.startController("c1");
+
+        assertThat(listNodeNames()).contains("c1");
+        cluster.mutate(
+                (api, context) -> api.models().setBaseline(context, "v1", BaselineRequest.of(Selector.ALL, true)));
+    }
+
+    private void addController(String name) {
+        cluster.mutate((api, context) -> api.cluster().addNode(context, ControllerCluster.createNodeSpec(name)));
+        cluster.startController(name);
+        cluster.runSeconds(10);
+    }
+
+    private List<String> listNodeNames() {
+        return cluster.call(api -> api.cluster().getStatus()).nodes().stream()
+                .map(node -> node.node().name())
+                .toList();
+    }
+
     @Test
     void baselineOfAnotherModelEndsTheWatch() throws IOException {
         promoteRelease();
@@ -285,7 +430,12 @@ class ControllerRestoreTest {
     }
 
     private void promoteRelease() {
-        RolloutStatus status = cluster.startRelease();
+        cluster.startRelease();
+        advanceToPromotion();
+    }
+
+    private void advanceToPromotion() {
+        RolloutStatus status = cluster.getReleaseStatus();
         while (status.state() != RolloutState.PROMOTED) {
             AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
             status = cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, "release", request));

@@ -307,6 +307,29 @@ class ReplicaRecoveryTest {
     }
 
     @Test
+    void replacedReplicaKeepsTheUnsealedReportsThatAForcedRecoveryLacks() throws IOException {
+        cluster = new IngestCluster(5);
+        cluster.storeReports(TestFleet.createReportFrame(0, 1, 3));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.getMachine("a").kill();
+        for (String name : List.of("b", "c")) {
+            destroyNode(name);
+            cluster.startNode(name);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.getMachine("c").kill();
+        IngestNode.forceRecovery(cluster.getDisk("c").getRoot(), "c", 0, 2);
+        cluster.startNode("c");
+        cluster.assignNodes(List.of("c", "b", "d"));
+        cluster.waitForFullReplication();
+
+        cluster.startNode("a");
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(IngestNode.hasLog(cluster.getDisk("a").getRoot())).isTrue();
+    }
+
+    @Test
     void restartsEmptyAfterEveryReplicaIsLost() throws IOException {
         for (String name : INITIAL_NODES) {
             destroyNode(name);

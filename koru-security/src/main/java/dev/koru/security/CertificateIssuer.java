@@ -38,7 +38,9 @@ public record CertificateIssuer(CertificateAuthority nodes, CertificateAuthority
     public void saveNodeCredentials(Path directory, String nodeName, List<String> hosts, boolean isController)
             throws IOException {
         Identity identity;
-        if (Files.exists(directory.resolve(Credentials.IDENTITY_FILE_NAME + ".key"))) {
+        // An interrupted call leaves a key without its certificate.
+        if (Files.exists(directory.resolve(Credentials.IDENTITY_FILE_NAME + ".key"))
+                && Files.exists(directory.resolve(Credentials.IDENTITY_FILE_NAME + ".crt"))) {
             Identity previous = Identity.load(directory, Credentials.IDENTITY_FILE_NAME);
             identity = new Identity(
                     previous.privateKey(),

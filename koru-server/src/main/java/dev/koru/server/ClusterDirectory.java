@@ -21,13 +21,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's directory: root keys, the client profile, the list of nodes and each node's own directory. */
 public record ClusterDirectory(Path root) {
-    private static final String DESCRIPTION_FILE_NAME = "cluster.yaml";
+    static final String DESCRIPTION_FILE_NAME = "cluster.yaml";
     private static final String TOKEN_FILE_NAME = "admin.token";
 
     /**
@@ -49,7 +50,7 @@ public record ClusterDirectory(Path root) {
         return create(root, spec, List.of());
     }
 
-    /** Creates the credentials and formats every node. Refuses a directory that has any content. */
+    /** Creates the credentials and formats every node. See {@link ClusterCreation} for a directory with content. */
     public static ClusterDirectory create(Path root, ClusterSpec spec, List<String> certificateNames)
             throws IOException {
         Description description = new Description(UUID.randomUUID().toString(), spec, certificateNames);
@@ -57,28 +58,19 @@ public record ClusterDirectory(Path root) {
         NodeConfig.Bootstrap bootstrap =
                 new NodeConfig.Bootstrap(TokenSecrets.computeDigest(adminToken), Instant.now());
         ClusterAuthority authority = ClusterAuthority.create();
-        ClusterDirectory directory = createKeys(root, authority.getIssuer(), adminToken);
-        authority.save(root);
-        for (NodeSpec node : spec.nodes()) {
-            NodeDirectoryLayout layout = directory.writeNode(description, node);
-            layout.writeConfig(layout.readConfig().withBootstrap(bootstrap));
-            try (NodeRecovery stoppedNode = new NodeRecovery(layout)) {
-                stoppedNode.formatDisk();
+        try (ClusterCreation creation = new ClusterCreation(root)) {
+            ClusterDirectory directory = creation.writeKeys(authority.getIssuer(), adminToken);
+            authority.save(root);
+            for (NodeSpec node : spec.nodes()) {
+                NodeDirectoryLayout layout = directory.writeNode(description, node);
+                layout.writeConfig(layout.readConfig().withBootstrap(bootstrap));
+                try (NodeRecovery stoppedNode = new NodeRecovery(layout)) {
+                    stoppedNode.formatDisk();
+                }
             }
+            creation.commitDescription(description);
+            return directory;
         }
-        directory.writeDescription(description);
-        return directory;
-    }
-
-    /** Creates a directory with the keys of {@code issuer} and no nodes. Refuses a directory that has any content. */
-    public static ClusterDirectory createKeys(Path root, CertificateIssuer issuer, String adminToken)
-            throws IOException {
-        Validation.require(
-                LocalDisk.open(root).listNames().isEmpty(), root + " is not empty; a cluster is formatted only once");
-        issuer.save(root);
-        ClusterDirectory directory = new ClusterDirectory(root);
-        directory.writeAdminToken(adminToken);
-        return directory;
     }
 
     /** Returns the file that the client profile names. */
@@ -144,7 +136,12 @@ public record ClusterDirectory(Path root) {
             Validation.require(
                     !layout.hasConfig() || !LocalDisk.pathExists(layout.getDataDirectory()),
                     layout.root() + " already exists; use another node name");
-            writeNode(description, node);
+            writeNode(
+                    description,
+                    node,
+                    replacedName == null
+                            ? null
+                            : findArchiveDirectory(replacedName).orElse(null));
             writeDescription(description.withCluster(extended));
         }
         try {
@@ -198,21 +195,43 @@ public record ClusterDirectory(Path root) {
 
     /** Writes the credentials and the configuration of a node. */
     public NodeDirectoryLayout writeNode(Description description, NodeSpec node) throws IOException {
+        return writeNode(description, node, null);
+    }
+
+    /** Like the other overload, for a node that continues the archive of a predecessor. */
+    public NodeDirectoryLayout writeNode(Description description, NodeSpec node, @Nullable String archiveDirectory)
+            throws IOException {
         NodeDirectoryLayout layout = getNodeLayout(node.name());
         writeCredentials(description, node);
-        layout.writeConfig(NodeConfig.create(description.clusterId(), node, description.cluster()));
+        layout.writeConfig(NodeConfig.create(description.clusterId(), node, description.cluster())
+                .withArchiveDirectory(archiveDirectory));
         return layout;
     }
 
-    /** Replaces the list of nodes and the endpoints of the client profile. */
+    /** Returns the {@code archive_directory} of a node, if it has one and its {@code node.yaml} is still here. */
+    public Optional<String> findArchiveDirectory(String nodeName) throws IOException {
+        NodeDirectoryLayout layout = getNodeLayout(nodeName);
+        return layout.hasConfig() ? Optional.ofNullable(layout.readConfig().archiveDirectory()) : Optional.empty();
+    }
+
+    /** Replaces the list of nodes, and their endpoints in the client profile. */
     public void writeDescription(Description description) throws IOException {
-        new ClientProfile(
-                        description.cluster().listNodes(NodeRole.CONTROLLER).stream()
-                                .map(NodeSpec::toUrl)
-                                .toList(),
-                        "operator/" + TrustRoots.NODE_FILE_NAME + ".crt",
-                        TOKEN_FILE_NAME)
-                .write(root);
+        Path profileFile = root.resolve(ClientProfile.FILE_NAME);
+        ClientProfile profile = createProfile(description);
+        if (LocalDisk.pathExists(profileFile)) {
+            profile = Yaml.read(profileFile, ClientProfile.class)
+                    .withChangedControllers(createProfile(readDescription()).endpoints(), profile.endpoints());
+        }
+        profile.write(root);
         Yaml.write(root.resolve(DESCRIPTION_FILE_NAME), description);
+    }
+
+    static ClientProfile createProfile(Description description) {
+        return new ClientProfile(
+                description.cluster().listNodes(NodeRole.CONTROLLER).stream()
+                        .map(NodeSpec::toUrl)
+                        .toList(),
+                "operator/" + TrustRoots.NODE_FILE_NAME + ".crt",
+                TOKEN_FILE_NAME);
     }
 }

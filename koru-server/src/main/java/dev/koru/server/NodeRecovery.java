@@ -5,6 +5,7 @@ import dev.koru.api.Validation;
 import dev.koru.cluster.SitePartitions;
 import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.Controller;
+import dev.koru.controller.api.NodeSpecs;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.ingest.IngestNode;
@@ -44,8 +45,9 @@ public final class NodeRecovery implements Closeable {
     public void formatDisk() throws IOException {
         NodeConfig.Bootstrap bootstrap = config.bootstrap();
         if (bootstrap == null) {
-            throw ApiException.invalid("node.yaml has no bootstrap section, so node " + nodeName
-                    + " joins a running cluster and needs no format");
+            throw ApiException.invalid(
+                    "node.yaml has no bootstrap section, so node " + nodeName
+                            + " needs no format: an added node joins by itself, and a rebuilt one needs the content of its data directory on its volume");
         }
         Node.format(disk, config, bootstrap);
     }
@@ -64,7 +66,7 @@ public final class NodeRecovery implements Closeable {
         Validation.require(
                 storedIds.containsAll(partitionIds), "node " + nodeName + " stores only the partitions " + storedIds);
         if (includesController) {
-            Controller.recover(disk, nodeName, Instant.now());
+            Controller.recover(disk, NodeSpecs.toTopologyNode(config.node()), Instant.now());
         }
         Topology topology =
                 TopologyCache.readTopology(disk).orElse(config.knownCluster().toTopology());

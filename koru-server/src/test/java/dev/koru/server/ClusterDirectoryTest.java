@@ -9,6 +9,7 @@ import dev.koru.api.ErrorCode;
 import dev.koru.api.client.ClientProfile;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.json.Yaml;
 import dev.koru.consensus.GroupAdmin;
 import dev.koru.controller.ClusterBootstrap;
 import dev.koru.controller.proto.ControllerState;
@@ -28,6 +29,7 @@ import dev.koru.server.config.NodeDirectoryLayout;
 import dev.koru.server.local.LocalCluster;
 import dev.koru.testkit.SimulatedDisk;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -89,6 +91,45 @@ class ClusterDirectoryTest {
         assertThat(directory.readDescription().cluster().partitionCount()).isOne();
         directory.removeNode("first");
         assertThat(ClientProfile.read(root).endpoints()).containsExactly(second.toUrl());
+    }
+
+    @Test
+    void keepsTheEditsOfTheClientProfileWhenNodesChange() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(root, SPEC);
+        URI balancer = URI.create("https://koru.example.com");
+        new ClientProfile(List.of(balancer, FIRST.toUrl()), "company.crt", "own.token").write(root);
+        NodeSpec second = new NodeSpec("second", "127.0.0.1", 7020, ALL_ROLES);
+
+        directory.addNode(second);
+        directory.removeNode("first");
+
+        assertThat(Yaml.read(root.resolve(ClientProfile.FILE_NAME), ClientProfile.class))
+                .isEqualTo(new ClientProfile(List.of(balancer, second.toUrl()), "company.crt", "own.token"));
+    }
+
+    @Test
+    void replacedAndRebuiltNodesKeepTheArchiveDirectory() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(root.resolve("cluster"), SPEC);
+        NodeDirectoryLayout first = directory.getNodeLayout("first");
+        first.writeConfig(first.readConfig().withArchiveDirectory("/mnt/archive"));
+        NodeSpec second = new NodeSpec("second", "127.0.0.1", 7020, ALL_ROLES);
+
+        directory.addNode(second, "first", () -> {});
+        ClusterRebuilder.open(directory, writeBackup(directory, List.of())).rebuildCluster(List.of(second));
+
+        assertThat(directory.getNodeLayout("second").readConfig().archiveDirectory())
+                .isEqualTo("/mnt/archive");
+    }
+
+    @Test
+    void initKeepsTheKeysOfADirectoryThatHasLostItsListOfNodes() throws IOException {
+        ClusterDirectory.create(root, SPEC);
+        Files.delete(root.resolve("cluster.yaml"));
+        List<Path> files = listFiles(root);
+
+        assertThatThrownBy(() -> ClusterDirectory.create(root, SPEC)).hasMessageContaining("formatted only once");
+
+        assertThat(listFiles(root)).isEqualTo(files);
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How to reach a cluster: the content of {@code client.yaml}. Relative paths are resolved against that file's directory.
@@ -26,6 +27,16 @@ public record ClientProfile(List<URI> endpoints, String caCertificateFile, Strin
 
     public static String readToken(Path file) throws IOException {
         return Files.readString(file).strip();
+    }
+
+    /** Returns this profile after a change of the controllers. Other endpoints, such as a load balancer, remain. */
+    public ClientProfile withChangedControllers(List<URI> previous, List<URI> current) {
+        List<URI> changed = Stream.concat(
+                        endpoints.stream().filter(url -> current.contains(url) || !previous.contains(url)),
+                        current.stream().filter(url -> !previous.contains(url)))
+                .distinct()
+                .toList();
+        return new ClientProfile(changed.isEmpty() ? current : changed, caCertificateFile, tokenFile);
     }
 
     public void write(Path clusterDirectory) throws IOException {

@@ -12,12 +12,14 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import dev.koru.api.ApiException;
 import dev.koru.api.CountingInputStream;
 import dev.koru.api.Validation;
+import dev.koru.runtime.LocalDisk;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
@@ -109,7 +111,10 @@ public final class Yaml {
         }
     }
 
+    /** Replaces {@code file}, or the target of that symbolic link, atomically and durably. */
     public static void write(Path file, Object value) throws IOException {
-        Files.writeString(file, MAPPER.writeValueAsString(value));
+        Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+        LocalDisk.open(Objects.requireNonNull(target.getParent()))
+                .replaceFile(target.getFileName().toString(), MAPPER.writeValueAsBytes(value));
     }
 }

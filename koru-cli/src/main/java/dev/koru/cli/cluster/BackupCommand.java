@@ -19,7 +19,7 @@ final class BackupCommand extends ApiCommand {
 
     @Override
     protected void execute(KoruClient client) throws IOException {
-        OutputFiles.createFile(file, stream -> ClusterBackup.write(client, stream));
+        ClusterBackup.writeWithRetries(client, writer -> OutputFiles.createFile(file, writer::writeTo));
         output.printResult(
                 new BackupResult(file.toString(), Files.size(file)),
                 result -> "Saved " + result.sizeBytes() + " bytes to " + result.file());

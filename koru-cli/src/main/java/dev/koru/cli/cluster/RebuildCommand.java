@@ -42,7 +42,7 @@ final class RebuildCommand implements Callable<Integer> {
         output.printResult(
                 ClusterRebuilder.open(directory, backupFile).rebuildCluster(spec.nodes()),
                 description ->
-                        "Created %d nodes. Move each directory under %s to its machine and run 'koru server' there.%n%s"
+                        "Created %d nodes. Move each directory under %s to its machine and run 'koru server' there.%nIf the lost nodes had an archive_directory, check each node.yaml.%n%s"
                                 .formatted(
                                         spec.nodes().size(),
                                         directory.getNodesDirectory(),

@@ -1,6 +1,7 @@
 package dev.koru.cli.common;
 
 import dev.koru.api.Validation;
+import dev.koru.runtime.LocalDisk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -33,6 +34,7 @@ public final class OutputFiles {
                 channel.force(true);
             }
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            LocalDisk.open(directory).sync();
         } finally {
             Files.deleteIfExists(temporaryFile);
         }

@@ -6,6 +6,7 @@ import dev.koru.api.Validation;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeRole;
+import dev.koru.api.cluster.NodeSpec;
 import dev.koru.api.cluster.RepairRequest;
 import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.endpoint.Endpoint;
@@ -18,6 +19,8 @@ import dev.koru.server.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,7 +58,11 @@ public final class NodeCommand {
                             null,
                             List.of(NodeRole.values()),
                             directory,
-                            node -> client.call(ClusterEndpoints.ADD_NODE, node)),
+                            node -> saveChange(
+                                    client,
+                                    () -> client.call(ClusterEndpoints.ADD_NODE, node),
+                                    nodes -> nodes.contains(node)
+                                            && directory.getNodeLayout(name).hasConfig())),
                     NewNodeOptions.AddedNode::formatInstructions);
         }
     }
@@ -87,9 +94,15 @@ public final class NodeCommand {
                     oldName,
                     oldRoles,
                     directory,
-                    node -> client.call(ClusterEndpoints.REPLACE_NODE.forName(oldName), node));
+                    node -> saveChange(
+                            client,
+                            () -> client.call(ClusterEndpoints.REPLACE_NODE.forName(oldName), node),
+                            nodes -> nodes.contains(node) && !hasNode(nodes, oldName)));
             directory.removeNode(oldName);
-            output.printResult(added, NewNodeOptions.AddedNode::formatInstructions);
+            output.printResult(
+                    added,
+                    result -> result.formatInstructions()
+                            + " If the old node had an archive_directory, check the new node.yaml.");
         }
     }
 
@@ -100,8 +113,14 @@ public final class NodeCommand {
 
         @Override
         protected void execute(KoruClient client) throws IOException {
-            ClusterStatus status = client.call(ClusterEndpoints.REMOVE_NODE.forName(name));
             ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
+            // An interrupted command leaves a node in cluster.yaml that the cluster does not have.
+            boolean isListed = directory.exists()
+                    && hasNode(directory.readDescription().cluster().nodes(), name);
+            ClusterStatus status = saveChange(
+                    client,
+                    () -> client.call(ClusterEndpoints.REMOVE_NODE.forName(name)),
+                    nodes -> isListed && !hasNode(nodes, name));
             if (directory.exists() && directory.readDescription().clusterId().equals(status.clusterId())) {
                 directory.removeNode(name);
             }
@@ -164,6 +183,28 @@ public final class NodeCommand {
                     status -> (name == null ? "Every reachable node" : "Node " + name)
                             + " now counts toward majorities.");
         }
+    }
+
+    /** Sends {@code change}. Its refusal is no failure if the cluster's nodes show that an interrupted command has saved it. */
+    private static ClusterStatus saveChange(
+            KoruClient client, Supplier<ClusterStatus> change, Predicate<List<NodeSpec>> isSaved) {
+        try {
+            return change.get();
+        } catch (ApiException refusal) {
+            if (refusal.code() != ErrorCode.CONFLICT && refusal.code() != ErrorCode.NOT_FOUND) {
+                throw refusal;
+            }
+            ClusterStatus status = client.call(ClusterEndpoints.GET_CLUSTER);
+            if (!isSaved.test(
+                    status.nodes().stream().map(ClusterStatus.NodeStatus::node).toList())) {
+                throw refusal;
+            }
+            return status;
+        }
+    }
+
+    private static boolean hasNode(List<NodeSpec> nodes, String name) {
+        return nodes.stream().anyMatch(node -> node.name().equals(name));
     }
 
     private static ClusterStatus sendRepair(

@@ -287,7 +287,18 @@ record ClusterDescriber(
                 .mapToLong(ReplicaStatus::getGeneration)
                 .max()
                 .orElse(0);
-        if (logGeneration > 0 && logGeneration < recoveredGeneration) {
+        long presentCount = nodes.stream()
+                .filter(node -> node.partitions().containsKey(partitionId)
+                        && node.partitions().get(partitionId).getGeneration() > 0)
+                .count();
+        if (presentCount > 0
+                && logGeneration >= recoveredGeneration
+                && 2 * presentCount <= topology.getPartitions(partitionId).getNodeNamesCount()) {
+            warnings.add(
+                    ("Most replicas of partition %1$d are down or empty. Start their nodes. If their data is lost for good,"
+                                    + " stop the survivor and run on it: koru cluster recover --partitions %1$d")
+                            .formatted(partitionId));
+        } else if (logGeneration > 0 && logGeneration < recoveredGeneration) {
             warnings.add(
                     ("Partition %1$d was recovered into generation %2$d, which no reachable replica has. Start the recovered node."
                                     + " If its data is lost, stop one of the partition's nodes and run on it: koru cluster recover --partitions %1$d")

@@ -24,6 +24,7 @@ import dev.koru.controller.proto.ChangeSettings;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.service.LocalObservation;
+import dev.koru.controller.state.Models;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.protocol.wire.ClusterSettings;
@@ -187,11 +188,11 @@ public final class ClusterService implements ClusterApi {
     @Override
     public CompletableFuture<byte[]> readBackupFile(BackupFileQuery query) {
         return requests.readState()
-                .thenComposeAsync(state -> readFilePage(query), requests.getBulkWorker())
+                .thenComposeAsync(state -> readFilePage(state, query), requests.getBulkWorker())
                 .thenApply(ByteString::toByteArray);
     }
 
-    private CompletableFuture<ByteString> readFilePage(BackupFileQuery query) {
+    private CompletableFuture<ByteString> readFilePage(ControllerState state, BackupFileQuery query) {
         try {
             ByteString page = ByteString.EMPTY;
             ByteString chunk;
@@ -201,6 +202,9 @@ public final class ClusterService implements ClusterApi {
             } while (!chunk.isEmpty() && page.size() < FILE_PAGE_BYTES);
             return CompletableFuture.completedFuture(page);
         } catch (IOException e) {
+            if (!Models.hasStoredFile(state, query.digest())) {
+                throw ApiException.notFound("no stored model has the file " + query.digest());
+            }
             return modelCopies
                     .readChunk(
                             nodeContext.directory().getNodeNames(Topology.Node::getController),

@@ -10,6 +10,7 @@ import dev.koru.api.access.EnrollmentRequest;
 import dev.koru.api.access.RenewalRequest;
 import dev.koru.api.access.RobotRevocation;
 import dev.koru.api.fleet.Robot;
+import dev.koru.controller.peer.PartitionCaller;
 import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
@@ -19,6 +20,8 @@ import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Enrollments;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.wire.IngestRequest;
+import dev.koru.protocol.wire.RobotStatusQuery;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.security.CertificateAuthority;
 import dev.koru.security.ClusterAuthority;
@@ -41,11 +44,17 @@ public final class EnrollmentService implements EnrollmentApi {
     private static final Logger LOG = LoggerFactory.getLogger(EnrollmentService.class);
 
     private final RequestExecutor requests;
+    private final PartitionCaller partitions;
     private final TrustRoots trustRoots;
     private final CertificateAuthority robotAuthority;
     private final RobotIndex robotIndex = new RobotIndex();
 
-    public EnrollmentService(RequestExecutor requests, TrustRoots trustRoots, CertificateAuthority robotAuthority) {
+    public EnrollmentService(
+            RequestExecutor requests,
+            PartitionCaller partitions,
+            TrustRoots trustRoots,
+            CertificateAuthority robotAuthority) {
+        this.partitions = partitions;
         this.requests = requests;
         this.trustRoots = trustRoots;
         this.robotAuthority = robotAuthority;
@@ -54,18 +63,23 @@ public final class EnrollmentService implements EnrollmentApi {
     /** Every attempt issues a certificate and is audited, so the command has no idempotency key to look up. */
     @Override
     public CompletableFuture<Enrollment> enrollRobot(MutationContext context, EnrollmentRequest request) {
-        return requests.readState().thenCompose(state -> {
-            PublicKey key = parseField("public_key_pem", request.publicKeyPem(), Pem::parsePublicKey);
-            String keyDigest = ModelDigests.computeDigest(key.getEncoded());
-            ChangeAccess.Enroll.Builder enrollment = ChangeAccess.Enroll.newBuilder()
-                    .setRobotId(getUnrevokedRobot(state, request.robotId()).id())
-                    .setKeyFingerprint(Enrollments.toFingerprint(keyDigest));
-            return requests.saveCommand(Commands.createCommand(context.actor())
-                            .setOperation(Commands.createOperation(
-                                    AuditLog.ENROLL_ACTION, request.robotId(), Enrollments.DETAIL_PREFIX + keyDigest))
-                            .setChangeAccess(ChangeAccess.newBuilder().setEnroll(enrollment)))
-                    .thenApply(saved -> issueCertificate(saved, request.robotId(), key));
-        });
+        return requests.readState()
+                .thenCompose(state -> checkLostKey(state, context.actor(), request.robotId()))
+                .thenCompose(state -> {
+                    PublicKey key = parseField("public_key_pem", request.publicKeyPem(), Pem::parsePublicKey);
+                    String keyDigest = ModelDigests.computeDigest(key.getEncoded());
+                    ChangeAccess.Enroll.Builder enrollment = ChangeAccess.Enroll.newBuilder()
+                            .setRobotId(
+                                    getUnrevokedRobot(state, request.robotId()).id())
+                            .setKeyFingerprint(Enrollments.toFingerprint(keyDigest));
+                    return requests.saveCommand(Commands.createCommand(context.actor())
+                                    .setOperation(Commands.createOperation(
+                                            AuditLog.ENROLL_ACTION,
+                                            request.robotId(),
+                                            Enrollments.DETAIL_PREFIX + keyDigest))
+                                    .setChangeAccess(ChangeAccess.newBuilder().setEnroll(enrollment)))
+                            .thenApply(saved -> issueCertificate(saved, request.robotId(), key));
+                });
     }
 
     @Override
@@ -122,6 +136,30 @@ public final class EnrollmentService implements EnrollmentApi {
                 .thenCompose(state -> requests.saveCommand(
                         commandFactory.apply(robotIndex.getCurrentOrRetiredRobot(state, robotName))))
                 .thenApply(saved -> robotIndex.getCurrentOrRetiredRobot(saved, robotName));
+    }
+
+    /** A robot that has connected has a key, even if a restore has lost its enrollment. Returns {@code state}. */
+    private CompletableFuture<ControllerState> checkLostKey(ControllerState state, String actor, String robotName) {
+        int robotId = getUnrevokedRobot(state, robotName).id();
+        if (!Enrollments.mayReplaceLostKey(state, robotId, actor)) {
+            return CompletableFuture.completedFuture(state);
+        }
+        return partitions
+                .sendToAll(
+                        state,
+                        IngestRequest.newBuilder()
+                                .setRobotStatusQuery(RobotStatusQuery.newBuilder()
+                                        .addRobotIds(robotId)
+                                        .setEverConnected(true)))
+                .thenApply(responses -> {
+                    if (responses.stream()
+                            .anyMatch(response -> response.getRobotStatusPage().getMatchCount() > 0)) {
+                        throw ApiException.conflict(
+                                "robot " + Validation.quote(robotName)
+                                        + " has connected with a key whose enrollment a restore has lost; if that key is lost, an admin can run 'koru enrollment reset'");
+                    }
+                    return state;
+                });
     }
 
     /** Saves the key of {@code certificate} if a restore has lost its enrollment. */

@@ -41,7 +41,14 @@ final class SavedFindings {
 
     /** Explains a rollout that has no gate by the decision that ended it, which later notices do not replace. */
     Explanation explainOutcome() {
+        // A baseline can promote a rollout that a restore has ended.
+        long promotionRevision = decisions.stream()
+                .filter(decision -> decision.getKind() == Kind.PROMOTE)
+                .mapToLong(DecisionRecord::getRevision)
+                .max()
+                .orElse(0);
         DecisionRecord outcome = decisions.stream()
+                .filter(decision -> decision.getRevision() >= promotionRevision)
                 .filter(decision -> switch (rollout.getState()) {
                     case ROLLED_BACK -> ROLLBACK_KINDS.contains(decision.getKind());
                     case PROMOTED -> decision.getKind() == Kind.PROMOTE;

@@ -81,8 +81,13 @@ public final class ModelCopies {
                         long copyCount = otherCopies.getOrDefault(model.getDigest(), 0L);
                         if (ownCopies.containsKey(model.getDigest()) && 2 * copyCount <= others.size()) {
                             throw ApiException.conflict(
-                                    "model '%s' is on only %d of the %d other controllers; node '%s' can be removed once a majority of them has it"
-                                            .formatted(model.getName(), copyCount, others.size(), nodeName));
+                                    "model '%s' is on only %d of the %d other controllers; node '%s' can be removed once a majority of them has it%s"
+                                            .formatted(
+                                                    model.getName(),
+                                                    copyCount,
+                                                    others.size(),
+                                                    nodeName,
+                                                    others.isEmpty() ? ". First run: koru node add" : ""));
                         }
                     }
                 });

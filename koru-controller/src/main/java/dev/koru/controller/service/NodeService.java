@@ -52,6 +52,7 @@ public final class NodeService {
     private final ViewBuilder viewBuilder = new ViewBuilder();
     private final OrderReceipts receipts;
     private final Map<NodeSession, Contact> subscribers = new LinkedHashMap<>();
+    private final Map<String, Contact> leaderlessContacts = new TreeMap<>();
     private final String nodeName;
     private final Supplier<String> diskProblem;
     private final NodeDirectory directory;
@@ -127,6 +128,12 @@ public final class NodeService {
                                 .build());
             }
         });
+        leaderlessContacts.forEach((name, contact) -> {
+            if (replica.getEventLoop().getTimeMillis() - contact.timeMillis < HEARTBEAT_TIMEOUT_MILLIS
+                    && !directory.getNodeNames(node -> true).contains(name)) {
+                heartbeats.putIfAbsent(name, contact.heartbeat);
+            }
+        });
         return heartbeats;
     }
 
@@ -166,6 +173,16 @@ public final class NodeService {
                                 .build()));
             case LEADER_ANNOUNCEMENT -> {
                 directory.acceptAnnouncement(request.getLeaderAnnouncement());
+                session.sendResponse(ControllerResponse.getDefaultInstance());
+            }
+            case LEADERLESS_NODE -> {
+                leaderlessContacts.put(
+                        session.getPeerName(),
+                        new Contact(
+                                replica.getEventLoop().getTimeMillis(),
+                                NodeHeartbeat.newBuilder()
+                                        .setUnlistedNode(request.getLeaderlessNode())
+                                        .build()));
                 session.sendResponse(ControllerResponse.getDefaultInstance());
             }
             case BODY_NOT_SET -> {}

@@ -61,6 +61,12 @@ public final class Commands {
         if (transaction.hasFirstLevel()) {
             FirstLevelRules.clearLaterFields(transaction.getState());
         }
+        if (transaction.hasFourthLevel() && command.hasSetBaseline()) {
+            LostPromotions.resumeWatch(transaction, command.getSetBaseline().getDigest());
+        } else if (transaction.hasFourthLevel() && command.getRegisterModel().getBaseline()) {
+            LostPromotions.resumeWatch(
+                    transaction, command.getRegisterModel().getManifest().getDigest());
+        }
         if (transaction.hasThirdLevel()) {
             SigningKeys.pauseRollouts(transaction);
         }

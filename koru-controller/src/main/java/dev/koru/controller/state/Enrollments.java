@@ -40,6 +40,15 @@ public final class Enrollments {
         return fingerprint != UNKNOWN_KEY && fingerprint != WITHDRAWN_KEY;
     }
 
+    /** Returns whether {@code actor} could replace a key that a restore has lost, although only an admin may replace one. */
+    public static boolean mayReplaceLostKey(ControllerState state, int robotId, String actor) {
+        return state.getStamp().getGeneration() > 1
+                && getFingerprint(state.getAccess(), robotId) == UNKNOWN_KEY
+                && AccessControl.findToken(state, actor)
+                        .filter(AccessControl::isAdmin)
+                        .isEmpty();
+    }
+
     public static boolean isWithdrawn(ControllerState state, int robotId) {
         return getFingerprint(state.getAccess(), robotId) == WITHDRAWN_KEY;
     }

@@ -16,6 +16,7 @@ import dev.koru.protocol.wire.Topology;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Creates the first state of a generation. */
 public final class Generations {
@@ -84,6 +85,7 @@ public final class Generations {
                             .setWithdrawnRolloutId(-rollout.getId())
                             .build());
         }
+        LostPromotions.keepPlans(state, lastKnownState);
         Lineages.changeAllCohorts(state, ClearedHistories::clearHistory);
         RolloutReconciler.reconcileRollouts(transaction);
         AuditLog.appendRecord(state, command);
@@ -99,6 +101,31 @@ public final class Generations {
     /** The generation follows the time in seconds, so that two restores of one backup get different generations. */
     public static long getMinimumGeneration(long previousGeneration, Instant time) {
         return Math.max(previousGeneration + 1, time.getEpochSecond());
+    }
+
+    /** Returns {@code backup} with the nodes of a rebuild. From feature level 4, it remembers {@code formerNodes} and its own. */
+    public static ControllerState replaceTopology(
+            ControllerState backup, Topology topology, List<Topology.Node> formerNodes) {
+        ControllerState.Builder state = backup.toBuilder().setTopology(topology).clearFormerNodes();
+        if (FeatureLevels.hasFourthLevel(backup.getSettings())) {
+            Stream.concat(backup.getTopology().getNodesList().stream(), formerNodes.stream())
+                    .distinct()
+                    .forEach(state::addFormerNodes);
+        }
+        return state.build();
+    }
+
+    /** Returns {@code state} with {@code node}, if the cluster has removed that. */
+    public static ControllerState addRemovedNode(ControllerState state, Topology.Node node) {
+        Topology topology = state.getTopology();
+        return !state.hasTopology()
+                        || topology.getNodesList().stream()
+                                .anyMatch(listed -> listed.getName().equals(node.getName()))
+                ? state
+                : state.toBuilder()
+                        .setTopology(PartitionPlacement.rebalancePartitions(
+                                topology.toBuilder().addNodes(node).build()))
+                        .build();
     }
 
     /** Returns a copy of {@code state} for a separate cluster, which calls none of the original's webhooks. */
@@ -139,6 +166,11 @@ public final class Generations {
 
     private static Origin.Builder createOrigin(Instant time) {
         return Origin.newBuilder().setActor(Commands.SYSTEM_ACTOR).setEpochMillis(time.toEpochMilli());
+    }
+
+    /** Returns whether {@code stamp} is that of the decisions which a restore itself makes. */
+    static boolean isFirstStamp(Stamp stamp) {
+        return stamp.equals(createFirstStamp(stamp.getGeneration()));
     }
 
     /** A formatted group starts at term 1 and index 1. */

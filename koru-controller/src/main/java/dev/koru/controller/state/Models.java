@@ -85,4 +85,10 @@ public final class Models {
                 model -> model.getManifest().getName().equals(nameOrDigest)
                         || model.getManifest().getDigest().equals(nameOrDigest));
     }
+
+    /** Returns whether a model of {@link #listStoredModels} has a file with {@code digest}. */
+    public static boolean hasStoredFile(ControllerStateOrBuilder state, String digest) {
+        return listStoredModels(state).stream()
+                .anyMatch(model -> Releases.getFileSizes(model).containsKey(digest));
+    }
 }

@@ -86,11 +86,11 @@ public final class OrderControl {
                 lineage ->
                         ClearedHistories.hasModelFromOtherDecision(lineage, order.getDigest(), order.getRolloutId()));
         BitSet listed = Cohorts.toSet(findCohortIds(state, order));
-        revokeUnassignedModel(
-                state,
-                order.getDigest(),
-                cohortId -> (order.getStableCohortIdsCount() == 0 || listed.get(cohortId))
-                        && !earlierHolders.get(cohortId));
+        IntPredicate isListed = cohortId -> order.getStableCohortIdsCount() == 0 || listed.get(cohortId);
+        revokeUnassignedModel(state, order.getDigest(), isListed.and(cohortId -> !earlierHolders.get(cohortId)));
+        if (transaction.hasFourthLevel() && predatesRestore(state, order)) {
+            LateRollbacks.applyOrder(transaction, order.getDigest(), isListed);
+        }
         return true;
     }
 

@@ -5,6 +5,7 @@ import dev.koru.controller.proto.AccessState;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.ControllerStateOrBuilder;
+import dev.koru.controller.proto.Lineage;
 import dev.koru.controller.proto.RolloutRecordOrBuilder;
 import dev.koru.controller.proto.SigningKeyRecord;
 import dev.koru.controller.proto.TokenRecord;
@@ -139,6 +140,9 @@ public final class RecoveryControl {
                                 && DesiredStates.getState(assignments, earlierIds[cohortId])
                                         .getRevokedDigestsList()
                                         .contains(digest)));
+        if (transaction.hasFourthLevel()) {
+            LateRollbacks.applyView(transaction, superseded.getStamp(), assignments, earlierIds);
+        }
     }
 
     /** A fallback that a baseline has resumed from the backup is no later decision, so the rollback removes it too. */
@@ -154,11 +158,18 @@ public final class RecoveryControl {
                                     && lineage.getPromotionsList().stream()
                                             .filter(promotion ->
                                                     promotion.getDigest().equals(digest))
-                                            .allMatch(promotion -> interruptedIds.contains(promotion.getRolloutId()))
+                                            .allMatch(promotion -> interruptedIds.contains(promotion.getRolloutId())
+                                                    || (transaction.hasFourthLevel()
+                                                            && isLateBaseline(lineage, promotion)))
                             ? Lineages.revokeModel(lineage, digest)
                             : lineage);
             RolloutReconciler.reconcileRollouts(transaction);
         }
+    }
+
+    /** Only a baseline after a restore follows another model without a rollout. The oldest model is never one. */
+    private static boolean isLateBaseline(Lineage lineage, Lineage.Promotion promotion) {
+        return promotion.getRolloutId() == 0 && !lineage.getPromotions(0).equals(promotion);
     }
 
     /** Keeps the recall of a model whose registration a restore has lost, for its next registration. */

@@ -14,18 +14,35 @@ import java.time.Instant;
  * @param state the result of that log, or the default instance if the node has none
  */
 public record SurvivingState(ControllerState state) {
-    /** Returns {@code backup} with the present enrollments, and with the present nodes if {@code nodeName} is a controller among them. */
+    /** Returns {@code backup} with the present enrollments and watches, and with the present nodes if {@code nodeName} is a controller among them. */
     public ControllerState updateBackup(ControllerState backup, String nodeName) {
         boolean isController = state.getTopology().getNodesList().stream()
                 .anyMatch(node -> node.getController() && node.getName().equals(nodeName));
-        return updateEnrollments(isController ? updateTopology(backup) : backup);
+        ControllerState updated = isController && hasLaterNodes(backup) ? updateTopology(backup) : backup;
+        return continuesHistory(backup)
+                ? LostPromotions.addLostRollouts(updated, state).toBuilder()
+                        .setAccess(Enrollments.copyKeys(state, updated))
+                        .build()
+                : updated;
     }
 
-    /** Returns {@code backup} with the nodes that run now, unless the log is older than the backup. */
+    /** A later generation may stem from the restore of an older backup, and lack this one's changes of the nodes. */
+    private boolean hasLaterNodes(ControllerState backup) {
+        return continuesHistory(backup)
+                || (Stamps.isOlder(backup.getStamp(), state.getStamp())
+                        && getLastNodeChangeMillis(backup) <= getLastNodeChangeMillis(state));
+    }
+
+    private static long getLastNodeChangeMillis(ControllerState history) {
+        return AuditLog.streamRecords(history)
+                .filter(record -> record.getOperation().getAction().startsWith("node."))
+                .mapToLong(record -> record.getOrigin().getEpochMillis())
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns {@code backup} with the nodes that run now. */
     private ControllerState updateTopology(ControllerState backup) {
-        if (!Stamps.isOlder(backup.getStamp(), state.getStamp())) {
-            return backup;
-        }
         Topology current = state.getTopology();
         Topology.Builder topology =
                 backup.getTopology().toBuilder().clearNodes().addAllNodes(current.getNodesList());
@@ -42,16 +59,10 @@ public record SurvivingState(ControllerState state) {
                 .build();
     }
 
-    /** Returns {@code backup} with the robots' present keys, if the log continues the backup's history. */
-    private ControllerState updateEnrollments(ControllerState backup) {
-        boolean isSuccessor = Stamps.isOlder(backup.getStamp(), state.getStamp())
+    private boolean continuesHistory(ControllerState backup) {
+        return Stamps.isOlder(backup.getStamp(), state.getStamp())
                 && (state.getStamp().getGeneration() == backup.getStamp().getGeneration()
                         || AuditLog.containsLastRecord(state, backup));
-        return isSuccessor
-                ? backup.toBuilder()
-                        .setAccess(Enrollments.copyKeys(state, backup))
-                        .build()
-                : backup;
     }
 
     /** Returns the first state of a generation with the log's revocations, as if a gateway had returned them. */

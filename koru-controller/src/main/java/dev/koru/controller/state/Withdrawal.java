@@ -37,6 +37,10 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
                     != decisions.get(0).getStamp().getGeneration();
             leased &= !recovered && decision.getKind() != DecisionRecord.Kind.PROMOTE;
             assignedCohorts.or(recovered ? cohortIds : getAssignedCohorts(state, decision));
+            if (decision.getKind() == DecisionRecord.Kind.PROMOTE && recovered) {
+                // A baseline has promoted the rollout, which the restore had ended.
+                withdrawals.removeIf(withdrawal -> Generations.isFirstStamp(withdrawal.stamp()));
+            }
             if (KINDS.contains(decision.getKind())) {
                 withdrawals.add(
                         new Withdrawal(decision.getStamp(), Cohorts.intersect(cohortIds, assignedCohorts), leased));
@@ -56,6 +60,7 @@ public record Withdrawal(Stamp stamp, BitSet cohortIds, boolean leased) {
     public static boolean predatesRecovery(ControllerState state, RolloutRecord rollout) {
         Stamp start = listDecisions(state, rollout).get(0).getStamp();
         return start.getGeneration() < state.getStamp().getGeneration()
+                || state.getInterruptedRolloutIdsList().contains(rollout.getId())
                 || Stamps.isOlder(start, state.getPartitionRecoveryStamp());
     }
 

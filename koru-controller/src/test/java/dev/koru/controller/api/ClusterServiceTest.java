@@ -3,6 +3,7 @@ package dev.koru.controller.api;
 import static dev.koru.controller.testing.ApiAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.api.ActionRequest;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterApi;
@@ -133,6 +134,18 @@ class ClusterServiceTest {
                 ErrorCode.NO_MAJORITY,
                 "majority",
                 () -> cluster.await(cluster.getApi(follower).cluster().readBackupFile(query)));
+    }
+
+    @Test
+    void backupFileOfADeletedModelIsNotFound() {
+        cluster.mutate((api, context) -> api.models().deleteModel(context, "v2", new ActionRequest(null)));
+        cluster.runSeconds(5);
+
+        BackupFileQuery query = new BackupFileQuery(ControllerCluster.getDigest("v2"), 0);
+        assertFails(
+                ErrorCode.NOT_FOUND,
+                "no stored model",
+                () -> cluster.call(api -> api.cluster().readBackupFile(query)));
     }
 
     @Test

@@ -7,12 +7,15 @@ import com.google.protobuf.ByteString;
 import dev.koru.api.ErrorCode;
 import dev.koru.controller.proto.ChangeAccess;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.TokenRecord;
 import dev.koru.protocol.FeatureLevels;
+import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.SigningKey;
 import dev.koru.protocol.wire.ViewUpdate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,10 +106,7 @@ class RecoveryControlTest {
         fixture.promoteModel("second", "v3");
         ControllerState backup = fixture.getState();
         fixture.rollBack("first");
-        ViewUpdate view = captureView(fixture.getState()).toBuilder()
-                .setFleet(fixture.getState().getInventory().getTable())
-                .setAssignments(DesiredStates.buildAssignments(fixture.getState()))
-                .build();
+        ViewUpdate view = captureAssignments();
         fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
         fixture.setBaseline("v3", 0);
 
@@ -114,6 +114,122 @@ class RecoveryControlTest {
 
         assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v1]");
         assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2");
+    }
+
+    /** The backup is taken after {@code stepCount} steps of the rollout. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void rollbackThatAGatewayReturnsAfterTheBaselinePrevails(int stepCount) {
+        ControllerState backup = promoteAndCaptureBackup(stepCount);
+        fixture.rollBack("release", 0, 1);
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v2", 0, 1, 2);
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v2 - - - - -");
+        assertThat(fixture.getDesiredState(0).getRevokedDigestsList()).containsExactly("v2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void rollbackThatARobotReturnsAfterTheBaselinePrevails(int stepCount) {
+        ControllerState backup = promoteAndCaptureBackup(stepCount);
+        RevertOrder order = OrderBuilder.createOrder(
+                        fixture.getState(),
+                        Commands.createCommand("admin")
+                                .setRollBack(RollBack.newBuilder().setRollout("release"))
+                                .build())
+                .clearCommand()
+                .build();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v2", 0, 1, 2);
+
+        fixture.setState(
+                Commands.applyCommand(fixture.getState(), OrderControl.createCommand(fixture.getState(), order)));
+
+        assertThat(fixture.formatDesiredModels()).isEqualTo("v1 v1 v1 - - - - -");
+    }
+
+    @Test
+    void lateRollbacksPassOverEveryRevokedModel() {
+        fixture.promoteModel("first", "v2");
+        ControllerState backup = fixture.getState();
+        fixture.promoteModel("second", "v3");
+        fixture.rollBack("second");
+        fixture.rollBack("first");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v3", 0);
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v1 []");
+    }
+
+    @Test
+    void lateRollbackReturnsACohortThatTheBackupLacksToItsEarlierModel() {
+        ControllerState backup = fixture.getState();
+        fixture.addSite("c", "pick");
+        fixture.startRollout("release", "v2", false, List.of(List.of(8)));
+        fixture.rollBack("release");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.addSite("c", "pick");
+        fixture.setBaseline("v2", 8);
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatSlots(8)).isEqualTo("- v1 []");
+    }
+
+    @Test
+    void lateRollbackKeepsThePromotionOfALaterRollout() {
+        ControllerState backup = fixture.getState();
+        fixture.promoteModel("release", "v2");
+        fixture.rollBack("release");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v1", 0, 1, 2, 3, 4, 5);
+        fixture.promoteModel("again", "v2");
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v2 [v1]");
+    }
+
+    @Test
+    void lateRollbackRemovesABaselineThatHasBecomeAFallback() {
+        ControllerState backup = fixture.getState();
+        fixture.promoteModel("release", "v2");
+        fixture.rollBack("release");
+        ViewUpdate view = captureAssignments();
+        fixture.setState(Generations.createRecoveredState(backup, Instant.EPOCH));
+        fixture.setBaseline("v2", 0, 1, 2, 3, 4, 5);
+        fixture.promoteModel("next", "v3");
+
+        fixture.setState(recoverView(fixture.getState(), view));
+
+        assertThat(fixture.formatSlots(0)).isEqualTo("- v3 [v1]");
+    }
+
+    private ControllerState promoteAndCaptureBackup(int stepCount) {
+        List<ControllerState> states = new ArrayList<>(List.of(fixture.getState()));
+        fixture.startRollout("release", "v2", false);
+        for (int stage = 0; stage < 3; stage++) {
+            states.add(fixture.getState());
+            fixture.advanceRollout("release");
+        }
+        states.add(fixture.getState());
+        return states.get(stepCount);
+    }
+
+    private ViewUpdate captureAssignments() {
+        return captureView(fixture.getState()).toBuilder()
+                .setFleet(fixture.getState().getInventory().getTable())
+                .setAssignments(DesiredStates.buildAssignments(fixture.getState()))
+                .build();
     }
 
     @Test

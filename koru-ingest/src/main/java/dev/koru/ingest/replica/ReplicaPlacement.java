@@ -47,13 +47,17 @@ final class ReplicaPlacement {
         balanceLeadership();
     }
 
-    /** Returns true if this replica has left the group and has no segment that an assigned node lacks. */
+    /** Returns true if this replica has left the group and has no report that an assigned node lacks. */
     boolean isRedundant() {
         if (context.isAssigned() || !hasCommittedTopology()) {
             return false;
         }
         return getAssignedStatuses()
                         .allMatch(status -> isComplete(status)
+                                // The log of another generation can have reports that no segment has yet.
+                                && (status.getGeneration()
+                                                == log.getGroup().getStatus().generation()
+                                        || !log.mayHaveData())
                                 && !status.getMemberNamesList().contains(context.getNodeName()))
                 && isCopiedToAssignedNodes(statuses.getLocalStatus());
     }

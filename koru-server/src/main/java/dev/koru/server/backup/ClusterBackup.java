@@ -44,8 +44,35 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
     private static final String MODEL_ENTRY_PREFIX = "models/";
     private static final byte[] ZIP_MAGIC = {'P', 'K'};
 
-    /** Writes a backup of the running cluster.  */
-    public static void write(KoruClient client, OutputStream target) throws IOException {
+    /** A model of the backup's state was deleted before its files were read, so the backup must start over. */
+    private static final class ModelDeletedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ModelDeletedException(String modelName, Throwable cause) {
+            super("model " + modelName + " was deleted during the backup", cause);
+        }
+    }
+
+    /** Produces the content of a backup. */
+    public interface ContentWriter {
+        void writeTo(OutputStream stream) throws IOException;
+    }
+
+    /** Creates the backup's file from what {@code writer} produces, and leaves none if that fails. */
+    public interface FileCreator {
+        void createFile(ContentWriter writer) throws IOException;
+    }
+
+    /** Writes a backup of the running cluster, and starts over whenever a model is deleted before its files are read. */
+    public static void writeWithRetries(KoruClient client, FileCreator target) throws IOException {
+        try {
+            target.createFile(stream -> write(client, stream));
+        } catch (ModelDeletedException outdatedState) {
+            writeWithRetries(client, target);
+        }
+    }
+
+    private static void write(KoruClient client, OutputStream target) throws IOException {
         byte[] state = client.call(ClusterEndpoints.CREATE_BACKUP);
         ZipOutputStream archive = new ZipOutputStream(new BufferedOutputStream(target, ModelStore.CHUNK_BYTES));
         archive.putNextEntry(new ZipEntry(STATE_ENTRY_NAME));
@@ -148,6 +175,10 @@ public record ClusterBackup(Path file, ControllerState state, boolean hasModels)
                 offset += page.length;
             } while (page.length > 0);
         } catch (ApiException e) {
+            ControllerState current = readState(new ByteArrayInputStream(client.call(ClusterEndpoints.CREATE_BACKUP)));
+            if (!Models.hasStoredFile(current, digest)) {
+                throw new ModelDeletedException(modelName, e);
+            }
             throw new ApiException(e.code(), "cannot download model " + modelName + ": " + e.getMessage() + remedy);
         }
         if (!HexFormat.of().formatHex(hasher.digest()).equals(digest)) {

@@ -12,13 +12,16 @@ import dev.koru.runtime.LocalDisk;
 import dev.koru.security.CertificateIssuer;
 import dev.koru.security.ClusterAuthority;
 import dev.koru.security.Credentials;
+import dev.koru.server.ClusterCreation;
 import dev.koru.server.ClusterDirectory;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeDirectoryLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** Creates the node directories of a whole cluster from a backup and the operator's cluster directory. Methods block. */
@@ -40,12 +43,21 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
         for (NodeDirectoryLayout layout : directory.listNodeLayouts()) {
             LocalDisk.open(layout.getDataDirectory()).lock().close();
         }
+        Map<String, String> archivesByNode = new HashMap<>();
+        for (NodeSpec node : nodes) {
+            directory.findArchiveDirectory(node.name()).ifPresent(archive -> archivesByNode.put(node.name(), archive));
+        }
         LocalDisk root = LocalDisk.open(directory.root());
         String nodesName = nodesDirectory.getFileName().toString();
         String previousName = nodesName + "-before-" + Instant.now().toEpochMilli();
         root.rename(nodesName, previousName);
         try {
-            formatNodes(directory, description, backup.state());
+            ControllerState state = Generations.replaceTopology(
+                    backup.state(),
+                    description.cluster().toTopology(),
+                    directory.readDescription().cluster().toTopology().getNodesList());
+            formatNodes(directory, description, state, archivesByNode);
+            directory.writeDescription(description);
         } catch (IOException | RuntimeException e) {
             root.delete(nodesName);
             root.rename(previousName, nodesName);
@@ -66,26 +78,33 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
         ClusterAuthority fresh = ClusterAuthority.create();
         String adminToken = TokenSecrets.generateSecret();
         // The operator certificate stays, because its key has signed the models.
-        ClusterDirectory drill = ClusterDirectory.createKeys(
-                root,
-                new CertificateIssuer(
-                        fresh.nodes(),
-                        fresh.robots(),
-                        CertificateIssuer.load(directory.root()).operator()),
-                adminToken);
-        if (Credentials.hasOperatorKey(directory.root())) {
-            new ClusterAuthority(
-                            fresh.nodes(),
-                            fresh.robots(),
-                            Credentials.loadOperator(directory.root()).identity())
-                    .save(root);
-        }
-
+        CertificateIssuer issuer = new CertificateIssuer(
+                fresh.nodes(),
+                fresh.robots(),
+                CertificateIssuer.load(directory.root()).operator());
         ControllerState state = Generations.createIsolatedCopy(
                 backup.state(), UUID.randomUUID().toString(), TokenSecrets.computeDigest(adminToken));
         ClusterDirectory.Description description =
                 describeCluster(state, ClusterSpec.createLocal(1, 0).nodes());
-        formatNodes(drill, description, state);
+        try (ClusterCreation creation = new ClusterCreation(root)) {
+            ClusterDirectory drill = creation.writeKeys(issuer, adminToken);
+            if (Credentials.hasOperatorKey(directory.root())) {
+                new ClusterAuthority(
+                                fresh.nodes(),
+                                fresh.robots(),
+                                Credentials.loadOperator(directory.root()).identity())
+                        .save(root);
+            }
+            formatNodes(
+                    drill,
+                    description,
+                    state.toBuilder()
+                            .setTopology(description.cluster().toTopology())
+                            .clearFormerNodes()
+                            .build(),
+                    Map.of());
+            creation.commitDescription(description);
+        }
         return description;
     }
 
@@ -98,13 +117,16 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
     }
 
     private void formatNodes(
-            ClusterDirectory target, ClusterDirectory.Description description, ControllerState survivor)
+            ClusterDirectory target,
+            ClusterDirectory.Description description,
+            ControllerState survivor,
+            Map<String, String> archivesByNode)
             throws IOException {
-        Topology topology = description.cluster().toTopology();
-        ControllerState state = Generations.createRecoveredState(
-                survivor.toBuilder().setTopology(topology).build(), Instant.now());
+        Topology topology = survivor.getTopology();
+        ControllerState state = Generations.createRecoveredState(survivor, Instant.now());
         for (NodeSpec node : description.cluster().nodes()) {
-            LocalDisk disk = LocalDisk.open(target.writeNode(description, node).getDataDirectory());
+            LocalDisk disk = LocalDisk.open(target.writeNode(description, node, archivesByNode.get(node.name()))
+                    .getDataDirectory());
             if (node.roles().contains(NodeRole.CONTROLLER)) {
                 backup.copyModels(disk);
                 Controller.format(disk, node.name(), state);
@@ -114,6 +136,5 @@ public record ClusterRebuilder(ClusterDirectory directory, ClusterBackup backup)
                 IngestNode.format(disk, node.name(), topology, state.getStamp().getGeneration());
             }
         }
-        target.writeDescription(description);
     }
 }

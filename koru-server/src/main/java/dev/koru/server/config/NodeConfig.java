@@ -54,6 +54,19 @@ public record NodeConfig(
                 bootstrap);
     }
 
+    public NodeConfig withArchiveDirectory(@Nullable String directory) {
+        return new NodeConfig(
+                formatVersion,
+                clusterId,
+                node,
+                bindHost,
+                dataDirectory,
+                directory,
+                knownCluster,
+                addressOverrides,
+                bootstrap);
+    }
+
     public NodeConfig withBootstrap(Bootstrap values) {
         return new NodeConfig(
                 formatVersion,

@@ -92,6 +92,43 @@ class RestoreTest {
     }
 
     @Test
+    void rollbackThatALateGatewayReturnsOverridesTheBaseline() throws IOException {
+        VirtualModel model = promoteModel();
+        byte[] backup = createBackup();
+        fleet.robots().forEach(robot -> robot.getRobot().setLinkUp(false));
+        rollBack(model);
+        VirtualNode gateway = fleet.cluster()
+                .listNodes()
+                .get(fleet.cluster().listControllers().size());
+        gateway.getMachine().kill();
+        Runnable restartGateway = gateway.hold();
+        restoreOnControllers(backup);
+        client.mutate((api, context) ->
+                api.models().setBaseline(context, model.getName(), BaselineRequest.of(Selector.ALL, true)));
+
+        restartGateway.run();
+        fleet.robots().forEach(robot -> robot.getRobot().setLinkUp(true));
+        runSeconds(90);
+
+        assertThat(fleet.robots()).allMatch(robot -> robot.isRunning(VirtualModel.INSTALLED.getDigest()));
+    }
+
+    /** Restores {@code backup} on empty disks. The dedicated gateway keeps its own. */
+    private void restoreOnControllers(byte[] backup) throws IOException {
+        ControllerState state = Generations.createRecoveredState(
+                StateCodec.readState(new ByteArrayInputStream(backup)), Simulation.START_TIME);
+        for (VirtualNode node : fleet.cluster().listControllers()) {
+            node.getMachine().losePower();
+            node.getMachine().getDisk().wipe();
+            Disk disk = node.getMachine().getDisk().getRoot();
+            Controller.format(disk, node.getName(), state);
+            IngestNode.format(
+                    disk, node.getName(), state.getTopology(), state.getStamp().getGeneration());
+        }
+        runSeconds(40);
+    }
+
+    @Test
     void robotsReturnTheRecallOfAModelThatTheBackupLacks() throws IOException {
         byte[] backup = createBackup();
         VirtualModel model = promoteModel();

@@ -3,20 +3,9 @@ package dev.koru.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
-import dev.koru.api.fleet.RobotRetirement;
-import dev.koru.api.fleet.Selector;
-import dev.koru.api.model.BaselineRequest;
-import dev.koru.controller.Controller;
-import dev.koru.controller.proto.ControllerState;
-import dev.koru.controller.state.Generations;
-import dev.koru.controller.state.StateCodec;
-import dev.koru.ingest.IngestNode;
-import dev.koru.runtime.Disk;
 import dev.koru.testkit.Simulation;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -40,57 +29,10 @@ class RevertKnownIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void retiredRobotReverts() {
-        RobotRetirement retirement = new RobotRetirement(List.of("robot-0"), null);
-        fleet.client().mutate((api, context) -> api.fleet().retireRobots(context, retirement));
-        simulation.runFor(Duration.ofSeconds(5));
-
-        assertRobotRevertsWithin(Duration.ofSeconds(30));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void offlineRobotLeavesAPromotedModelWithinTheLease() {
         robot.getRobot().setLinkUp(false);
 
         assertRobotRevertsWithin(Duration.ofSeconds(150));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void rollbackThatALateGatewayReturnsOverridesTheBaseline() throws IOException {
-        byte[] backup = fleet.client().call(api -> api.cluster().createBackup());
-        fleet.robots().forEach(member -> member.getRobot().setLinkUp(false));
-        rollBackModel();
-        simulation.runFor(Duration.ofSeconds(15));
-        VirtualNode gateway = fleet.cluster()
-                .listNodes()
-                .get(fleet.cluster().listControllers().size());
-        gateway.getMachine().kill();
-        Runnable restartGateway = gateway.hold();
-        restoreOnEmptyDisks(backup);
-        BaselineRequest baseline = BaselineRequest.of(Selector.ALL, true);
-        fleet.client().mutate((api, context) -> api.models().setBaseline(context, model.getName(), baseline));
-
-        restartGateway.run();
-        fleet.robots().forEach(member -> member.getRobot().setLinkUp(true));
-        simulation.runFor(Duration.ofSeconds(90));
-
-        assertRobotHasReverted();
-    }
-
-    private void restoreOnEmptyDisks(byte[] backup) throws IOException {
-        ControllerState state = Generations.createRecoveredState(
-                StateCodec.readState(new ByteArrayInputStream(backup)), Simulation.START_TIME);
-        for (VirtualNode node : fleet.cluster().listControllers()) {
-            node.getMachine().losePower();
-            node.getMachine().getDisk().wipe();
-            Disk disk = node.getMachine().getDisk().getRoot();
-            Controller.format(disk, node.getName(), state);
-            IngestNode.format(
-                    disk, node.getName(), state.getTopology(), state.getStamp().getGeneration());
-        }
-        simulation.runFor(Duration.ofSeconds(40));
     }
 
     private void rollBackModel() {

@@ -1,0 +1,15 @@
+# After a restore, an enroller token could take over a robot
+
+**Found by** a model reviewer, from the code.
+
+**Symptom.** A robot had first enrolled after the backup. Without the restored node's log, an enroller token could enroll another key for it until it renewed its certificate.
+
+**Cause.** The state had no key for the robot, which is how a robot looks before its first enrollment.
+
+**Fix.** After a restore, such an enrollment asks the partitions. A robot that has connected has a key, so only an admin or an enrollment reset lets it enroll again.
+
+**Still open** for a robot that no partition has seen. No surviving node can tell it from a robot that is yet to enroll, which must be accepted.
+
+**Test.** `ControllerRestoreTest.enrollerCannotReplaceTheLostKeyOfARobotThatHasConnected`. Expected to fail: `ControllerKnownIssuesTest.robotThatEnrolledAfterTheBackupAndNeverConnectedCannotBeEnrolledAgain`.
+
+**Cost.** In a restored cluster, a first enrollment by an enroller token needs an answer from every partition.

@@ -1,0 +1,130 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.RollBack;
+import dev.koru.protocol.wire.Assignments;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.Stamp;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Applies a rollback that a restore lost and that returns after the baseline. The baseline was declared without knowing of
+ * it, so the rollback prevails. Needs feature level 4.
+ */
+final class LateRollbacks {
+    private LateRollbacks() {}
+
+    /**
+     * Takes each cohort off the known-good models that an earlier generation had revoked in it.
+     *
+     * @param earlierIds for each cohort, its id in {@code assignments}, or -1
+     */
+    static void applyView(Transaction transaction, Stamp stamp, Assignments assignments, int[] earlierIds) {
+        ControllerState.Builder state = transaction.getState();
+        Set<Long> laterRolloutIds = state.getDecisionsList().stream()
+                .filter(decision -> decision.getKind() == DecisionRecord.Kind.START
+                        && decision.getStamp().getGeneration() > stamp.getGeneration())
+                .map(decision -> state.getRollouts(decision.getRolloutIndex()).getId())
+                .filter(id -> !state.getInterruptedRolloutIdsList().contains(id))
+                .collect(Collectors.toSet());
+        Map<Integer, BitSet> cohortsByState = new TreeMap<>();
+        IntStream.range(0, earlierIds.length)
+                .filter(cohortId -> earlierIds[cohortId] >= 0)
+                .forEach(cohortId -> cohortsByState
+                        .computeIfAbsent(
+                                assignments.getCohortStateIndexes(earlierIds[cohortId]), absent -> new BitSet())
+                        .set(cohortId));
+        cohortsByState.forEach((index, cohortIds) -> Lineages.changeCohorts(
+                state, cohortIds::get, lineage -> addFallback(state, lineage, assignments.getStates(index))));
+        // Each pass removes one known-good model, and the fallback that replaces it may be revoked too.
+        for (int pass = 0; pass < Lineages.MAX_PROMOTION_COUNT; pass++) {
+            BitSet revoked = new BitSet();
+            cohortsByState.forEach((index, cohortIds) -> revoked.or(Cohorts.intersect(
+                    cohortIds,
+                    Lineages.findCohorts(
+                            state.getLineages(),
+                            lineage -> isRevoked(lineage, assignments.getStates(index))
+                                    && !laterRolloutIds.contains(Lineages.getPromotingRolloutId(lineage))))));
+            if (!withdrawKnownGood(transaction, revoked)) {
+                break;
+            }
+        }
+    }
+
+    /** Applies the order of a rollout that the backup lacks. Only a baseline after a restore has a fallback and no rollout. */
+    static void applyOrder(Transaction transaction, String digest, IntPredicate cohortFilter) {
+        BitSet declared = Lineages.findCohorts(
+                transaction.getState().getLineages(),
+                lineage -> Lineages.isKnownGood(lineage, digest) && Lineages.getPromotingRolloutId(lineage) == 0);
+        withdrawKnownGood(transaction, Cohorts.toSet(declared.stream().filter(cohortFilter)));
+    }
+
+    /** Like any rollback, omits the cohorts without a fallback. Returns whether there were others. */
+    private static boolean withdrawKnownGood(Transaction transaction, BitSet cohortIds) {
+        ControllerState.Builder state = transaction.getState();
+        Map<Long, BitSet> cohortsByRollout = new TreeMap<>();
+        Cohorts.intersect(
+                        cohortIds,
+                        Lineages.findCohorts(
+                                state.getLineages(),
+                                lineage -> !Lineages.listFallbacks(lineage).isEmpty()))
+                .stream()
+                .forEach(cohortId -> cohortsByRollout
+                        .computeIfAbsent(
+                                Lineages.getPromotingRolloutId(Lineages.getLineage(state.getLineages(), cohortId)),
+                                absent -> new BitSet())
+                        .set(cohortId));
+        cohortsByRollout.forEach((rolloutId, members) -> {
+            if (rolloutId == 0) {
+                Lineages.changeCohorts(state, members::get, lineage -> withdrawBaseline(state, lineage));
+            } else {
+                RollbackControl.rollBack(
+                        transaction,
+                        RollBack.newBuilder()
+                                .setRollout(HexFormat.of().toHexDigits(rolloutId))
+                                .addAllCohortIds(Cohorts.toList(members))
+                                .build());
+            }
+        });
+        RolloutReconciler.reconcileRollouts(transaction);
+        return !cohortsByRollout.isEmpty();
+    }
+
+    private static Lineage withdrawBaseline(ControllerState.Builder state, Lineage lineage) {
+        String digest = Lineages.findKnownGood(lineage).orElseThrow().getDigest();
+        ModelControl.clearDefault(state, digest);
+        return Lineages.addRevocation(Lineages.demoteKnownGood(lineage), digest);
+    }
+
+    /** Gives a cohort whose only model is revoked the one to which the lost rollback returned it, if that is usable. */
+    private static Lineage addFallback(ControllerState.Builder state, Lineage lineage, DesiredState earlier) {
+        String digest = earlier.getKnownGood().getDigest();
+        boolean isUsable = Models.findIndex(state, digest).stream()
+                .mapToObj(state::getModels)
+                .anyMatch(model -> !model.getRecalled() && !model.getDeleted());
+        return isRevoked(lineage, earlier)
+                        && lineage.getPromotionsCount() == 1
+                        && Lineages.getPromotingRolloutId(lineage) == 0
+                        && isUsable
+                        && !lineage.getRevokedDigestsList().contains(digest)
+                ? lineage.toBuilder()
+                        .addPromotions(0, Lineage.Promotion.newBuilder().setDigest(digest))
+                        .build()
+                : lineage;
+    }
+
+    private static boolean isRevoked(Lineage lineage, DesiredState earlier) {
+        return Lineages.findKnownGood(lineage)
+                .filter(promotion -> earlier.getRevokedDigestsList().contains(promotion.getDigest()))
+                .isPresent();
+    }
+}

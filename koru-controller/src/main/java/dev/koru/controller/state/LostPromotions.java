@@ -1,0 +1,148 @@
+package dev.koru.controller.state;
+
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.DecisionRecord;
+import dev.koru.controller.proto.Lineage;
+import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.protocol.FeatureLevels;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Watches a promotion that a restore has lost. A baseline of an interrupted rollout's model declares that promotion, so it
+ * promotes the rollout again.
+ */
+final class LostPromotions {
+    private LostPromotions() {}
+
+    /** Keeps the gate plans of the rollouts that were active in {@code survivor}, and that the restore has ended. */
+    static void keepPlans(ControllerState.Builder state, ControllerState survivor) {
+        for (int index = 0; index < survivor.getRolloutsCount(); index++) {
+            RolloutRecord rollout = survivor.getRollouts(index);
+            if (Rollouts.isActive(rollout) && rollout.getWatchMillis() > 0) {
+                state.setRollouts(index, state.getRollouts(index).toBuilder().setGatePlan(rollout.getGatePlan()));
+            }
+        }
+    }
+
+    /** Returns {@code backup} with the monitored rollouts of its {@code successor} whose cohorts and metrics it has. */
+    static ControllerState addLostRollouts(ControllerState backup, ControllerState successor) {
+        if (!FeatureLevels.hasFourthLevel(backup.getSettings())
+                || !Metrics.listDefinitions(backup).containsAll(Metrics.listDefinitions(successor))) {
+            return backup;
+        }
+        int cohortCount = backup.getInventory().getTable().getCohortsCount();
+        return backup.toBuilder()
+                .clearLostRollouts()
+                .addAllLostRollouts(Stream.concat(
+                                successor.getLostRolloutsList().stream(), Rollouts.listMonitored(successor).stream())
+                        .filter(rollout -> rollout.getWatchMillis() > 0
+                                && !rollout.getGatePlan().isEmpty()
+                                && Rollouts.getTargetCohorts(rollout).length() <= cohortCount
+                                && backup.getRolloutsList().stream()
+                                        .noneMatch(known -> known.getId() == rollout.getId()))
+                        .toList())
+                .build();
+    }
+
+    /** Runs after a baseline of {@code digest}. Needs feature level 4. */
+    static void resumeWatch(Transaction transaction, String digest) {
+        ControllerState.Builder state = transaction.getState();
+        BitSet declared = Cohorts.intersect(
+                Lineages.findCohorts(state.getLineages(), lineage -> Lineages.isKnownGood(lineage, digest)),
+                Lineages.findCohorts(
+                        transaction.getPreviousState().getLineages(), lineage -> lacksPromotion(lineage, digest)));
+        if (declared.isEmpty()) {
+            return;
+        }
+        addLostRollout(transaction, digest, declared);
+        Optional<RolloutRecord> latest = Rollouts.findLatest(state, digest)
+                .filter(rollout -> state.getInterruptedRolloutIdsList().contains(rollout.getId()));
+        if (latest.isEmpty()) {
+            return;
+        }
+        RolloutRecord rollout = latest.get();
+        boolean resumes = rollout.getState() == RolloutRecord.State.ROLLED_BACK
+                && !rollout.getGatePlan().isEmpty()
+                && Rollouts.getMemberCohorts(rollout).intersects(declared);
+        if (resumes) {
+            promoteRollout(transaction, rollout);
+        }
+        if (resumes || wasPromotedSinceRestore(state, rollout)) {
+            Lineages.changeCohorts(
+                    state,
+                    declared::get,
+                    lineage -> lineage.toBuilder()
+                            .setPromotions(
+                                    lineage.getPromotionsCount() - 1,
+                                    Lineage.Promotion.newBuilder()
+                                            .setDigest(digest)
+                                            .setRolloutId(rollout.getId()))
+                            .build());
+        }
+    }
+
+    /** Returns whether a restore has cleared a history in which {@code digest} does not occur. */
+    private static boolean lacksPromotion(Lineage lineage, String digest) {
+        Lineage lastKnown = ClearedHistories.getLastKnownLineage(lineage);
+        return lineage.getPromotionsCount() == 0
+                && lastKnown.getPromotionsCount() > 0
+                && !Lineages.hasModel(lastKnown, digest);
+    }
+
+    /** Adds the last lost rollout of the model, in the state in which the restore left those of the backup. */
+    private static void addLostRollout(Transaction transaction, String digest, BitSet declared) {
+        ControllerState.Builder state = transaction.getState();
+        List<RolloutRecord> lostRollouts = state.getLostRolloutsList();
+        lostRollouts.stream()
+                .filter(rollout -> Rollouts.hasModel(rollout, digest)
+                        && Rollouts.getMemberCohorts(rollout).intersects(declared))
+                .reduce((earlier, later) -> later)
+                .ifPresent(lost -> {
+                    RolloutRecord.Builder rollout = lost.toBuilder()
+                            .setState(RolloutRecord.State.ROLLED_BACK)
+                            .setModel(Models.getModel(state, digest).getManifest());
+                    GateStepControl.endMonitoring(rollout);
+                    if (state.getRolloutsList().stream()
+                            .anyMatch(other -> other.getName().equals(lost.getName()))) {
+                        rollout.setName(Rollouts.formatId(lost));
+                    }
+                    state.clearLostRollouts()
+                            .addAllLostRollouts(Lists.removeMatches(lostRollouts, lost::equals))
+                            .addInterruptedRolloutIds(lost.getId())
+                            .addRollouts(rollout.setGatePlan(lost.getGatePlan()));
+                    transaction
+                            .withReason("The backup lacks this rollout, which the restored node's own log had.")
+                            .saveDecision(
+                                    state.getRolloutsCount() - 1, rollout, DecisionRecord.Kind.START, new BitSet());
+                });
+    }
+
+    /** The evidence of the stages is lost, so the gate starts from its plan. */
+    private static void promoteRollout(Transaction transaction, RolloutRecord interrupted) {
+        int lastIndex = interrupted.getStagesCount() - 1;
+        RolloutRecord.Builder rollout = interrupted.toBuilder()
+                .setState(RolloutRecord.State.PROMOTED)
+                .setStageIndex(lastIndex)
+                .setWatchEndEpochMillis(transaction.getOrigin().getEpochMillis() + interrupted.getWatchMillis())
+                .clearGateTimeMillis()
+                .clearRobotRankings();
+        WatchCopies.addCopies(rollout, Cohorts.toList(Rollouts.getNextCohorts(rollout)));
+        transaction
+                .withReason("The baseline declares the promotion that a restore has lost.")
+                .saveDecision(
+                        Rollouts.getIndex(transaction.getState(), Rollouts.formatId(rollout)),
+                        rollout,
+                        DecisionRecord.Kind.PROMOTE,
+                        Rollouts.getCanaryCohorts(rollout));
+    }
+
+    private static boolean wasPromotedSinceRestore(ControllerState.Builder state, RolloutRecord rollout) {
+        return Withdrawal.listDecisions(state, rollout).stream()
+                .anyMatch(decision -> decision.getKind() == DecisionRecord.Kind.PROMOTE
+                        && decision.getStamp().getGeneration()
+                                == state.getStamp().getGeneration());
+    }
+}
