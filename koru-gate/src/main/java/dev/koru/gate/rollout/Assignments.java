@@ -128,6 +128,11 @@ final class Assignments {
         return warmUps.isWarmingUp(cohort);
     }
 
+    /** Returns the end of the washout that follows the last switch of {@code cohort}. Robots that switch late postpone it. */
+    long getWashoutEndMillis(int cohort) {
+        return states[cohort].washoutEndMillis;
+    }
+
     long getProbeWashoutMillis() {
         return Math.max(MIN_PROBE_WASHOUT_MILLIS, layout.getSpec().getWarmUpMillis());
     }
@@ -136,6 +141,11 @@ final class Assignments {
     long getMillisSinceSwitch(int cohort) {
         long[] times = states[cohort].switchMillis;
         return times.length == 0 ? Long.MAX_VALUE : observations.getTimeMillis() - times[times.length - 1];
+    }
+
+    /** Returns the time of the first switch of {@code cohort} in the last 7 days; {@link Long#MAX_VALUE} if it had none. */
+    long getFirstSwitchMillis(int cohort) {
+        return streamRecentSwitches(states[cohort]).findFirst().orElse(Long.MAX_VALUE);
     }
 
     /** Returns the time for which {@code cohort} has been assigned the candidate since {@code sinceMillis}. */

@@ -208,8 +208,7 @@ final class CohortRule {
         }
         SiteComparison.Result run = state.site.compareSince(state.runTotals);
         if (!isSaturated(state, run)
-                && new RiseAttribution(context, comparison, state.metric)
-                        .needsProbe(state.cohort, !comparison.hasUnaffectedClassControls(state.cohort))) {
+                && new RiseAttribution(context, comparison, state.metric).needsProbe(state.cohort)) {
             context.alarms.raiseAlarm(
                     Alarm.ofSuspicion(state.cohort, state.metric, run.observedCount(), run.expectedCount()));
             restartRun(state);

@@ -27,6 +27,9 @@ import java.util.stream.Stream;
 final class Holds {
     private static final int MAX_LISTED_COHORT_COUNT = 20;
     static final double MIN_HOLDING_RATIO = 6;
+    private static final double MIN_HOLDING_PROGRESS = 0.3;
+    private static final long MAX_WIDE_STAGE_PROBE_MILLIS =
+            Duration.ofMinutes(15).toMillis();
     private static final double MIN_CANDIDATE_SHARE = 0.8;
 
     /** The canaries must work this share of their usual time during the planned length of the stage. */
@@ -131,8 +134,9 @@ final class Holds {
     }
 
     /**
-     * Among hundreds of canaries some local probe is always open. It holds only a narrow stage, for a large rise that
-     * began within twice the stage's planned length.
+     * A local probe holds the stage while its exact test points to harm. In the first stage's canaries, and in a stage with few, it
+     * also does while its counts favor harm. Among hundreds, some such probe is always open, so it must be a large and early one.
+     * Any probe of the first metric in a first-stage canary must have ended before a certifying stage passes.
      */
     private boolean holdsStage(Probe probe) {
         StageSchedule schedule = stage.getSchedule();
@@ -141,12 +145,25 @@ final class Holds {
                         > (schedule.isNarrow() ? schedule.getCanaryCount() : layout.getCohortCount())) {
             return true;
         }
-        return schedule.isNarrow()
-                && probe instanceof IncidentProbe incidentProbe
-                && incidentProbe.estimateRatio() >= MIN_HOLDING_RATIO
-                && probe.state.getStartMillis()
-                        <= stage.getRecord().getStartMillis()
-                                + 2 * stage.getRecord().getPeriodMillis();
+        if (!(probe instanceof IncidentProbe incidentProbe)) {
+            return false;
+        }
+        boolean large = incidentProbe.estimateRatio() >= MIN_HOLDING_RATIO;
+        if (probe.getHarmProgress() >= MIN_HOLDING_PROGRESS) {
+            return true;
+        }
+        boolean firstStageCanaries = probe.streamCohorts().allMatch(context::isFirstStageCanary);
+        if (firstStageCanaries && probe.state.getMetric() == 0 && schedule.isCertifying()) {
+            return true;
+        }
+        if (firstStageCanaries || schedule.hasFewCanaries()) {
+            return large || incidentProbe.favorsHarm();
+        }
+        long delayMillis = probe.state.getStartMillis() - stage.getRecord().getStartMillis();
+        return large
+                && (schedule.isNarrow()
+                        ? delayMillis <= 2 * getPlannedMillis()
+                        : delayMillis <= getPlannedMillis() && probe.getElapsedMillis() < MAX_WIDE_STAGE_PROBE_MILLIS);
     }
 
     private void checkMetricsArrive() {

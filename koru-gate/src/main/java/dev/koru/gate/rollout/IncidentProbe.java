@@ -125,6 +125,41 @@ final class IncidentProbe extends Probe {
         saveState();
     }
 
+    @Override
+    boolean delaysFirstDraw(Decision decision) {
+        int[] cohorts = streamCohorts().toArray();
+        if (!Reversal.isRunning(context, state)
+                || cohorts.length == 0
+                || !Arrays.stream(cohorts).allMatch(decision::canRedraw)) {
+            return false;
+        }
+        Reversal reversal = new Reversal(context, state, cohorts);
+        Reversal.Verdict verdict = reversal.computeVerdict();
+        switch (verdict) {
+            case ASSIGN_CANDIDATE -> assignArm(cohorts, Assignments.Arm.CANDIDATE);
+            case ASSIGN_OLD_MODEL -> assignArm(cohorts, Assignments.Arm.OLD);
+            case HARM -> {
+                decision.actOnAlarm(reversal.createAlarm());
+                ClassSuspicion.raiseIfShared(context, state.getScope(), state.getMetric());
+            }
+            case INCONCLUSIVE -> setFirstCounts(reversal.readReturnCounts());
+            case OPEN -> {}
+        }
+        return verdict != Reversal.Verdict.INCONCLUSIVE;
+    }
+
+    private void assignArm(int[] cohorts, Assignments.Arm arm) {
+        Arrays.stream(cohorts).forEach(cohort -> context.assignments.setProbeArm(cohort, arm));
+    }
+
+    /** Replaces the totals, because an idle probe repeats its verdict until it can draw. */
+    private void setFirstCounts(ArmCounts counts) {
+        state.setObservedCounts(state.getMetric(), counts.observedCount())
+                .setExpectedCounts(state.getMetric(), counts.expectedCount())
+                .setCandidateObservedCount(counts.observedCount())
+                .setCandidateExpectedCount(counts.expectedCount());
+    }
+
     private boolean isRecurrence() {
         return getOffset().hasProvisionalMillis()
                 && state.getStartMillis() - getOffset().getProvisionalMillis() < RECURRENCE_WINDOW_MILLIS;
@@ -310,6 +345,11 @@ final class IncidentProbe extends Probe {
         return pointsToCandidate()
                 ? getElapsedMillis() >= MIN_TIMEOUT_MILLIS
                 : getElapsedMillis() >= (computeEvidence() > 0 ? 2 * TIMEOUT_MILLIS : TIMEOUT_MILLIS);
+    }
+
+    /** Returns whether the evidence so far is nearer to harm than to none. */
+    boolean favorsHarm() {
+        return computeLogLikelihoodRatio() > 0;
     }
 
     /** A fleet that is still silent may be so because of the candidate. A robot that reconnects must then get the old model. */

@@ -23,6 +23,7 @@ final class Monitors implements CountListener {
     private final long candidateModelId;
     private final GrossHarmRule grossHarm;
     private final SiteRule siteRule;
+    private final CanaryDetector canaryDetector;
     private final CrashRule crashRule;
     private final DenseDetectors denseDetectors;
     private final BurstWeights burstWeights;
@@ -35,6 +36,7 @@ final class Monitors implements CountListener {
         burstWeights = new BurstWeights(context);
         cohortRule = new CohortRule(context);
         siteRule = new SiteRule(context);
+        canaryDetector = new CanaryDetector(context);
         rateRule = new RateRule(context);
         detectors = new Detectors(context, grossHarm, cohortRule, siteRule);
         crashRule = new CrashRule(context);
@@ -94,6 +96,9 @@ final class Monitors implements CountListener {
         }
         if (onCandidate && !inWashout) {
             detectors.addEvent(cohort, metric, kind);
+            if (kind.isCounted()) {
+                canaryDetector.addEvent(cohort, metric);
+            }
         }
     }
 
@@ -134,6 +139,7 @@ final class Monitors implements CountListener {
         cohortRule.runTests();
         rateRule.runTests();
         siteRule.runTests();
+        canaryDetector.runTests();
         floodRule.runChecks();
         warmUpClock.advanceTime();
         crashRule.runChecks();

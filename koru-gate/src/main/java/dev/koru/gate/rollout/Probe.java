@@ -67,6 +67,11 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     /** Adds the finished period to the tests, and returns whether the suspicion is cleared. */
     abstract boolean scorePeriod(RandomGenerator random);
 
+    /** Runs what precedes the first random period, and returns whether that continues. */
+    boolean delaysFirstDraw(Decision decision) {
+        return false;
+    }
+
     Outcome advanceProbe(Decision decision) {
         if (lacksData(decision)) {
             staleSinceMillis = Math.min(staleSinceMillis, context.getTimeMillis());
@@ -89,7 +94,7 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
             if (cleared) {
                 return Outcome.CLEAR;
             }
-        } else if (context.getTimeMillis() < state.getNextDrawMillis()) {
+        } else if (context.getTimeMillis() < state.getNextDrawMillis() || delaysFirstDraw(decision)) {
             return Outcome.OPEN;
         }
         if (hasTimedOut() || streamSample().noneMatch(context::hasSwitchesForDraw)) {

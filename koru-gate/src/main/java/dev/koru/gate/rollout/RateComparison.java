@@ -254,14 +254,6 @@ final class RateComparison {
                 .orElse(0);
     }
 
-    /** Returns whether each class of {@code cohort} has enough controls to show a rise like its own, and they show none. */
-    boolean hasUnaffectedClassControls(int cohort) {
-        return Arrays.stream(risenClasses).noneMatch(risen -> layout.isMember(cohort, risen))
-                && Arrays.stream(layout.getScopes(cohort))
-                        .filter(layout::isPooled)
-                        .allMatch(scope -> sumMembers(expectedCounts[0], scope) >= expectedCounts[1][cohort]);
-    }
-
     /** Returns whether the canaries of {@code scope} outside {@code site} confirm a rise by {@code ratio}. */
     boolean isConfirmedElsewhere(int scope, int site, double ratio) {
         IntPredicate elsewhere = cohort -> isTestedCanary(cohort, scope) && layout.getSite(cohort) != site;
@@ -271,6 +263,11 @@ final class RateComparison {
                                 .mapToDouble(this::countAffectedRobots)
                                 .sum()
                         >= MIN_CONFIRMING_ROBOT_COUNT;
+    }
+
+    /** Returns whether the canaries of {@code site} confirm a large rise without the worst of them. */
+    boolean isConfirmedAtSite(int site) {
+        return computeTrimmedEvidence(site, ShareCusum.RATIO, ShareCusum.NULL_RATIO) >= MIN_CONFIRMING_EVIDENCE;
     }
 
     /** Returns the canary of {@code scope} with the strongest evidence of a rise. */
@@ -324,10 +321,15 @@ final class RateComparison {
             }
             widerStrength = Math.max(widerStrength, strength);
         }
-        int[] canaries = Arrays.stream(layout.getMembers(best))
+        return layout.isPooled(best) ? best : narrowSite(best);
+    }
+
+    /** Returns the only canary of a site or cohort; {@code area} itself if it has several. */
+    int narrowSite(int area) {
+        int[] canaries = Arrays.stream(layout.getMembers(area))
                 .filter(context.assignments::isCanary)
                 .toArray();
-        return !layout.isPooled(best) && canaries.length == 1 ? canaries[0] : best;
+        return canaries.length == 1 ? canaries[0] : area;
     }
 
     /** Returns the log likelihood ratio of a rise on the candidate, in the members of {@code area} that pass {@code filter}. */

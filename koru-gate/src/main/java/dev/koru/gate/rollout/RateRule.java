@@ -326,33 +326,48 @@ final class RateRule {
     }
 
     private void testOnset(Test test, long onsetMillis, double onsetProbability) {
+        testOnset(test, onsetMillis, onsetProbability, cohort -> true);
+    }
+
+    private void testOnset(Test test, long onsetMillis, double onsetProbability, IntPredicate filter) {
         RateComparison comparison =
-                compareRates(test.metric, onsetMillis, cohort -> true).orElse(null);
+                compareRates(test.metric, onsetMillis, filter).orElse(null);
         if (comparison == null) {
             return;
         }
         double threshold = (isSmallShare() ? OVERSHOOT_FACTOR : 1)
                 / (onsetProbability * context.budget.getRateLevel(stageIndex, test.scope, test.metric));
-        if (computeLikelihoodRatio(comparison, test.scope) >= threshold) {
-            raiseAlarmOrSuspicion(test, comparison, onsetMillis);
+        if (computeLikelihoodRatio(comparison, test.scope) < threshold) {
+            return;
+        }
+        int worstCanary = comparison.findWorstCanary(test.scope);
+        if (RiseAttribution.hasRiseOnOldModel(context, worstCanary, test.metric)) {
+            testOnset(test, onsetMillis, onsetProbability, filter.and(cohort -> cohort != worstCanary));
+        } else {
+            raiseAlarmOrSuspicion(test, comparison, worstCanary, onsetMillis);
         }
     }
 
-    private void raiseAlarmOrSuspicion(Test test, RateComparison comparison, long onsetMillis) {
+    private void raiseAlarmOrSuspicion(Test test, RateComparison comparison, int worstCanary, long onsetMillis) {
         int scope = comparison.narrowScope(test.scope);
-        int worstCanary = comparison.findWorstCanary(test.scope);
-        boolean confirmed = Arrays.stream(RATIOS)
-                .filter(ratio -> ratio >= getMinRatio(test.scope))
-                .anyMatch(ratio -> comparison.isConfirmedElsewhere(test.scope, layout.getSite(worstCanary), ratio));
-        if (confirmed
-                || !new RiseAttribution(context, comparison, test.metric)
-                        .needsProbe(worstCanary, /* classMayHaveRisen= */ false)) {
+        int site = layout.getSite(worstCanary);
+        boolean confirmed = comparison.isConfirmedAtSite(site)
+                || Arrays.stream(RATIOS)
+                        .filter(ratio -> ratio >= getMinRatio(test.scope))
+                        .anyMatch(ratio -> comparison.isConfirmedElsewhere(test.scope, site, ratio));
+        // The canaries at other sites keep the candidate, so that they can still confirm the rise.
+        int suspected = layout.isPooled(scope) ? comparison.narrowSite(site) : scope;
+        boolean awaitsConfirmation = context.getTimeMillis() - onsetMillis
+                < (layout.isCohort(suspected) ? RiseAttribution.SUDDEN_MILLIS : CanaryDetector.DIRECT_RULE_MILLIS);
+        if (confirmed || !new RiseAttribution(context, comparison, test.metric).needsProbe(worstCanary)) {
             raiseAlarm(scope, test.metric);
-        } else if (onsetMillis > test.suspicionMillis) {
+        } else if (onsetMillis > test.suspicionMillis && !awaitsConfirmation) {
             test.suspicionMillis = context.getTimeMillis();
-            Alarm suspicion = Alarm.ofSuspicion(
-                    scope, test.metric, comparison.getObservedCount(scope), comparison.getExpectedCount(scope));
-            context.alarms.raiseAlarm(suspicion);
+            context.alarms.raiseAlarm(Alarm.ofSuspicion(
+                    suspected,
+                    test.metric,
+                    comparison.getObservedCount(suspected),
+                    comparison.getExpectedCount(suspected)));
         }
     }
 

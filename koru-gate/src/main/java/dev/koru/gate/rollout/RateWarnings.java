@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import java.util.Arrays;
@@ -23,6 +24,13 @@ final class RateWarnings {
 
     /** Among more canaries, one is always above its threshold. */
     private static final int MAX_CANARY_COUNT = 50;
+
+    /** A tenfold rise has about this ratio in a quiet cohort, whose baseline is mostly that of its neighbors. */
+    private static final double EXCLUDED_RATIO = 6;
+
+    // A lone canary holds any stage above this log likelihood ratio for this rate ratio.
+    private static final double MILD_RATIO = 3;
+    private static final double MAX_MILD_EVIDENCE = 1;
 
     private static final long RECENT_MILLIS = 600_000;
 
@@ -52,7 +60,39 @@ final class RateWarnings {
                 THRESHOLD_GROWTH * Math.log(Math.max(1, (double) stage.getElapsedMillis() / (double) plannedMillis));
         IntStream scopes =
                 stage.getIndex() == 0 ? streamFirstStageScopes(thresholdIncrease) : streamAgedScopes(thresholdIncrease);
-        return scopes.flatMap(context::streamEligible).filter(context.assignments::isCanary);
+        return IntStream.concat(scopes, streamUnclearedCanaries())
+                .flatMap(context::streamEligible)
+                .filter(context.assignments::isCanary);
+    }
+
+    /**
+     * Returns the first stage's canaries whose events in all stages so far show a rise or, before 100%, do not exclude a
+     * tenfold one. A quiet canary has too few events in any one stage, and a probe that clears removes none of them.
+     */
+    private IntStream streamUnclearedCanaries() {
+        long rolloutStartMillis = context.stage.getRecord().getRolloutStartMillis();
+        int[] canaries =
+                layout.streamCohorts().filter(context::isFirstStageCanary).toArray();
+        if (canaries.length == 0 || canaries.length > MAX_CANARY_COUNT) {
+            return IntStream.empty();
+        }
+        // A stated soak limits the stage to what that time can show.
+        boolean certifies = context.stage.getIndex() == layout.getSpec().getStagesCount() - 2
+                && !context.stage.getSchedule().getStage().hasSoakMillis();
+        RateComparison comparison = rateRule.compareRates(
+                        0, Math.max(rolloutStartMillis, context.eventLog.getCompleteSinceMillis(0)), cohort -> true)
+                .orElseThrow();
+        return Arrays.stream(canaries)
+                .filter(cohort -> comparison.getExpectedCount(cohort) > 0
+                        && (comparison.computePlainEvidence(cohort, MILD_RATIO)
+                                        > MAX_MILD_EVIDENCE + Math.log(canaries.length)
+                                || (certifies && mayHaveLargeRise(comparison, cohort))));
+    }
+
+    private static boolean mayHaveLargeRise(RateComparison comparison, int cohort) {
+        return new ArmCounts(comparison.getObservedCount(cohort), comparison.getExpectedCount(cohort))
+                        .computeEvidence(EXCLUDED_RATIO, 1)
+                > Math.log(ErrorBudget.CERTIFICATION_LEVEL);
     }
 
     private IntStream streamFirstStageScopes(double thresholdIncrease) {

@@ -11,6 +11,8 @@ import dev.koru.gate.experiment.Period;
 import dev.koru.gate.proto.GatePlan;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -35,6 +37,9 @@ final class RolloutContext {
     final WorkLog workLog;
     final Alarms alarms;
 
+    /** By cohort * metric count + metric. */
+    private final Map<Integer, SiteComparison> siteComparisons = new HashMap<>();
+
     RolloutContext(GatePlan plan, FleetCounts counts) {
         layout = new Layout(plan);
         observations = new Observations(layout, counts);
@@ -56,6 +61,20 @@ final class RolloutContext {
 
     double getTimeSeconds() {
         return (double) getTimeMillis() * 0.001;
+    }
+
+    /** The first call, at the cohort's first event on the candidate, fixes how much worse than its site the cohort is anyway. */
+    SiteComparison getSiteComparison(int cohort, int metric) {
+        return siteComparisons.computeIfAbsent(
+                cohort * layout.getIncidentMetricCount() + metric,
+                index -> new SiteComparison(this, cohort, metric, true));
+    }
+
+    /** Returns whether {@code cohort} got the candidate when the rollout began, in a stage with few canaries. */
+    boolean isFirstStageCanary(int cohort) {
+        return assignments.isCanary(cohort)
+                && assignments.getFirstSwitchMillis(cohort) == stage.getRecord().getRolloutStartMillis()
+                && new StageSchedule(layout, 0).hasFewCanaries();
     }
 
     /** Returns whether probes and swaps are allowed. */

@@ -59,6 +59,18 @@ final class SiteComparison {
                         / Math.max(getRecentExpectedCount(cohort) * computeRecentSiteLevel(), 0.1));
     }
 
+    /** Returns the counted events per working second that the old model would have, at the site's level of the last hour. */
+    double predictRate() {
+        return predictRate(computeRecentSiteLevel());
+    }
+
+    private double predictRate(double siteLevel) {
+        return context.offsets.getRate(metric, cohort)
+                * ownLevel
+                * siteLevel
+                * Tolerances.getToleratedRatio(context.layout.getMetric(metric));
+    }
+
     Totals readTotals() {
         return new Totals(
                 readCounts(cohort, canary),
@@ -87,10 +99,7 @@ final class SiteComparison {
         double siteLevel = Math.max(
                 computeRecentSiteLevel(),
                 (controlCount - Math.sqrt(controlCount)) / (controlRate * controls.seconds()));
-        double rate = context.offsets.getRate(metric, cohort)
-                * ownLevel
-                * siteLevel
-                * Tolerances.getToleratedRatio(layout.getMetric(metric));
+        double rate = predictRate(siteLevel);
         return new Result(
                 (double) own.eventCount(),
                 rate * own.seconds(),

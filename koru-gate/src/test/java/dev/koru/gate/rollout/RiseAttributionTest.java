@@ -4,7 +4,6 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
@@ -34,7 +33,10 @@ class RiseAttributionTest {
         fleet.runFor(Duration.ofMinutes(20));
 
         fleet.assertNoRollback();
-        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).hasSize(1);
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED))
+                .filteredOn(notice -> notice.getCohortIdsList().contains(canaryId))
+                .singleElement()
+                .satisfies(notice -> assertThat(notice.getCohortIdsList()).containsExactly(canaryId));
     }
 
     @ParameterizedTest
@@ -45,10 +47,9 @@ class RiseAttributionTest {
 
         fleet.setBehavior(multiplyTakeovers(12, robot -> robot.cohort.id() == canaryId));
 
-        Evidence.Rule rule = fleet.awaitRollback(Duration.ofMinutes(timeoutMinutes))
-                .getEvidence()
-                .getRule();
-        assertThat(rule == Evidence.Rule.RULE_PROBE).isEqualTo(!probesOff);
+        assertThat(fleet.awaitRollback(Duration.ofMinutes(timeoutMinutes)).getCohortIdsList())
+                .containsExactly(canaryId);
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED)).hasSize(probesOff ? 0 : 1);
     }
 
     @Test

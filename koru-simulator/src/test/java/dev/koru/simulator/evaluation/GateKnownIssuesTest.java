@@ -3,13 +3,9 @@ package dev.koru.simulator.evaluation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
-import dev.koru.simulator.scenario.Scenario;
-import dev.koru.simulator.scenario.ScenarioLoader;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -90,12 +86,6 @@ class GateKnownIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void shockInOneCanaryRollsBackAtMostOnePercent() {
-        assertRareFalseRollbacks("canary-shock");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void surgeAfterThePromotionRollsBackAtMostOnePercent() {
         assertRareFalseRollbacks("fleet-surge");
     }
@@ -122,22 +112,11 @@ class GateKnownIssuesTest {
     }
 
     private static void assertAtMostTrials(int maxCount, String scenarioName, Predicate<TrialResult> violation) {
-        Scenario scenario = ScenarioLoader.load(Path.of("../scenarios/gate/known-issues", scenarioName + ".yaml"));
-        List<Long> violatingSeeds = LongStream.rangeClosed(1, TRIAL_COUNT)
-                .filter(seed -> violation.test(runTrial(scenario, seed)))
-                .limit(maxCount + 1L)
-                .boxed()
-                .toList();
+        List<Long> violatingSeeds =
+                SeededTrials.listViolatingSeeds("known-issues/" + scenarioName, TRIAL_COUNT, maxCount, violation);
         assertAll(() -> assertThat(violatingSeeds)
                 .as("seeds of %s with a violation", scenarioName)
                 .hasSizeLessThanOrEqualTo(maxCount));
-    }
-
-    private static TrialResult runTrial(Scenario scenario, long seed) {
-        return new TrialRunner(seed, 1, 1, () -> {})
-                .runTrials(List.of(scenario), GateTrial::runTrial)
-                .get(0)
-                .get(0);
     }
 
     private static TrialResult.Harm getHarm(TrialResult result) {
