@@ -5,17 +5,21 @@ model that was never loaded.
 
 **Cause.** No exit code meant that nothing was switched.
 
-**Fix.** Exit code 75 declines the grant, and the agent asks for another. Exit code 1 after the deadline still counts as a
-failure: the agent cannot tell it from a model that fails its health check after 2 s, and ignoring those would hide real crashes
-from the gate. The reproducer's hook therefore now exits with 75.
+**First fix.** Exit code 75 declines the grant. A hook that was written for 7ed38c35 still declined with 1.
 
-**Rejected rules.** A second model tester looked for a rule that covers a hook that still exits with 1. The agent's log now names
-the remedy instead.
+**Fix.** After a late failure, the agent reverts and runs `activate` for the known-good model with the *expired* deadline. That
+result does not depend on the timing of a safe point: a hook that checks the deadline must decline. If the code differs from the failure's,
+the model has failed, and the gate is told. If it is the same, the attempt is neither a crash nor a success, and is repeated with a backoff.
 
-- Ignoring late failures: an early stage passes with half of the canary robots on the candidate, so a model that cannot start on one hardware revision would pass.
-- Counting only the Nth late failure: a hook that usually misses the deadline still rolls back a good model, only later, and a crashing one runs N times.
-- Repeating the hook for the known-good model as a control: the next safe point is independent of the last, so one control only halves the false crashes, and more delay every real one.
+**Rejected rules.**
 
-**Test.** `HookSwitchTest`. Its `hookThatExitsWithOneAfterTheGrantDeadlineIsNoFailure` is expected to fail.
+- Ignoring all late failures would hide the crashes of every hook that takes over a second.
+- Counting only the Nth late failure rolls back the good model later.
+- A control run with a fresh deadline only halves the false crashes, because the next safe point is independent of the last.
 
-**Cost.** A hook that checks the deadline must change its exit code.
+**Limit.** A hook that both declines and fails with one code after the deadline gives the same observation in two cases that need
+opposite answers. Its robot stays on the known-good model. The stage holds if under half of the canaries, or 80% in the last stage, reach the candidate.
+
+**Test.** `HookSwitchTest.exitWithOneAfterTheGrantDeadlineIsAFailureUnlessTheHookDeclinesWithOne`.
+
+**Cost.** The gate learns of a late failure two hook runs later. The revert does not wait.

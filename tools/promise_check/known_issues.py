@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-"""An expected failure: a robot with an agent of the first release must stay in service through two rollbacks in a row.
-
-Exits with 0 while that bug exists, and with 1 if the robot stays in service or the set-up fails.
+"""A robot with an agent of the first release must stay in service through two rollbacks in a row.
 
 Usage: known_issues.py LAUNCHER_OF_THE_FIRST_RELEASE
 """
@@ -11,7 +9,6 @@ from pathlib import Path
 
 from cluster import LAUNCHER
 from harness import PromiseCheck, compute_digest, run_check
-from timing import require_condition
 from upgrade import promote_model, require_model
 
 
@@ -29,12 +26,9 @@ def roll_back_twice(check: PromiseCheck) -> None:
         check.add_violation(f"before the second rollback, {robot.name} got {robot.errors}")
 
     check.roll_back("second", second_digest)
-    require_condition("safe stop or revert", lambda: robot.errors or check.count_robots(compute_digest("good")))
-
-    if any(message["type"] == "safe_stop" for message in robot.errors):
-        print(f"Expected failure: {robot.name} got {robot.errors}")
-    else:
-        check.add_violation(f"the expected failure did not occur: {robot.name} got no safe_stop")
+    require_model(check, compute_digest("good"))
+    if robot.errors:
+        check.add_violation(f"in the second rollback, {robot.name} got {robot.errors}")
 
 
 if __name__ == "__main__":

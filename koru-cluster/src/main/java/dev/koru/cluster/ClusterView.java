@@ -5,6 +5,7 @@ import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.MonitoredRollouts;
+import dev.koru.protocol.wire.RetiredRobots;
 import dev.koru.protocol.wire.Revocations;
 import dev.koru.protocol.wire.Stamp;
 import dev.koru.protocol.wire.Topology;
@@ -23,7 +24,8 @@ public record ClusterView(
         FleetTable fleet,
         Assignments assignments,
         MonitoredRollouts rollouts,
-        Revocations revocations) {
+        Revocations revocations,
+        RetiredRobots retiredRobots) {
     public static final ClusterView EMPTY = new ClusterView(
             Stamp.getDefaultInstance(),
             ClusterSettings.getDefaultInstance(),
@@ -31,7 +33,8 @@ public record ClusterView(
             FleetTable.getDefaultInstance(),
             Assignments.getDefaultInstance(),
             MonitoredRollouts.getDefaultInstance(),
-            Revocations.getDefaultInstance());
+            Revocations.getDefaultInstance(),
+            RetiredRobots.getDefaultInstance());
 
     public ClusterView applyUpdate(ViewUpdate update) {
         return new ClusterView(
@@ -41,7 +44,8 @@ public record ClusterView(
                 updateFleet(update),
                 updateAssignments(update),
                 update.hasRollouts() ? update.getRollouts() : rollouts,
-                update.hasRevocations() ? update.getRevocations() : revocations);
+                update.hasRevocations() ? update.getRevocations() : revocations,
+                update.hasRetiredRobots() || update.hasFleet() ? update.getRetiredRobots() : retiredRobots);
     }
 
     /** Returns the update that turns this view into {@code next}. */
@@ -51,6 +55,7 @@ public record ClusterView(
         findChange(next, ClusterView::topology).ifPresent(update::setTopology);
 
         findChange(next, ClusterView::revocations).ifPresent(update::setRevocations);
+        findChange(next, ClusterView::retiredRobots).ifPresent(update::setRetiredRobots);
         if (!hasSameGeneration(next)) {
             return update.setFleet(next.fleet)
                     .setAssignments(next.assignments)
@@ -79,7 +84,8 @@ public record ClusterView(
                 share(fleet, other.fleet),
                 share(assignments, other.assignments),
                 share(rollouts, other.rollouts),
-                revocations);
+                revocations,
+                share(retiredRobots, other.retiredRobots));
     }
 
     private boolean hasSameGeneration(ClusterView other) {

@@ -4,6 +4,7 @@ import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.Hello;
+import dev.koru.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class DirectiveTracker {
     private static final int MAX_TRACKED_ORDERS = 256;
 
+    private final EventLoop eventLoop;
     private final boolean obeysOrders;
+    private final FirstReleaseReverts firstReleaseReverts = new FirstReleaseReverts();
 
     /** The orders that either side has sent. Every directive repeats their settlement, since a robot can reject a stamp. */
     private final List<Long> orderIds = new ArrayList<>();
@@ -30,7 +33,11 @@ final class DirectiveTracker {
     private long addressListId;
     private int settledCount;
 
-    DirectiveTracker(Hello hello, CohortState first) {
+    /** The last update omitted a revocation. */
+    private boolean revocationDelayed;
+
+    DirectiveTracker(EventLoop eventLoop, Hello hello, CohortState first) {
+        this.eventLoop = eventLoop;
         obeysOrders = hello.getObeysRevertOrders();
         addressListId = hello.getAddressListId();
         sentState = first;
@@ -58,7 +65,16 @@ final class DirectiveTracker {
     /** An agent that ignores orders gets the masked state. That keeps its own stamp, so it cannot stop a later rollout. */
     Directive createDirective(FleetView view, FleetView.Placement robot) {
         CohortState state = view.getState(robot.cohortId());
-        return view.createDirective(robot.cohortId(), obeysOrders ? state.getSaved() : state.getMasked());
+        return view.createDirective(
+                robot.cohortId(),
+                obeysOrders
+                        ? state.getSaved()
+                        : firstReleaseReverts.adaptState(state.getMasked(), eventLoop.getTimeMillis()));
+    }
+
+    /** See {@link FirstReleaseReverts}. */
+    boolean isRevocationDue(long nowMillis) {
+        return firstReleaseReverts.isRevocationDue(nowMillis);
     }
 
     /**
@@ -80,12 +96,13 @@ final class DirectiveTracker {
 
     /** Returns the current update, and records it as sent. */
     DirectiveUpdate.Builder takeUpdate(FleetView view, FleetView.Placement robot) {
-        Directive previous = sentDirective;
+        Directive previous = revocationDelayed ? Directive.getDefaultInstance() : sentDirective;
         sentState = view.getState(robot.cohortId());
         sentDirective = view.createDirective(robot.cohortId(), sentState.getSaved());
         DirectiveUpdate.Builder update = DirectiveUpdate.newBuilder()
                 .setDirective(SentRevocations.omitSent(createDirective(view, robot), previous));
         if (!obeysOrders) {
+            revocationDelayed = firstReleaseReverts.isDelaying();
             return update;
         }
         settledCount = update.addAllSettledOrderIds(listSettledOrderIds(view)).getSettledOrderIdsCount();

@@ -8,11 +8,16 @@ import dev.koru.protocol.wire.ClusterSettings;
 import dev.koru.protocol.wire.DesiredState;
 import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.MonitoredRollout;
+import dev.koru.protocol.wire.RetiredRobots;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Stamp;
+import dev.koru.protocol.wire.Summary;
 import dev.koru.protocol.wire.Topology;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -38,6 +43,7 @@ final class FleetView {
     private final List<RevertOrder> orders;
     private final AddressLists addresses;
     private final CohortStates states;
+    private final Stamp statesStamp;
 
     private FleetView(ClusterView clusterView, List<RevertOrder> knownOrders, @Nullable FleetView previous) {
         this.clusterView = clusterView;
@@ -55,9 +61,13 @@ final class FleetView {
                         .collect(Collectors.groupingBy(cache -> findRobot(cache.getRobotName())
                                 .map(Placement::siteId)
                                 .orElse(-1))));
-        states = previous != null && hasSameStates(previous)
-                ? previous.states
-                : new CohortStates(clusterView.fleet(), clusterView.assignments(), orders);
+        if (previous != null && hasSameStates(previous)) {
+            states = previous.states;
+            statesStamp = previous.statesStamp;
+        } else {
+            states = new CohortStates(clusterView.fleet(), clusterView.assignments(), orders);
+            statesStamp = clusterView.stamp();
+        }
     }
 
     /** Returns a view with those of {@code knownOrders} that {@code next} has not settled. */
@@ -82,6 +92,26 @@ final class FleetView {
                         robotId,
                         cohortId,
                         clusterView.fleet().getCohorts(cohortId).getSiteId()));
+    }
+
+    /** Returns the cohort of a robot, even of a revoked one, or the last cohort of a retired one. */
+    OptionalInt findLastCohortId(String name) {
+        int robotId = robotIds.findId(name);
+        if (robotId == RobotIds.ABSENT) {
+            return OptionalInt.empty();
+        }
+        int cohortId = clusterView.fleet().getRobotCohortIds(robotId);
+        if (cohortId >= 0) {
+            return OptionalInt.of(cohortId);
+        }
+        RetiredRobots retired = clusterView.retiredRobots();
+        int index = Collections.binarySearch(retired.getRobotIdsList(), robotId);
+        return index < 0 ? OptionalInt.empty() : OptionalInt.of(retired.getLastCohortIds(index));
+    }
+
+    /** Returns a stamp since which no cohort's state has changed. */
+    Stamp getStatesStamp() {
+        return statesStamp;
     }
 
     boolean isRevoked(String robotName) {
@@ -144,6 +174,24 @@ final class FleetView {
 
     CohortState getState(int cohortId) {
         return states.getState(cohortId);
+    }
+
+    /** Returns true if {@code signal} is a failure in an attempt that has ended in the cohort, and would count against another one. */
+    boolean isFromEndedAttempt(Summary signal, int cohortId) {
+        DesiredState desired = getState(cohortId).getSaved();
+        long rolloutId = signal.getRolloutId();
+        if (rolloutId == 0 || rolloutId == desired.getRolloutId() || rolloutId == desired.getKnownGoodRolloutId()) {
+            return false;
+        }
+        boolean hasOtherAttempt = false;
+        for (MonitoredRollout rollout : clusterView.rollouts().getRolloutsList()) {
+            if (rollout.getRolloutId() != rolloutId) {
+                hasOtherAttempt |= rollout.getCandidateModelId() == signal.getModelId();
+            } else if (!rollout.getRolledBackCohortIdsList().contains(cohortId)) {
+                return false;
+            }
+        }
+        return hasOtherAttempt;
     }
 
     /** Returns this gateway's share of a cluster-wide rate. */

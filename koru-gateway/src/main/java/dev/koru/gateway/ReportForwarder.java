@@ -51,6 +51,9 @@ final class ReportForwarder {
     private final AtomicInteger statusCount = new AtomicInteger();
     private volatile boolean closed;
 
+    /** The robot's cohort as of its last frame. Negative while the view is behind the robot, and may lack its rollout. */
+    private volatile int currentCohortId = -1;
+
     ReportForwarder(RobotSession session, Shard shard, FleetView.Placement placement, long bootId) {
         this.session = session;
         this.shard = shard;
@@ -69,6 +72,10 @@ final class ReportForwarder {
     }
 
     void forwardFrame(ReportFrame frame, List<BlockTotals> blockTotals, boolean viewIsCurrent, long nowMillis) {
+        int cohortId = viewIsCurrent ? session.getPlacement().cohortId() : -1;
+        if (cohortId != currentCohortId) {
+            currentCohortId = cohortId;
+        }
         if (frame.getSummariesCount() > 0 || frame.hasStatus()) {
             getPartition().getSummaryLane().addItem(new SummaryItem(rerouteSummaries(frame, nowMillis), nowMillis));
             if (frame.getSummariesCount() > 0 && hasIncident(frame.getSummaries(frame.getSummariesCount() - 1))) {
@@ -163,6 +170,22 @@ final class ReportForwarder {
         return false;
     }
 
+    /** The partitions date a signal to its arrival, so one that arrives during a retry would count against that. */
+    private boolean isFromEndedAttempt(Summary summary) {
+        int cohortId = currentCohortId;
+        FleetView view = shard.getView();
+        return cohortId >= 0 && view.getGeneration() == generation && view.isFromEndedAttempt(summary, cohortId);
+    }
+
+    private ReportFrame removeEndedAttempts(ReportFrame frame) {
+        return frame.toBuilder()
+                .clearSummaries()
+                .addAllSummaries(frame.getSummariesList().stream()
+                        .filter(summary -> !isFromEndedAttempt(summary))
+                        .toList())
+                .build();
+    }
+
     /** Ignores the model, so that the events of canaries and controls reach the gate equally fast. */
     private static boolean hasIncident(Summary summary) {
         return summary.getTakeoverCount() > 0
@@ -213,7 +236,7 @@ final class ReportForwarder {
 
         @Override
         void writeTo(SummaryBatchWriter batch, int waitMillis) {
-            batch.addFrame(robotId, bootId, waitMillis, frame);
+            batch.addFrame(robotId, bootId, waitMillis, holdsSignal ? removeEndedAttempts(frame) : frame);
         }
 
         @Override
@@ -258,6 +281,9 @@ final class ReportForwarder {
 
         @Override
         void writeTo(SummaryBatchWriter batch, int waitMillis) {
+            if (isFromEndedAttempt(summary)) {
+                return;
+            }
             if (summary.hasOrigin()) {
                 batch.addReroutedSummary(
                         robotId,

@@ -3,7 +3,9 @@ package dev.koru.gateway;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.TokenBucket;
 import dev.koru.protocol.report.RobotLimits;
+import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.GatewayMessage;
+import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.RobotMessage;
 import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.Connection;
@@ -79,12 +81,24 @@ final class RobotConnection implements ConnectionListener<RobotMessage> {
             throw new IllegalArgumentException("the first message is " + message.getBodyCase() + ", expected HELLO");
         }
         helloTimer.cancel();
-        FleetView.Placement placement = shard.getView()
-                .findRobot(connection.getPeerName())
-                .orElseThrow(() -> new IllegalArgumentException(describeRefusal()));
+        FleetView.Placement placement =
+                shard.getView().findRobot(connection.getPeerName()).orElse(null);
+        if (placement == null) {
+            sendRevocations(message.getHello());
+            throw new IllegalArgumentException(describeRefusal());
+        }
         session = new RobotSession(connection, shard, placement, message.getHello());
         shard.addSession(session);
         session.acceptHello(message.getHello(), nowMillis);
+    }
+
+    private void sendRevocations(Hello hello) {
+        RefusedRobots.findDirective(shard.getView(), connection.getPeerName(), hello.getHighestStamp())
+                .ifPresent(directive -> connection.send(GatewayMessage.newBuilder()
+                        .setDirectiveUpdate(DirectiveUpdate.newBuilder()
+                                .setDirective(directive)
+                                .setDegraded(true))
+                        .build()));
     }
 
     private String describeRefusal() {

@@ -29,7 +29,7 @@ final class Shard {
     private final GrantIssuer grantIssuer;
     private final PauseDetector pauseDetector;
     private final StandbyDelay standbyDelay;
-    private FleetView view = FleetView.EMPTY;
+    private volatile FleetView view = FleetView.EMPTY;
     private final TokenBucket quietSessions;
     private boolean quiet;
     private long confirmedRound;
@@ -63,6 +63,7 @@ final class Shard {
         return pauseDetector;
     }
 
+    /** Any thread may call it. */
     FleetView getView() {
         return view;
     }

@@ -3,6 +3,7 @@ package dev.koru.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.report.ColumnReader;
 import dev.koru.protocol.report.ReportBatchWriter;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayReportTest {
@@ -367,6 +369,43 @@ class GatewayReportTest {
         assertThat(robot.getAcknowledgements())
                 .extracting(Acknowledgement::getSummarySequence)
                 .endsWith(2L);
+    }
+
+    /** Rollout 77 is the present attempt of the candidate, and rollout 76 has ended. */
+    @ParameterizedTest
+    @CsvSource({"76, false, false", "76, true, false", "77, false, true", "77, true, true", "0, false, true"})
+    void acknowledgesButOmitsTheCrashOfAnEndedAttempt(long rolloutId, boolean repeated, boolean expectedForwarded)
+            throws IOException {
+        ReportFrame.Builder frame = createCrashFrame(rolloutId);
+        if (repeated) {
+            frame.getSummariesBuilder(0).setOrigin(SummaryId.newBuilder().setBootId(4).setSequence(1));
+        }
+        robot.sendFrame(frame);
+        fixture.runForMillis(1000);
+        robot.sendEverySecond(2, 2);
+        robot.waitForHeartbeat();
+
+        assertThat(listSummarySequences(0).contains(1L)).isEqualTo(expectedForwarded);
+        assertThat(robot.getAcknowledgements())
+                .extracting(Acknowledgement::getSummarySequence)
+                .endsWith(2L);
+    }
+
+    @Test
+    void gatewayThatIsBehindTheRobotForwardsTheCrashOfAnUnknownAttempt() throws IOException {
+        fixture.new Robot("canary", GatewayFixture.createStamp(100)).sendFrame(createCrashFrame(78));
+        fixture.runForMillis(1000);
+
+        assertThat(listSummarySequences(0)).contains(1L);
+    }
+
+    private static ReportFrame.Builder createCrashFrame(long rolloutId) {
+        ReportFrame.Builder frame = GatewayFixture.Robot.createFrame(1);
+        frame.getSummariesBuilder(0)
+                .setCrashed(true)
+                .setModelId(ModelDigests.toModelId(GatewayFixture.CANDIDATE))
+                .setRolloutId(rolloutId);
+        return frame;
     }
 
     private List<Long> listSummarySequences(int partitionId) throws IOException {

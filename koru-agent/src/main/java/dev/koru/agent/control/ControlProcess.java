@@ -18,6 +18,12 @@ public interface ControlProcess {
         /** The model failed to load, or the process crashed while running it. */
         void onModelFailed(String digest);
 
+        /** The switch under the permit has ended without its model. {@link #onModelFailed} or {@link #onSwitchDeclined} follows. */
+        default void onSwitchAborted() {}
+
+        /** The process may have declined the aborted switch because of its grant deadline, so that is no evidence against the model. */
+        default void onSwitchDeclined(String digest) {}
+
         /** The model's file is damaged or missing, so the process was not given it. */
         default void onModelDamaged(String digest) {}
 

@@ -170,11 +170,14 @@ final class FencingState {
         updateState(next);
     }
 
-    void recordRunningModel(@Nullable String digest) {
-        updateState(
-                digest == null
-                        ? state.toBuilder().clearRunningModelId()
-                        : state.toBuilder().setRunningModelId(ModelDigests.toModelId(digest)));
+    void recordRunningModel(String digest, long rolloutId) {
+        updateState(state.toBuilder()
+                .setRunningModelId(ModelDigests.toModelId(digest))
+                .setRunningRolloutId(rolloutId));
+    }
+
+    void clearRunningModel() {
+        updateState(state.toBuilder().clearRunningModelId().clearRunningRolloutId());
     }
 
     boolean isForbidden(Activation activation) {

@@ -85,10 +85,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     public void start() {
         state.listUndeliveredSignals(eventLoop.getTimeMillis()).forEach(listener::onSignal);
         if (getState().hasRunningModelId()) {
-            listener.onSignal(Summary.newBuilder()
-                    .setModelId(getState().getRunningModelId())
-                    .setUncleanRestart(true));
-            state.recordRunningModel(null);
+            listener.onSignal(createFailure(getState().getRunningModelId()).setUncleanRestart(true));
+            state.clearRunningModel();
         }
         retryPolicy.start();
         ports.controlProcess().start(this);
@@ -203,7 +201,8 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 retryPolicy.onLeaseExpired(activation);
                 endLease();
             } else if (!leased && lease.isUsed()) {
-                listener.onSignal(createSummary(activation.getDigest()).setSelfReverted(true));
+                listener.onSignal(createFailure(ModelDigests.toModelId(activation.getDigest()))
+                        .setSelfReverted(true));
                 failActivation(activation);
             }
         }
@@ -215,7 +214,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         if (stopped) {
             return;
         }
-        listener.onSignal(createSummary(digest).setCrashed(true));
+        listener.onSignal(createFailure(ModelDigests.toModelId(digest)).setCrashed(true));
         if (digest.equals(monitor.getRunningDigest())) {
             setRunningDigest(null);
         }
@@ -225,6 +224,21 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         } else if (digest.equals(state.getKnownGoodDigest())) {
             ports.controlProcess().stopSafely("the known-good model failed");
             planner.onKnownGoodFailed();
+        }
+        reconcile();
+    }
+
+    @Override
+    public void onSwitchAborted() {
+        endLease();
+        reconcile();
+    }
+
+    @Override
+    public void onSwitchDeclined(String digest) {
+        Activation target = planner.findTarget();
+        if (target != null && target.getDigest().equals(digest)) {
+            retryPolicy.postponeAttempt(target, true);
         }
         reconcile();
     }
@@ -242,8 +256,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     @Override
     public void onDetached() {
-        listener.onSignal(createSummary(monitor.getRunningDigest()).setStopped(true));
-        state.recordRunningModel(null);
+        listener.onSignal(Summary.newBuilder()
+                .setModelId(StatusPublisher.toModelId(monitor.getRunningDigest()))
+                .setStopped(true));
+        state.clearRunningModel();
     }
 
     /** Updates the status, whose causes also depend on the time and on the ports. */
@@ -353,10 +369,29 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         monitor.setRunningDigest(digest);
         planner.onModelRunning(digest);
         listener.onModelChanged(StatusPublisher.toModelId(digest), lease != null);
-        state.recordRunningModel(stopped ? null : digest);
+        if (stopped || digest == null) {
+            state.clearRunningModel();
+        } else {
+            state.recordRunningModel(digest, findRolloutId(ModelDigests.toModelId(digest)));
+        }
     }
 
-    private static Summary.Builder createSummary(@Nullable String digest) {
-        return Summary.newBuilder().setModelId(StatusPublisher.toModelId(digest));
+    private Summary.Builder createFailure(long modelId) {
+        return Summary.newBuilder().setModelId(modelId).setRolloutId(findRolloutId(modelId));
+    }
+
+    /** Returns the rollout through which the robot runs or loads a model, or 0. */
+    private long findRolloutId(long modelId) {
+        if (lease != null && ModelDigests.toModelId(lease.getActivation().getDigest()) == modelId) {
+            return lease.getActivation().getRolloutId();
+        }
+        if (ModelDigests.toModelId(getState().getKnownGood().getDigest()) == modelId) {
+            return getState().getKnownGood().getRolloutId();
+        }
+        if (getState().getRunningModelId() == modelId) {
+            return getState().getRunningRolloutId();
+        }
+        Activation target = planner.findTarget();
+        return target != null && ModelDigests.toModelId(target.getDigest()) == modelId ? target.getRolloutId() : 0;
     }
 }

@@ -86,13 +86,16 @@ final class RetryPolicy {
         if (expiredActivation != null
                 && elapsedMillis <= ATTRIBUTION_WINDOW_MILLIS
                 && gatewayHealthyMillis >= elapsedMillis + ATTRIBUTION_WINDOW_MILLIS) {
-            boolean repeated = Objects.equals(expiredActivation, suspectedActivation)
-                    && expiryMillis - candidateStartMillis < STABLE_RUN_MILLIS;
-            suspectedExpiryCount = repeated ? suspectedExpiryCount + 1 : 1;
-            suspectedActivation = expiredActivation;
-            lastFailureMillis = eventLoop.getTimeMillis();
+            postponeAttempt(expiredActivation, expiryMillis - candidateStartMillis < STABLE_RUN_MILLIS);
         }
         expiredActivation = null;
+    }
+
+    /** Backs off without counting a failure. If {@code consecutive}, the previous backoff of this activation doubles. */
+    void postponeAttempt(Activation activation, boolean consecutive) {
+        suspectedExpiryCount = consecutive && activation.equals(suspectedActivation) ? suspectedExpiryCount + 1 : 1;
+        suspectedActivation = activation;
+        lastFailureMillis = eventLoop.getTimeMillis();
     }
 
     /** Returns true from a lease expiry until {@link #onContact}. */

@@ -28,6 +28,11 @@ public final class HookControlProcess extends LocalControlProcess {
     /** {@code EX_TEMPFAIL}: {@code activate} has missed its grant deadline, and has changed nothing. */
     private static final int DECLINED_EXIT_CODE = 75;
 
+    /** From this code on, the hook timed out, was killed or could not be executed. */
+    private static final int MIN_ABNORMAL_EXIT_CODE = 124;
+
+    private static final String DEADLINE_VARIABLE = "KORU_GRANT_DEADLINE_MILLIS";
+
     /** Lets a live agent act first. */
     private static final long WATCHDOG_GRACE_MILLIS = 500;
 
@@ -37,6 +42,9 @@ public final class HookControlProcess extends LocalControlProcess {
     private static final long AGENT_TIMEOUT_MILLIS = 5000;
 
     private static final long FALLBACK_RETRY_MILLIS = 10_000;
+
+    /** An exit of {@code activate} after its grant deadline, with a code that the hook may use to decline a switch. */
+    private record LateFailure(String digest, int exitCode, long grantDeadlineMillis) {}
 
     private final HookModelChecks checks;
     private final ModelFingerprints fingerprints;
@@ -56,6 +64,7 @@ public final class HookControlProcess extends LocalControlProcess {
     private HookRunner.@Nullable Execution execution;
     private @Nullable Cancellable pendingCheck;
     private @Nullable Diagnosis fallbackProblem;
+    private @Nullable LateFailure lateFailure;
     private long declinedGrantDeadlineMillis = Long.MIN_VALUE;
 
     /** The switch to {@link #selectedDigest} has not started. */
@@ -149,6 +158,10 @@ public final class HookControlProcess extends LocalControlProcess {
             if (!safeStop.isRunning()) {
                 startSwitch();
             }
+        } else if (lateFailure != null) {
+            if (!isBusy()) {
+                classifyFailure(lateFailure);
+            }
         } else if (!isBusy()
                 && preloadDigest != null
                 && !preloadDigest.equals(selectedDigest)
@@ -221,19 +234,19 @@ public final class HookControlProcess extends LocalControlProcess {
         boolean granted = permit != null && permit.digest().equals(digest);
         long grantDeadlineMillis = permit == null ? 0 : permit.grantDeadlineMillis();
         if (granted) {
-            variables.put("KORU_GRANT_DEADLINE_MILLIS", Long.toString(grantDeadlineMillis));
+            variables.put(DEADLINE_VARIABLE, Long.toString(grantDeadlineMillis));
         }
         startHook(hookRunner.getHooks().activate(), variables, exitCode -> {
             if (granted && exitCode == DECLINED_EXIT_CODE) {
                 declineGrant(grantDeadlineMillis);
+            } else if (granted
+                    && exitCode > 0
+                    && exitCode < MIN_ABNORMAL_EXIT_CODE
+                    && eventLoop.getTimeMillis() + CLOCK_RESOLUTION_MILLIS >= grantDeadlineMillis) {
+                lateFailure = new LateFailure(digest, exitCode, grantDeadlineMillis);
+                fallbackRunning = false;
+                Objects.requireNonNull(listener).onSwitchAborted();
             } else if (exitCode != 0) {
-                if (granted && eventLoop.getTimeMillis() >= grantDeadlineMillis) {
-                    LOG.warn(
-                            "Exit code {} of activate counts as a failure of the model. A hook that declines a switch"
-                                    + " because KORU_GRANT_DEADLINE_MILLIS has passed must exit with {}",
-                            exitCode,
-                            DECLINED_EXIT_CODE);
-                }
                 reportFailure(digest);
             } else if (safeStop.getStartCount() != stopCount) {
                 safeStop.cancelRetries();
@@ -256,6 +269,41 @@ public final class HookControlProcess extends LocalControlProcess {
         } else {
             forgetRunningModel();
         }
+    }
+
+    /**
+     * After the revert, activates the running fallback with the expired deadline. A hook that declines switches with the code
+     * of {@code failure} returns that code again. Any other result shows that the model has failed.
+     */
+    private void classifyFailure(LateFailure failure) {
+        String fallbackDigest = assignment.fallbackDigest();
+        if (fallbackDigest == null || !fallbackRunning || fallbackDigest.equals(failure.digest())) {
+            lateFailure = null;
+            if (!failure.digest().equals(fallbackDigest)) {
+                reportFailure(failure.digest());
+            }
+            return;
+        }
+        Map<String, String> variables = hookRunner.createModelVariables(fallbackDigest);
+        variables.put(DEADLINE_VARIABLE, Long.toString(failure.grantDeadlineMillis()));
+        long stopCount = safeStop.getStartCount();
+        startHook(hookRunner.getHooks().activate(), variables, exitCode -> {
+            lateFailure = null;
+            if (exitCode != 0 || safeStop.getStartCount() != stopCount) {
+                forgetRunningModel();
+            }
+            if (exitCode == failure.exitCode()) {
+                LOG.warn(
+                        "activate declines a late switch with exit code {} instead of {}, so the gate learns of no failure"
+                                + " of a model that has this code and occurs after {}",
+                        exitCode,
+                        DECLINED_EXIT_CODE,
+                        DEADLINE_VARIABLE);
+                Objects.requireNonNull(listener).onSwitchDeclined(failure.digest());
+            } else {
+                reportFailure(failure.digest());
+            }
+        });
     }
 
     private void onSafeStopExit(boolean succeeded) {

@@ -1,7 +1,6 @@
 package dev.koru.agent.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.agent.FakeCluster;
 import dev.koru.agent.control.ControlProcess;
@@ -33,9 +32,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Real hooks and watchdogs. The file {@code running} names the model that the robot runs, or {@code none}. */
 @EnabledOnOs(OS.LINUX)
@@ -213,12 +211,17 @@ class HookSwitchTest implements ControlProcess.Listener {
         assertThat(readFile("calls")).isEqualTo("new\nnew");
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void hookThatExitsWithOneAfterTheGrantDeadlineIsNoFailure() throws Exception {
+    /** {@code declineExitCode} is the hook's result for an expired deadline, and 0 if it does not check the deadline. */
+    @ParameterizedTest
+    @CsvSource({"1, declined new, failed new", "0, failed new, declined new", "75, failed new, declined new"})
+    void exitWithOneAfterTheGrantDeadlineIsAFailureUnlessTheHookDeclinesWithOne(
+            int declineExitCode, String expectedEvent, String unexpectedEvent) throws Exception {
         int grantMillis = 2000;
         runModel("good");
-        writeHook("activate", "[[ $model != new ]] || { touch started; await release; exit 1; }; switch");
+        writeHook(
+                "activate",
+                "[[ $model != new ]] || { switch; touch started; await release; exit 1; }; "
+                        + "[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || exit " + declineExitCode + "; switch");
         waitUntil(() -> {
             runOnLoop(() -> applyAssignment(createPermit("good", grantMillis, 600_000)));
             return Files.exists(directory.resolve("started"));
@@ -228,10 +231,10 @@ class HookSwitchTest implements ControlProcess.Listener {
         events.clear();
 
         Files.createFile(directory.resolve("release"));
-        waitUntil(() -> events.contains("failed new") || events.contains("safe point new"));
+        waitUntil(() -> events.contains("failed new") || events.contains("declined new"));
         waitForModel("good");
 
-        assertAll(() -> assertThat(events).doesNotContain("failed new"));
+        assertThat(events).containsSubsequence("running good", expectedEvent).doesNotContain(unexpectedEvent);
     }
 
     @Test
@@ -311,6 +314,16 @@ class HookSwitchTest implements ControlProcess.Listener {
         } else {
             applyAssignment(new ModelAssignment(assignment.fallbackDigest(), null, null, null));
         }
+    }
+
+    @Override
+    public void onSwitchAborted() {
+        applyAssignment(new ModelAssignment(assignment.fallbackDigest(), assignment.preloadDigest(), null, null));
+    }
+
+    @Override
+    public void onSwitchDeclined(String digest) {
+        events.add("declined " + digest);
     }
 
     @Override

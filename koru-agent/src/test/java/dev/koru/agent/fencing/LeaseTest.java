@@ -38,6 +38,26 @@ class LeaseTest extends SingleRobotFixture {
         robot.waitForModel(MODEL_A, 5);
     }
 
+    @Test
+    void simulatedControlProcessEndsItsLeaseWhileTheAgentIsStalled() {
+        robot.control.setDeadlineLoop(
+                cluster.simulation.addMachine("control").start().createEventLoop("deadlines"));
+        activateCandidate();
+        cluster.runSeconds(300);
+        robot.disconnect();
+        robot.machine.stallThread("agent", Duration.ofSeconds(130));
+
+        cluster.runSeconds(115);
+        robot.assertSwitches(MODEL_A, MODEL_B);
+        cluster.runSeconds(4);
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+
+        robot.waitForModel(MODEL_A, 12);
+        cluster.simulation.getNetwork().heal();
+        robot.waitForModel(MODEL_B, 30);
+        assertThat(cluster.listSummaries()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void clusterOutagesAreNoEvidenceAndUseNoRetry(boolean gatewaysKilled) {

@@ -2,6 +2,7 @@ package dev.koru.agent.fencing;
 
 import static dev.koru.agent.FakeCluster.MODEL_A;
 import static dev.koru.agent.FakeCluster.MODEL_B;
+import static dev.koru.agent.FakeCluster.ROLLOUT_ID;
 import static dev.koru.agent.FakeCluster.createStableState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -89,6 +90,27 @@ class StatusCauseTest extends SingleRobotFixture {
                 .filteredOn(Summary::getCrashed)
                 .singleElement()
                 .satisfies(signal -> assertThat(signal.getAgeMillis()).isBetween(3_600_000, 3_615_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failureNamesItsRolloutAfterARestart(boolean crashes) {
+        activateCandidate();
+        robot.disconnect();
+        cluster.runSeconds(30);
+        if (crashes) {
+            robot.control.crash();
+        }
+        cluster.runSeconds(1);
+        robot.machine.kill();
+        cluster.simulation.getNetwork().heal();
+        robot.start();
+        cluster.runSeconds(15);
+
+        assertThat(cluster.listSummaries())
+                .filteredOn(summary -> summary.getModelId() == ModelDigests.toModelId(MODEL_B.getDigest()))
+                .isNotEmpty()
+                .allMatch(signal -> signal.getRolloutId() == ROLLOUT_ID);
     }
 
     @Test

@@ -2,7 +2,9 @@ package dev.koru.controller.service;
 
 import dev.koru.cluster.ClusterView;
 import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.proto.Inventory;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.DesiredStates;
 import dev.koru.controller.state.FormerCohorts;
 import dev.koru.controller.state.Metrics;
@@ -15,6 +17,7 @@ import dev.koru.protocol.wire.Assignments;
 import dev.koru.protocol.wire.CriticalMetric;
 import dev.koru.protocol.wire.MonitoredRollout;
 import dev.koru.protocol.wire.MonitoredRollouts;
+import dev.koru.protocol.wire.RetiredRobots;
 import java.util.List;
 
 /** Derives views from successive states. An unchanged section keeps its instance. Not thread-safe. */
@@ -29,8 +32,9 @@ final class ViewBuilder {
                 && state.getSettings().getFeatureLevel()
                         == previousState.getSettings().getFeatureLevel()
                 && state.getLineages().equals(previousState.getLineages());
+        boolean sameInventory = state.getInventory().equals(previousState.getInventory());
         boolean sameAssignments = unchanged
-                && state.getInventory().equals(previousState.getInventory())
+                && sameInventory
                 && state.getSettings().getFeatureLevel()
                         == previousState.getSettings().getFeatureLevel();
         previousState = state;
@@ -41,8 +45,20 @@ final class ViewBuilder {
                 state.getInventory().getTable(),
                 sameAssignments ? view.assignments() : buildAssignments(state),
                 unchanged ? view.rollouts() : buildMonitoredRollouts(state),
-                RecoveryControl.describeRevocations(state));
+                RecoveryControl.describeRevocations(state),
+                sameInventory ? view.retiredRobots() : listRetiredRobots(state.getInventory()));
         return view;
+    }
+
+    private static RetiredRobots listRetiredRobots(Inventory inventory) {
+        RetiredRobots.Builder robots = RetiredRobots.newBuilder();
+        int[] lastCohortIds = Cohorts.getLastCohortIds(inventory);
+        for (int robotId = 0; robotId < lastCohortIds.length; robotId++) {
+            if (lastCohortIds[robotId] != inventory.getTable().getRobotCohortIds(robotId)) {
+                robots.addRobotIds(robotId).addLastCohortIds(lastCohortIds[robotId]);
+            }
+        }
+        return robots.build();
     }
 
     private static Assignments buildAssignments(ControllerState state) {

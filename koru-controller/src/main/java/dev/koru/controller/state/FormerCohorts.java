@@ -46,10 +46,13 @@ public final class FormerCohorts {
 
     private static Map<Integer, BitSet> findFormerLineages(ControllerStateOrBuilder state) {
         Map<Integer, BitSet> lineagesByCohort = new HashMap<>();
+        int[] lastCohortIds = state.getInventory().getDeparturesCount() == 0
+                ? new int[0]
+                : Cohorts.getLastCohortIds(state.getInventory());
         for (Departures departures : state.getInventory().getDeparturesList()) {
             for (int index = 0; index < departures.getRobotIdsCount(); index++) {
-                int cohortId = state.getInventory().getTable().getRobotCohortIds(departures.getRobotIds(index));
-                if (cohortId != Cohorts.RETIRED) {
+                int cohortId = lastCohortIds[departures.getRobotIds(index)];
+                if (cohortId != departures.getCohortIds(index)) {
                     lineagesByCohort
                             .computeIfAbsent(cohortId, absent -> new BitSet())
                             .set(state.getLineages().getCohortLineageIndexes(departures.getCohortIds(index)));

@@ -34,8 +34,15 @@ record SafetyWithoutMajority(History history, Bounds bounds) implements Invarian
                     .findFirst()
                     .ifPresent(loss -> violations.add(
                             Rule.LEASE_EXCEEDED,
-                            "%s ran candidate %016x for more than %d ms of the contact loss %s"
-                                    .formatted(robot.getName(), activation.modelId(), bounds.leaseMillis(), loss)));
+                            "%s ran candidate %016x for %d ms beyond its lease of %d ms in the contact loss %s"
+                                    .formatted(
+                                            robot.getName(),
+                                            activation.modelId(),
+                                            getExposureEndMillis(activation, loss)
+                                                    - loss.startMillis()
+                                                    - bounds.leaseMillis(),
+                                            bounds.leaseMillis(),
+                                            loss)));
         }
     }
 
@@ -44,9 +51,12 @@ record SafetyWithoutMajority(History history, Bounds bounds) implements Invarian
                 + bounds.leaseMillis()
                 + bounds.clockToleranceMillis()
                 + bounds.timerToleranceMillis();
-        long leasedUntilMillis = Math.min(activation.revertStartMillis(), activation.promotedMillis());
-        return Math.max(deadlineMillis, activation.startMillis())
-                < Math.min(leasedUntilMillis, contactLoss.endMillis());
+        return Math.max(deadlineMillis, activation.startMillis()) < getExposureEndMillis(activation, contactLoss);
+    }
+
+    /** Returns when the revert began, the model was promoted or contact returned. */
+    private static long getExposureEndMillis(Activation activation, Interval contactLoss) {
+        return Math.min(Math.min(activation.revertStartMillis(), activation.promotedMillis()), contactLoss.endMillis());
     }
 
     private boolean lacksMajority(Interval interval) {

@@ -1,5 +1,7 @@
 package dev.koru.simulator.robot;
 
+import dev.koru.runtime.EventLoop;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** The simulation that hosts one robot: it paces the robot's handshakes and receives its measurements, on its event loop. */
@@ -12,6 +14,11 @@ public interface RobotHost {
     /** Runs {@code download} now or later. It is {@code urgent} unless it is a prefetch. */
     default void admitDownload(Runnable download, boolean urgent) {
         download.run();
+    }
+
+    /** Returns the thread on which the control process ends its lease, if other robots can delay the agent's. */
+    default Optional<EventLoop> findDeadlineLoop() {
+        return Optional.empty();
     }
 
     /** A switch has completed. {@code modelId} is 0 if no model runs. */

@@ -59,7 +59,7 @@ final class RobotRecorder {
         lastContactMillis = clock.getAsLong();
     }
 
-    RobotHistory getHistory() {
+    synchronized RobotHistory getHistory() {
         RobotHistory.Builder result = history.clone().setReports(reports.getCounts());
         for (int index = 0; index < result.getEventsCount(); index++) {
             RobotEvent event = result.getEvents(index);
@@ -67,7 +67,9 @@ final class RobotRecorder {
                 result.setEvents(index, event.toBuilder().setOrder(resolveCohortIds(event.getOrder())));
             }
         }
-        return result.addEvents(createEvent().setContactLostSinceMillis(lastContactMillis))
+        return result.addEvents(RobotEvent.newBuilder()
+                        .setTimeMillis(clock.getAsLong())
+                        .setContactLostSinceMillis(lastContactMillis))
                 .build();
     }
 
@@ -76,7 +78,7 @@ final class RobotRecorder {
     }
 
     void recordAgentRunning(boolean running) {
-        history.addEvents(createEvent().setAgentRunning(running));
+        addEvent(RobotEvent.newBuilder().setAgentRunning(running));
         if (!running) {
             reports.recordCrash();
             lastDirective = null;
@@ -88,21 +90,21 @@ final class RobotRecorder {
     }
 
     void recordLinkUp(boolean up) {
-        history.addEvents(createEvent().setLinkUp(up));
+        addEvent(RobotEvent.newBuilder().setLinkUp(up));
         linkUp = up;
         summaries.clear();
     }
 
     void recordControlProcessCrash() {
-        history.addEvents(createEvent().setControlProcessCrashed(true));
+        addEvent(RobotEvent.newBuilder().setControlProcessCrashed(true));
     }
 
     void recordSwitchStarted(long modelId) {
-        history.addEvents(createEvent().setSwitchStartedModelId(modelId));
+        addEvent(RobotEvent.newBuilder().setSwitchStartedModelId(modelId));
     }
 
     void recordSwitchCompleted(long modelId) {
-        history.addEvents(createEvent().setSwitchCompletedModelId(modelId));
+        addEvent(RobotEvent.newBuilder().setSwitchCompletedModelId(modelId));
         host.onModelRunning(modelId);
     }
 
@@ -124,14 +126,14 @@ final class RobotRecorder {
             long modelId = ModelDigests.toModelId(message.getGrantRequest().getDigest());
             if (modelId != lastRequestedModelId) {
                 lastRequestedModelId = modelId;
-                history.addEvents(createEvent().setGrantRequestedModelId(modelId));
+                addEvent(RobotEvent.newBuilder().setGrantRequestedModelId(modelId));
             }
         }
     }
 
     void recordReceived(GatewayMessage message, boolean firstOnConnection) {
         if (firstOnConnection && !message.getDirectiveUpdate().hasDirective() && !message.hasRejection()) {
-            history.addEvents(createEvent()
+            addEvent(RobotEvent.newBuilder()
                     .setUnexpectedFirstMessage(message.getBodyCase().name()));
         }
         if (message.hasAcknowledgement()) {
@@ -150,14 +152,14 @@ final class RobotRecorder {
         if (!Objects.equals(directive, lastDirective)) {
             lastDirective = directive;
             lastRequestedModelId = 0;
-            history.addEvents(createEvent().setDirective(directive));
+            addEvent(RobotEvent.newBuilder().setDirective(directive));
         }
     }
 
     private void recordOrders(List<RevertOrder> orders) {
         for (RevertOrder order : orders) {
             if (!lastOrderIds.contains(order.getOrderId())) {
-                history.addEvents(createEvent()
+                addEvent(RobotEvent.newBuilder()
                         .setOrder(ReceivedOrder.newBuilder()
                                 .setModelId(ModelDigests.toModelId(order.getDigest()))
                                 .setRolloutId(order.getRolloutId())
@@ -210,12 +212,12 @@ final class RobotRecorder {
                 recordContact(nonce.timeMillis());
             }
         }
-        history.addEvents(createEvent().setGrant(received));
+        addEvent(RobotEvent.newBuilder().setGrant(received));
     }
 
     private void recordContact(long nonceSentMillis) {
         if (clock.getAsLong() - lastContactMillis > MIN_RECORDED_CONTACT_LOSS_MILLIS) {
-            history.addEvents(createEvent().setContactLostSinceMillis(lastContactMillis));
+            addEvent(RobotEvent.newBuilder().setContactLostSinceMillis(lastContactMillis));
         }
         lastContactMillis = Math.max(lastContactMillis, nonceSentMillis);
     }
@@ -227,8 +229,9 @@ final class RobotRecorder {
         sendTimes.addLast(new SendTime(key, clock.getAsLong()));
     }
 
-    private RobotEvent.Builder createEvent() {
-        return RobotEvent.newBuilder().setTimeMillis(clock.getAsLong());
+    /** The control process records the start of a switch from its own thread. */
+    private synchronized void addEvent(RobotEvent.Builder event) {
+        history.addEvents(event.setTimeMillis(clock.getAsLong()));
     }
 
     /** Replaces the order's stable cohort ids by those of the API. */

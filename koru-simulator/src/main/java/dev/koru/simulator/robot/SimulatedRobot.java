@@ -85,6 +85,7 @@ public final class SimulatedRobot {
                 environment.getNetwork(), eventLoop, host::admitConnection, config.link(), random, linkUp);
         GatewayTap tap = new GatewayTap(link, recorder, random);
         MemoryControlProcess controlProcess = new MemoryControlProcess(eventLoop, new SwitchObserver());
+        host.findDeadlineLoop().ifPresent(controlProcess::setDeadlineLoop);
         Executor worker = environment.createWorker("disk");
         stateLoaded = false;
         try {
@@ -124,6 +125,7 @@ public final class SimulatedRobot {
     /** Records that the caller has killed the robot's process, and the control process with it. */
     public void recordCrash() {
         if (boot.isPresent()) {
+            boot.get().controlProcess().setDeadlineLoop(null);
             boot = Optional.empty();
             recorder.recordAgentRunning(false);
             recorder.recordSwitchStarted(0);

@@ -1,6 +1,7 @@
 package dev.koru.simulator.worker;
 
 import dev.koru.protocol.report.HealthReport;
+import dev.koru.runtime.EventLoop;
 import dev.koru.simulator.fleet.SiteSimulation;
 import dev.koru.simulator.robot.RobotHost;
 import dev.koru.simulator.robot.SimulatedRobot;
@@ -9,6 +10,7 @@ import dev.koru.simulator.wire.RobotHistory;
 import dev.koru.simulator.worker.WorkerMetrics.CountedFlag;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -28,6 +30,7 @@ final class RobotDriver implements RobotHost {
     private final SiteSimulation site;
     private final RobotProcess.Machine machine;
     private final WorkerMetrics metrics;
+    private final EventLoop deadlineLoop;
     private final SimulatedRobot robot;
     private final SignalTracer tracer;
     private final ReportGenerator generator;
@@ -57,6 +60,7 @@ final class RobotDriver implements RobotHost {
         this.site = site;
         machine = factory.createMachine(robotIndex, shard.getEventLoop());
         metrics = factory.metrics();
+        deadlineLoop = factory.deadlineLoop();
         robot = new SimulatedRobot(factory.createConfig(robotIndex), factory.clock(), this);
         generator = new ReportGenerator(new CustomReadings(factory.model().getMetrics(), site, robotIndex));
         tracer = new SignalTracer(robotIndex, metrics.signals::add);
@@ -177,6 +181,11 @@ final class RobotDriver implements RobotHost {
     @Override
     public void admitDownload(Runnable download, boolean urgent) {
         shard.getPacer().addBackgroundTask(urgent, download);
+    }
+
+    @Override
+    public Optional<EventLoop> findDeadlineLoop() {
+        return Optional.of(deadlineLoop);
     }
 
     @Override

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 /** Derives the identity and the properties of each robot from the scenario and its seed. Thread-safe.
  *
  * @param keyPair shared by the certificates of a worker's robots, which halves the time to issue them
+ * @param deadlineLoop ends the leases of all control processes, and does nothing else
  */
 record RobotFactory(
         SystemEnvironment environment,
@@ -41,6 +42,7 @@ record RobotFactory(
         ByteString installedModel,
         LongSupplier clock,
         WorkerMetrics metrics,
+        EventLoop deadlineLoop,
         ConcurrentMap<Integer, Bottleneck> siteLinks) {
 
     RobotProcess.Machine createMachine(int robotIndex, EventLoop sharedLoop) {

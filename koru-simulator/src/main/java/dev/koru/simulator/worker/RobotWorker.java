@@ -142,6 +142,7 @@ public final class RobotWorker implements ConnectionListener<CoordinatorMessage>
                 assignment.getInstalledModel(),
                 clock,
                 metrics,
+                environment.createEventLoop("lease-deadlines"),
                 new ConcurrentHashMap<>());
         List<CompletableFuture<RobotShard>> pendingShards = new ArrayList<>();
         for (RobotRange range : new RobotRange(firstRobot, firstRobot + assignment.getRobotCount())

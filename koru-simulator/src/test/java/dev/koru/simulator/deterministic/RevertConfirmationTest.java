@@ -60,7 +60,7 @@ class RevertConfirmationTest {
         client.mutate(
                 (api, context) -> api.fleet().retireRobots(context, new RobotRetirement(List.of("robot-0"), null)));
         RolloutProgress progress = rollBackRelease();
-        assertThat(robot.isRunning(MODEL.getDigest())).isTrue();
+        assertThat(robot.isRunning(MODEL.getDigest())).isFalse();
         assertThat(progress.remainingCount()).isOne();
         assertThat(formatRobots(progress)).containsExactly("robot-0 retired");
 

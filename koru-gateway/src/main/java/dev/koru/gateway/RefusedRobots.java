@@ -1,0 +1,46 @@
+package dev.koru.gateway;
+
+import dev.koru.protocol.ModelDigests;
+import dev.koru.protocol.Stamps;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.Directive;
+import dev.koru.protocol.wire.Stamp;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/**
+ * A retired or revoked robot can still be running, so its rejection follows a directive with its last cohort's
+ * revocations. That directive names no model to enter or download, and agents of every release obey it.
+ */
+final class RefusedRobots {
+    private RefusedRobots() {}
+
+    /** Returns empty if a robot at {@code highestStamp} has the revocations already, or would reject this view's stamp. */
+    static Optional<Directive> findDirective(FleetView view, String robotName, Stamp highestStamp) {
+        OptionalInt cohortId = view.findLastCohortId(robotName);
+        if (cohortId.isEmpty() || view.isOlderThan(highestStamp)) {
+            return Optional.empty();
+        }
+        CohortState state = view.getState(cohortId.getAsInt());
+        if (!Stamps.isOlder(highestStamp, view.getStatesStamp())
+                && state.getOrders().isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(view.createDirective(cohortId.getAsInt(), selectRevocations(state.getMasked())));
+    }
+
+    private static DesiredState selectRevocations(DesiredState desired) {
+        List<Long> allowedModelIds = Stream.concat(
+                        Stream.of(desired.getKnownGood()), desired.getFallbacksList().stream())
+                .map(model -> ModelDigests.toModelId(model.getDigest()))
+                .toList();
+        return DesiredState.newBuilder()
+                .addAllRevokedDigests(desired.getRevokedDigestsList())
+                .addAllFormerRevokedModelIds(desired.getFormerRevokedModelIdsList().stream()
+                        .filter(modelId -> !allowedModelIds.contains(modelId))
+                        .toList())
+                .build();
+    }
+}
