@@ -17,7 +17,7 @@
 gateway then has such an agent prefetch the next fallback, and at the next rollback names that fallback 8 s before it revokes the model. The robot's
 early stamp confirms nothing, because a confirmation also needs another running model. A further revocation ends the delay, and a canary gets none.
 
-**Test.** `FirstReleaseRevertsTest`, and `tools/promise_check/known_issues.py` with the real agent.
+**Test.** `FirstReleaseRevertsTest`, and `tools/promise_check/first_release_rollbacks.py` with the real agent.
 
 **Cost.** In a second rollback, such a robot keeps the model until its next safe point and grant, for at most 8 s more. It still stops if it
 gets no grant or safe point in that time, is a canary, or was offline during the rollback: that agent has no other way into a model.

@@ -9,5 +9,6 @@ for 25 s around the end of the leases. All 290 canaries exceeded the lease, the 
 share. A real control process is a separate program that reads the deadline itself, and hooks have a watchdog process.
 
 **Fix.** In a live run, a thread without other work starts each revert at its deadline. The checker's limits are unchanged.
+The same run then had no violation, at a lag of 23.6 s.
 
 **Test.** `LeaseTest.simulatedControlProcessEndsItsLeaseWhileTheAgentIsStalled`, `SafetyWithoutMajorityTest`.

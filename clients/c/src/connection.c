@@ -1,9 +1,13 @@
 #include "connection.h"
 
 #include <errno.h>
+#include <fcntl.h>
+#include <inttypes.h>
 #include <poll.h>
 #include <string.h>
+#include <sys/random.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include "socket.h"
 #include "support.h"
@@ -37,6 +41,10 @@ struct koru_connection {
     bool attach_refused;
     double unconfirmed_report_count;
     double saved_report_count;
+    char client_id[17];
+    /* The reports in confirmed gaps, and in the unconfirmed gap of this connection. */
+    double gap_offset;
+    double declared_report_count;
 };
 
 static void append_bytes(byte_queue *queue, const char *bytes, size_t size) {
@@ -95,6 +103,29 @@ static bool send_number(koru_connection *connection, const char *type, const cha
     return koru_send_message(connection, message);
 }
 
+static void send_gap(koru_connection *connection, double report_count) {
+    cJSON *message = koru_create_message("gap");
+    require_allocation(cJSON_AddNumberToObject(message, "report_count", report_count));
+    require_allocation(cJSON_AddStringToObject(message, "client_id", connection->client_id));
+    require_allocation(
+        cJSON_AddNumberToObject(message, "offset", connection->gap_offset + connection->declared_report_count));
+    connection->declared_report_count += report_count;
+    koru_send_message(connection, message);
+}
+
+/* The next agent reads the gaps in this directory. */
+static void create_gap_file(const koru_connection *connection) {
+    char path[PATH_MAX];
+    snprintf(path, sizeof path, "%s.gaps/%s-%.0f-%.0f", connection->socket_path, connection->client_id,
+             connection->gap_offset, connection->unconfirmed_report_count);
+    int descriptor = open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0660);
+    if (descriptor < 0) {
+        log_error(connection->callbacks, "Cannot declare the unconfirmed reports as a gap", strerror(errno));
+    } else {
+        close(descriptor);
+    }
+}
+
 /* Drops the lines that start after MAX_FINAL_BYTES, and returns how many of them are reports. */
 static int truncate_queue(byte_queue *queue) {
     size_t kept_size = queue->size;
@@ -123,10 +154,10 @@ static void send_detach(koru_connection *connection) {
 
 static void open_connection(koru_connection *connection) {
     connection->received.size = connection->unsent.size = 0;
-    connection->saved_report_count = 0;
+    connection->saved_report_count = connection->declared_report_count = 0;
     koru_open_socket(&connection->socket, connection->socket_path);
     if (connection->unconfirmed_report_count > 0) {
-        send_number(connection, "gap", "report_count", connection->unconfirmed_report_count);
+        send_gap(connection, connection->unconfirmed_report_count);
     }
 }
 
@@ -144,6 +175,10 @@ koru_connection *koru_create_connection(const char *socket_path, const koru_call
     koru_connection *connection = require_allocation(calloc(1, sizeof *connection));
     connection->socket_path = require_allocation(strdup(socket_path));
     connection->callbacks = callbacks;
+    uint64_t client_id = (uint64_t)get_boot_time_millis();
+    while (getrandom(&client_id, sizeof client_id, 0) < 0 && errno == EINTR) {
+    }
+    snprintf(connection->client_id, sizeof connection->client_id, "%016" PRIx64, client_id);
     return connection;
 }
 
@@ -156,8 +191,10 @@ void koru_destroy_connection(koru_connection *connection) {
     }
     flush_queue(connection);
     int report_count = truncate_queue(&connection->unsent);
-    if (report_count > 0) {
-        send_number(connection, "gap", "report_count", report_count);
+    if (!connection->socket.open && connection->unconfirmed_report_count > 0) {
+        create_gap_file(connection);
+    } else if (report_count > 0) {
+        send_gap(connection, report_count);
     }
     send_detach(connection);
     free(connection->socket_path);
@@ -210,6 +247,9 @@ static void handle_message(koru_connection *connection, const cJSON *message) {
         double report_count = cJSON_GetNumberValue(cJSON_GetObjectItem(message, "report_count"));
         connection->unconfirmed_report_count -= report_count - connection->saved_report_count;
         connection->saved_report_count = report_count;
+        /* The gap is the first request, so every confirmation covers it. */
+        connection->gap_offset += connection->declared_report_count;
+        connection->declared_report_count = 0;
     } else if (koru_has_type(message, "error") && !connection->attached) {
         connection->attach_refused = true;
     } else if (koru_has_type(message, "assignment")) {

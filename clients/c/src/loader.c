@@ -120,6 +120,10 @@ void *koru_find_model(const koru_loader *loader, koru_digest digest) {
 
 void koru_update_loads(koru_loader *loader, const koru_assignment *assignment, koru_digest running) {
     koru_digest spare = assignment->preload.present ? assignment->preload : assignment->retained;
+    if (running.present && assignment->fallback.present && find_load(loader, assignment->fallback) == NULL) {
+        /* A revert loads the fallback beside the running model. */
+        spare = (koru_digest){0};
+    }
     for (koru_load *load = LIST_FIRST(&loader->loads), *next; load != NULL; load = next) {
         next = LIST_NEXT(load, links);
         check_load(loader, load,

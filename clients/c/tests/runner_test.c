@@ -4,25 +4,43 @@
 
 #include <assert.h>
 #include <errno.h>
+#include <glob.h>
 #include <math.h>
+#include <poll.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 static const struct sockaddr_un ADDRESS = {AF_UNIX, "runner_test.sock"};
 
+static atomic_int model_count;
+static atomic_int peak_model_count;
+static atomic_int load_count;
+
 static void *load_model(const char *path, void *context) {
     (void)context;
+    load_count++;
+    if (++model_count > peak_model_count) {
+        peak_model_count = model_count;
+    }
+    if (path != NULL && strcmp(path, "./replaced") == 0) {
+        /* Fails from the second load on. */
+        rename("replacement", path);
+    }
     return strdup(path == NULL ? "built-in" : path);
 }
 
 static void unload_model(void *model, void *context) {
     (void)context;
+    model_count--;
     free(model);
 }
 
@@ -92,7 +110,102 @@ static void test_close_accounts_for_every_report_although_the_agent_is_frozen(ko
     fclose(stream);
 }
 
+static void test_overflow_of_the_queue_is_no_crash(koru_runner *runner, int agent) {
+    while (koru_send_report(runner, &(koru_report){.interval_millis = 1})) {
+    }
+    FILE *stream = fdopen(agent, "r");
+    char line[256] = "";
+    while (fgets(line, sizeof line, stream) != NULL) {
+    }
+    assert(strcmp(line, "{\"type\":\"detach\"}\n") == 0);
+    fclose(stream);
+}
+
+static void send_assignment(int agent, const char *fallback_json, const char *preload_json) {
+    dprintf(agent, "{\"type\":\"assignment\",\"model_directory\":\".\",\"fallback_digest\":%s,\"preload_digest\":%s}\n",
+            fallback_json, preload_json);
+}
+
+static void wait_for_model(koru_runner *runner, const char *expected) {
+    for (const char *model; (model = koru_select_model(runner)) == NULL || strcmp(model, expected) != 0;) {
+        usleep(1000);
+    }
+}
+
+static int accept_connection(koru_runner *runner, int server) {
+    while (poll(&(struct pollfd){.fd = server, .events = POLLIN}, 1, 10) == 0) {
+        koru_is_revert_due(runner);
+    }
+    return accept(server, NULL, NULL);
+}
+
+static void test_model_that_is_replaced_during_its_load_is_loaded_again(koru_runner *runner, int agent) {
+    fclose(fopen("replaced", "w"));
+    fclose(fopen("replacement", "w"));
+    load_count = 0;
+    send_assignment(agent, "\"replaced\"", "null");
+    wait_for_model(runner, "./replaced");
+    assert(load_count == 2);
+}
+
+static void test_recall_during_a_preload_holds_two_models(koru_runner *runner, int agent) {
+    load_count = 0;
+    send_assignment(agent, "\"replaced\"", "\"candidate\"");
+    for (char stream[4096] = ""; strstr(stream, "\"safe_point\"") == NULL; usleep(1000)) {
+        koru_select_model(runner);
+        recv(agent, stream, sizeof stream - 1, MSG_DONTWAIT);
+    }
+    send_assignment(agent, "\"older\"", "\"candidate\"");
+    while (load_count < 2) {
+        koru_is_revert_due(runner);
+    }
+    wait_for_model(runner, "./older");
+    assert(peak_model_count == 2);
+}
+
+/* The new agent has accepted nothing yet, so the first safe point takes the whole timeout. */
+static void test_waits_for_the_assignment_of_a_new_agent(koru_runner *runner, int agent, int server) {
+    send_assignment(agent, "\"older\"", "null");
+    wait_for_model(runner, "./older");
+    close(agent);
+    agent = accept_connection(runner, server);
+    struct timespec start, end;
+    clock_gettime(CLOCK_MONOTONIC, &start);
+    koru_select_model(runner);
+    clock_gettime(CLOCK_MONOTONIC, &end);
+    assert((end.tv_sec - start.tv_sec) * 1000 + (end.tv_nsec - start.tv_nsec) / 1000000 >= 400);
+    close(agent);
+}
+
+static void test_gap_keeps_its_offset_until_it_is_confirmed(koru_runner *runner, int server) {
+    static const int expected_gaps[][2] = {{1, 0}, {2, 0}, {1, 2}};
+    for (int index = 0; index < 3; index++) {
+        koru_send_report(runner, &(koru_report){.interval_millis = 1});
+        int agent = accept_connection(runner, server);
+        char stream[4096] = "";
+        int report_count, offset;
+        assert(recv(agent, stream, sizeof stream - 1, 0) > 0);
+        assert(sscanf(stream, "{\"type\":\"gap\",\"report_count\":%d,\"client_id\":\"%*16[0-9a-f]\",\"offset\":%d",
+                      &report_count, &offset) == 2);
+        assert(report_count == expected_gaps[index][0] && offset == expected_gaps[index][1]);
+        if (index == 1) {
+            dprintf(agent, "{\"type\":\"saved\",\"report_count\":2}\n");
+        }
+        close(agent);
+    }
+}
+
+static void test_close_without_an_agent_leaves_its_gap_in_a_file(koru_runner *runner) {
+    mkdir("runner_test.sock.gaps", 0700);
+    koru_close_runner(runner);
+    glob_t files;
+    assert(glob("runner_test.sock.gaps/*-2-1", 0, NULL, &files) == 0);
+    unlink(files.gl_pathv[0]);
+    globfree(&files);
+}
+
 int main(void) {
+    alarm(120);
     assert(koru_create_runner(ADDRESS.sun_path, &(koru_callbacks){0}) == NULL && errno == EINVAL);
     int server = socket(AF_UNIX, SOCK_STREAM, 0);
     assert(bind(server, (const struct sockaddr *)&ADDRESS, sizeof ADDRESS) == 0 && listen(server, 1) == 0);
@@ -105,7 +218,19 @@ int main(void) {
     runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
     assert(koru_select_model(runner) == NULL);
     agent = accept(server, NULL, NULL);
-    unlink(ADDRESS.sun_path);
     test_revert_is_due_between_safe_points(runner, agent, stop_reason);
     test_stream_ends_although_a_forked_worker_lives(runner, agent);
+    runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
+    agent = accept_connection(runner, server);
+    test_model_that_is_replaced_during_its_load_is_loaded_again(runner, agent);
+    test_recall_during_a_preload_holds_two_models(runner, agent);
+    test_overflow_of_the_queue_is_no_crash(runner, agent);
+    agent = accept_connection(runner, server);
+    koru_close_runner(runner);
+    close(agent);
+    runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
+    test_waits_for_the_assignment_of_a_new_agent(runner, accept_connection(runner, server), server);
+    test_gap_keeps_its_offset_until_it_is_confirmed(runner, server);
+    unlink(ADDRESS.sun_path);
+    test_close_without_an_agent_leaves_its_gap_in_a_file(runner);
 }

@@ -8,13 +8,17 @@ import select
 import socket
 import time
 import weakref
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 from koru_agent.messages import HealthReport, Message
 
 PROTOCOL_VERSION = 2
 # The agent listens here while its directory is read-only.
 FALLBACK_SUFFIX = ".fallback"
+# The next agent reads the gaps in this directory.
+GAP_DIRECTORY_SUFFIX = ".gaps"
 MAX_SOCKET_PATH_BYTES = 107
 RECONNECT_DELAY_SECONDS = 0.5
 MAX_UNSENT_BYTES = 2 * 1024 * 1024
@@ -36,6 +40,18 @@ def _try_connect(client: socket.socket, path: Path) -> bool:
     return False
 
 
+def _chain_calls(argument: object, *functions: Callable[[Any], object]) -> None:
+    """Pass argument through built-in functions, with no bytecode between them.
+
+    A signal handler runs only between bytecodes, so its exception cannot separate a transfer from
+    the update of its queue.
+    """
+    results: Iterator[object] = iter([argument])
+    for function in functions:
+        results = map(function, results)
+    next(results)
+
+
 def _encode_message(message: Message) -> bytes:
     return json.dumps(message).encode() + b"\n"
 
@@ -53,6 +69,10 @@ class AgentConnection:
         self._attach_refused = False
         self._unconfirmed_report_count = 0
         self._saved_report_count = 0
+        self._client_id = os.urandom(8).hex()
+        # The reports in confirmed gaps, and in the unconfirmed gap of this connection.
+        self._gap_offset = 0
+        self._declared_report_count = 0
         _connections.add(self)
 
     def is_open(self) -> bool:
@@ -114,8 +134,10 @@ class AgentConnection:
             poller.register(self._socket, select.POLLOUT)
             poller.poll(max(0, deadline - time.monotonic()) * 1000)
             self._transfer_bytes()
-        if report_count := self._truncate_queue():
-            self._unsent += _encode_message({"type": "gap", "report_count": report_count})
+        if self._socket is None:
+            self._create_gap_file()
+        elif report_count := self._truncate_queue():
+            self._unsent += _encode_message(self._create_gap(report_count))
         self._send_detach()
         self.abandon()
 
@@ -124,11 +146,26 @@ class AgentConnection:
         self.close()
         self._received.clear()
         self._unconfirmed_report_count = 0
+        self._client_id = os.urandom(8).hex()
 
     def close(self) -> None:
         if self._socket is not None:
             self._socket.close()
             self._socket = None
+
+    def _create_gap(self, report_count: int) -> Message:
+        offset = self._gap_offset + self._declared_report_count
+        self._declared_report_count += report_count
+        fields = {"report_count": report_count, "client_id": self._client_id, "offset": offset}
+        return {"type": "gap", **fields}
+
+    def _create_gap_file(self) -> None:
+        if self._unconfirmed_report_count > 0:
+            name = f"{self._client_id}-{self._gap_offset}-{self._unconfirmed_report_count}"
+            try:
+                Path(f"{self._socket_path}{GAP_DIRECTORY_SUFFIX}", name).touch()
+            except OSError as error:
+                logger.warning("Cannot declare the unconfirmed reports as a gap: %s", error)
 
     def _truncate_queue(self) -> int:
         """Drop the lines that start after MAX_FINAL_BYTES. Return how many of them are reports."""
@@ -152,17 +189,20 @@ class AgentConnection:
         client.setblocking(False)
         self._received.clear()
         self._unsent.clear()
-        self._saved_report_count = 0
+        self._saved_report_count = self._declared_report_count = 0
         paths = (f"{self._socket_path}{suffix}" for suffix in ("", FALLBACK_SUFFIX))
         if not any(_try_connect(client, Path(path)) for path in paths):
             self.close()
         elif self._unconfirmed_report_count > 0:
-            self.send_message({"type": "gap", "report_count": self._unconfirmed_report_count})
+            self.send_message(self._create_gap(self._unconfirmed_report_count))
 
     def _handle_message(self, message: Message) -> None:
         if message["type"] == "saved":
             self._unconfirmed_report_count -= message["report_count"] - self._saved_report_count
             self._saved_report_count = message["report_count"]
+            # The gap is the first request, so every confirmation covers it.
+            self._gap_offset += self._declared_report_count
+            self._declared_report_count = 0
         elif message["type"] == "error" and not self._attached:
             self._attach_refused = True
         elif message["type"] == "assignment":
@@ -175,11 +215,12 @@ class AgentConnection:
         try:
             # Reading comes first, so that a failed write does not discard the last confirmations.
             with contextlib.suppress(BlockingIOError):
-                while data := self._socket.recv(65536):
-                    self._received += data
+                size = -1
+                while size < (size := len(self._received)):
+                    _chain_calls(65536, self._socket.recv, self._received.extend)
                 raise ConnectionResetError("closed by the agent")
             while self._unsent:
-                del self._unsent[: self._socket.send(self._unsent)]
+                _chain_calls(self._unsent, self._socket.send, slice, self._unsent.__delitem__)
         except BlockingIOError:
             pass
         except OSError as error:

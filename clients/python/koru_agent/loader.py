@@ -59,6 +59,10 @@ class ModelLoader(Generic[Model]):
 
     def update_loads(self, assignment: Assignment, running_digest: str | None) -> None:
         spare_digest = assignment.preload_digest or assignment.retained_digest
+        is_fallback_missing = assignment.fallback_digest not in (None, *self._loads)
+        if is_fallback_missing and running_digest is not None:
+            # A revert loads the fallback beside the running model.
+            spare_digest = None
         needed_digests = (assignment.fallback_digest, spare_digest, running_digest)
         for digest in list(self._loads):
             self._check_load(digest, digest in needed_digests)

@@ -26,6 +26,13 @@ def create_safe_point(digest: str | None) -> Message:
     return {"type": "safe_point", "digest": digest, "clock_millis": get_boot_time_millis()}
 
 
+def _convert_count(count: float) -> float | None:
+    """Make True, 1.0 and NumPy's numbers JSON integers. The agent names any other value's fault."""
+    if not math.isfinite(count):
+        return None
+    return int(count) if count == int(count) else float(count)
+
+
 @dataclass(frozen=True)
 class HealthReport:
     """What happened during the interval that ends now.
@@ -45,13 +52,20 @@ class HealthReport:
 
     def create_message(self) -> Message:
         """Omit defaults, and replace the non-finite values that JSON lacks with null."""
-        counters = dict(islice(self.counters.items(), MAX_NUMBER_COUNT))
+        counts = islice(self.counters.items(), MAX_NUMBER_COUNT)
+        counters = {name: _convert_count(count) for name, count in counts}
         readings = ((name, value) for name, series in self.values.items() for value in series)
         values: dict[str, list[float | None]] = {}
         for name, value in islice(readings, MAX_NUMBER_COUNT - len(counters)):
             values.setdefault(name, []).append(float(value) if math.isfinite(value) else None)
-        fields = {**vars(self), "counters": counters, "values": values}
-        required = {"interval_millis": self.interval_millis, "working": self.working}
+        fields: Message = {"counters": counters, "values": values}
+        fields |= {
+            name: _convert_count(count)
+            for name, count in vars(self).items()
+            if name.endswith("_count") and count
+        }
+        interval_millis = _convert_count(self.interval_millis)
+        required = {"interval_millis": interval_millis, "working": bool(self.working)}
         optional = {name: value for name, value in fields.items() if value}
         return {"type": "report", "confirm": True, **required, **optional}
 

@@ -1,10 +1,12 @@
 import contextlib
+import itertools
 import json
 import logging
 import os
 import select
 import signal
 import socket
+import sys
 import tempfile
 import threading
 import time
@@ -22,6 +24,10 @@ TIMEOUT_SECONDS = 30
 
 def load_model(path: Path | None) -> str:
     return "installed" if path is None else path.read_text()
+
+
+def create_gap(report_count: int, offset: int) -> Message:
+    return {"type": "gap", "report_count": report_count, "client_id": mock.ANY, "offset": offset}
 
 
 class ModelRunnerTest(unittest.TestCase):
@@ -118,7 +124,41 @@ class ModelRunnerTest(unittest.TestCase):
         self.agent.close()
         self.assertFalse(self.runner.send_report(report))
         self.accept_connection()
-        self.wait_for_message({"type": "gap", "report_count": 3})
+        self.wait_for_message(create_gap(3, offset=0))
+
+    def test_gap_keeps_its_offset_until_it_is_confirmed(self) -> None:
+        client_ids = set()
+        for expected_gap, saved_count in [((1, 0), 0), ((2, 0), 2), ((1, 2), 0)]:
+            self.agent.close()
+            self.runner.send_report(HealthReport(1000, working=True))
+            self.accept_connection()
+            self.wait_for_message(create_gap(*expected_gap))
+            client_ids.add(json.loads(self.received.splitlines()[0])["client_id"])
+            if saved_count > 0:
+                self.agent.sendall(b'{"type": "saved", "report_count": %d}\n' % saved_count)
+        self.assertEqual(len(client_ids), 1)
+
+    def test_close_without_an_agent_leaves_its_gap_in_a_file(self) -> None:
+        (self.directory / "socket.gaps").mkdir()
+        self.server.close()
+        self.agent.close()
+        for _ in range(3):
+            self.runner.send_report(HealthReport(1000, working=True))
+        self.runner.close()
+        (gap_file,) = (self.directory / "socket.gaps").iterdir()
+        self.assertRegex(gap_file.name, "^[0-9a-f]{16}-0-3$")
+
+    def test_recall_releases_the_preloaded_model_before_it_loads_the_fallback(self) -> None:
+        os.mkfifo(self.directory / "slow")
+        self.send_assignment(preload_digest="new")
+        self.wait_for_message({"type": "loaded", "digest": "new"})
+        (self.directory / "new").write_text("reloaded model")
+        self.send_assignment(fallback_digest="slow", preload_digest="new", revert_sequence=1)
+        self.runner.select_model()
+        (self.directory / "slow").write_text("fallback model")
+        permit = {"digest": "new", "grant_deadline_millis": 1000, "lease_deadline_millis": 5000}
+        self.send_assignment(fallback_digest="slow", preload_digest="new", permit=permit)
+        self.wait_until(lambda: self.runner.select_model() == "reloaded model")
 
     def test_attaches_again_after_a_refusal(self) -> None:
         self.agent.close()
@@ -160,13 +200,36 @@ class ModelRunnerTest(unittest.TestCase):
         self.runner.close()
         *messages, gap, detach = self.read_remaining_messages()
         report_count = sum(message["type"] == "report" for message in messages)
-        self.assertEqual(gap, {"type": "gap", "report_count": 5000 - report_count})
+        self.assertEqual(gap, create_gap(5000 - report_count, offset=0))
         self.assertEqual(detach, {"type": "detach"})
 
     def test_overflow_of_the_queue_is_no_crash(self) -> None:
         while self.runner.send_report(HealthReport(1, working=True)):
             pass
         self.assertEqual(self.read_remaining_messages()[-1], {"type": "detach"})
+
+    def test_exception_of_a_signal_handler_sends_no_report_twice(self) -> None:
+        def raise_at_event(*arguments: object) -> None:
+            if next(event_indexes) == interval_millis:
+                raise KeyboardInterrupt
+
+        for interval_millis in range(200):
+            event_indexes = itertools.count()
+            with contextlib.suppress(KeyboardInterrupt):
+                sys.setprofile(raise_at_event)
+                self.runner.send_report(HealthReport(interval_millis, working=True))
+                sys.setprofile(None)
+        self.runner.close()
+        messages = self.read_remaining_messages()
+        intervals = [report["interval_millis"] for report in messages if report["type"] == "report"]
+        self.assertEqual(intervals, sorted(set(intervals)))
+        self.assertEqual(intervals[-1], 199)
+
+    def test_counts_of_other_types_become_integers(self) -> None:
+        report = HealthReport(1, True, takeover_count=True, counters={"drop_count": True})
+        line = json.dumps(report.create_message())
+        self.assertIn('"takeover_count": 1', line)
+        self.assertIn('"drop_count": 1', line)
 
     def test_report_with_many_measurements_fits_in_a_line(self) -> None:
         report = HealthReport(1, True, takeover_count=1, values={"force": [1 / 3] * 4000})

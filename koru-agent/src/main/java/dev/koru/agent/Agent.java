@@ -122,6 +122,14 @@ public final class Agent {
         collector.addGap(reportCount);
     }
 
+    /**
+     * Records a gap that a client has numbered, after {@code offset} reports in its earlier gaps. The cluster takes {@code
+     * clientId} for a boot id, and so counts each of these reports once. {@code onDurable} also covers all earlier reports.
+     */
+    public void submitNumberedGap(long clientId, long offset, int reportCount, Runnable onDurable) {
+        collector.addNumberedGap(clientId, offset, reportCount, onDurable);
+    }
+
     /** Returns the sequence number of the last submitted report. */
     public long getLastSequence() {
         return collector.getLastSequence();

@@ -66,7 +66,8 @@ final class RobotSession {
         this.shard = shard;
         this.placement = placement;
         this.standby = hello.getStandby();
-        this.directives = new DirectiveTracker(shard.getEventLoop(), hello, shard.getView().getState(placement.cohortId()));
+        this.directives = new DirectiveTracker(
+                shard.getEventLoop(), hello, shard.getView().getState(placement.cohortId()));
         this.acknowledgesOnRequest = hello.getAcknowledgeOnRequest();
         this.pauseCutoffMillis = shard.getEventLoop().getTimeMillis();
         this.decoder = new FrameDecoder(pauseCutoffMillis);

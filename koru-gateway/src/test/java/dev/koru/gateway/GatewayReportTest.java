@@ -378,7 +378,8 @@ class GatewayReportTest {
             throws IOException {
         ReportFrame.Builder frame = createCrashFrame(rolloutId);
         if (repeated) {
-            frame.getSummariesBuilder(0).setOrigin(SummaryId.newBuilder().setBootId(4).setSequence(1));
+            frame.getSummariesBuilder(0)
+                    .setOrigin(SummaryId.newBuilder().setBootId(4).setSequence(1));
         }
         robot.sendFrame(frame);
         fixture.runForMillis(1000);

@@ -54,7 +54,7 @@ final class HostLookups {
                 InetAddress address = nameService.findAddress(host);
                 finishLookup(host, address);
                 result.complete(address);
-            } catch (UnknownHostException e) {
+            } catch (UnknownHostException | RuntimeException e) {
                 finishLookup(host, lastAddress);
                 if (lastAddress == null) {
                     result.completeExceptionally(e);

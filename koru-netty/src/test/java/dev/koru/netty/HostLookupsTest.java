@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +51,22 @@ class HostLookupsTest {
         serverReturned.complete(true);
         results.forEach(result -> assertThatThrownBy(result::join).hasCauseInstanceOf(UnknownHostException.class));
         assertThat(blockedCount).hasValue(10);
+    }
+
+    @Test
+    void lookupIsRepeatedAfterAnyException() {
+        AtomicInteger attemptCount = new AtomicInteger();
+        HostLookups failingOnce = new HostLookups(host -> {
+            if (attemptCount.incrementAndGet() == 1) {
+                throw new IllegalStateException("the resolver failed");
+            }
+            return ADDRESS;
+        });
+
+        assertThat(failingOnce.resolveHost("node"))
+                .failsWithin(Duration.ofSeconds(30))
+                .withThrowableOfType(ExecutionException.class);
+        assertThat(failingOnce.resolveHost("node").join()).isEqualTo(ADDRESS);
     }
 
     @Test

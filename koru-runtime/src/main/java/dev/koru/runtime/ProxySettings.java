@@ -58,7 +58,7 @@ public final class ProxySettings {
         boolean isDirect = readVariable(name).isEmpty()
                 || Pattern.compile("[,\\s]+")
                         .splitAsStream(normalizeHost(readVariable("no_proxy")))
-                        .anyMatch(exclusion -> isExcluded(normalizedHost, port, exclusion));
+                        .anyMatch(exclusion -> !exclusion.isEmpty() && isExcluded(normalizedHost, port, exclusion));
         // A proxy on another machine cannot reach this machine's loopback addresses.
         boolean isUnreachable = LOOPBACK_HOST.matcher(normalizedHost).matches()
                 && !LOOPBACK_PROXY.matcher(readVariable(name)).matches();

@@ -12,6 +12,7 @@ class ProxySettingsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             koru.example.com | ''                    | true
+            koru.example.com. | ''                   | true
             koru.example.com | *                     | false
             koru.example.com | other, EXAMPLE.com    | false
             koru.example.com | .example.com          | false

@@ -3,12 +3,10 @@ package dev.koru.transfer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.koru.protocol.ModelDigests;
-import dev.koru.runtime.Checksums;
 import dev.koru.runtime.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.security.MessageDigest;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -20,14 +18,12 @@ import java.util.concurrent.ConcurrentHashMap;
  * checks are much faster and can cover a part of it. Methods block and are thread-safe.
  */
 public final class FileVerifier {
-    private static final int BLOCK_BYTES = 16 * 1024;
-
-    record IntactContent(long sizeBytes, IntBuffer blockChecksums) {}
+    record IntactContent(long sizeBytes, BlockChecksums blockChecksums) {}
 
     /** The hash state of a growing file, so that little work is left when it is complete. One thread uses it at a time. */
     static final class Scan {
         private final MessageDigest hasher = ModelDigests.createHasher();
-        private IntBuffer blockChecksums = IntBuffer.allocate(0);
+        private final BlockChecksums blockChecksums = new BlockChecksums();
         private long offset;
 
         void hashCompleteChunks(DiskFile file) throws IOException {
@@ -38,18 +34,13 @@ public final class FileVerifier {
             if (endOffset < offset) {
                 throw new EOFException("the file was truncated below offset " + offset);
             }
-            int blockCount = (int) (endOffset / BLOCK_BYTES) + 1;
-            if (blockCount > blockChecksums.capacity()) {
-                blockChecksums = IntBuffer.allocate(Math.max(blockCount, 2 * blockChecksums.capacity()))
-                        .put(blockChecksums.flip());
-            }
             while (offset < endOffset) {
                 byte[] blocks = readBytes(file, offset, ModelStore.CHUNK_BYTES);
                 if (blocks.length == 0) {
                     throw new EOFException("the file ends before offset " + endOffset);
                 }
                 hasher.update(blocks);
-                blockChecksums.put(computeChecksums(blocks));
+                blockChecksums.addBytes(offset, blocks);
                 offset += blocks.length;
             }
         }
@@ -95,11 +86,11 @@ public final class FileVerifier {
             throw new DigestMismatchException(digest, file.getSize() + " bytes instead of " + content.sizeBytes());
         }
         long start = Math.min(offset, content.sizeBytes());
-        int skippedBytes = (int) (start % BLOCK_BYTES);
-        int blockCount = (skippedBytes + maxBytes + BLOCK_BYTES - 1) / BLOCK_BYTES;
-        byte[] blocks = readBytes(file, start - skippedBytes, blockCount * BLOCK_BYTES);
-        IntBuffer checksums = computeChecksums(blocks);
-        if (!checksums.equals(content.blockChecksums().slice((int) (start / BLOCK_BYTES), checksums.limit()))) {
+        int blockBytes = content.blockChecksums().getBlockBytes();
+        int skippedBytes = (int) (start % blockBytes);
+        int blockCount = (skippedBytes + maxBytes + blockBytes - 1) / blockBytes;
+        byte[] blocks = readBytes(file, start - skippedBytes, blockCount * blockBytes);
+        if (!content.blockChecksums().matchesBytes(start - skippedBytes, blocks)) {
             throw new DigestMismatchException(digest, "a damaged block near offset " + start);
         }
         return UnsafeByteOperations.unsafeWrap(blocks, skippedBytes, Math.min(maxBytes, blocks.length - skippedBytes));
@@ -107,15 +98,6 @@ public final class FileVerifier {
 
     private IntactContent hashFile(DiskFile file, String digest) throws IOException {
         return authenticateFile(file, digest, new Scan());
-    }
-
-    private static IntBuffer computeChecksums(byte[] blocks) {
-        IntBuffer checksums = IntBuffer.allocate(blocks.length / BLOCK_BYTES + 1);
-        for (int offset = 0; offset < blocks.length; offset += BLOCK_BYTES) {
-            checksums.put(Checksums.computeChecksum(
-                    ByteBuffer.wrap(blocks, offset, Math.min(BLOCK_BYTES, blocks.length - offset))));
-        }
-        return checksums.flip();
     }
 
     private static byte[] readBytes(DiskFile file, long offset, int maxBytes) throws IOException {

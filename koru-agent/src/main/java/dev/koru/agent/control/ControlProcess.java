@@ -42,6 +42,14 @@ public interface ControlProcess {
     /** Returns true if a switch that the listener has not heard of may be in progress, other than to the permit's model. */
     boolean isSwitchPending();
 
+    /**
+     * Makes the process announce another safe point, because the last one is old. Returns false if that is needless, as the
+     * process starts a switch only at a safe point.
+     */
+    default boolean tryExpireSafePoint() {
+        return false;
+    }
+
     /** Stops the robot, because a revert is overdue or no valid model can run. */
     void stopSafely(String reason);
 

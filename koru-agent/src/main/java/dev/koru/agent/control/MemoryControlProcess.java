@@ -50,6 +50,10 @@ public final class MemoryControlProcess implements ControlProcess {
         return runningDigest;
     }
 
+    public synchronized ModelAssignment getAssignment() {
+        return assignment;
+    }
+
     /** Crashes on the running model, if any, and restarts on the known-good one. */
     public void crash() {
         String digest = runningDigest;

@@ -6,6 +6,7 @@ import dev.koru.agent.AgentPorts;
 import dev.koru.agent.fencing.SignatureVerifier;
 import dev.koru.agent.local.AttachmentMarker;
 import dev.koru.agent.local.ControlSocket;
+import dev.koru.agent.local.GapFiles;
 import dev.koru.agent.local.HookControlProcess;
 import dev.koru.agent.local.HookRunner;
 import dev.koru.agent.local.Hooks;
@@ -121,6 +122,7 @@ public final class AgentDaemon implements Closeable {
         });
         socket = ControlSocket.listen(
                 directory.getSocketFile(), eventLoop, new RequestDispatcher(agent, control, renewer::findFailure));
+        new GapFiles(directory.getGapDirectory(), agent, eventLoop, backupWorker).start();
         renewer.start(
                 environment,
                 eventLoop,
@@ -191,7 +193,7 @@ public final class AgentDaemon implements Closeable {
                                         directory.getAttachmentMarker(), environment.createWorker("attachment"))),
                         hookRunner,
                         checker)
-                : new HookControlProcess(eventLoop, hookRunner, checker, fingerprints);
+                : new HookControlProcess(eventLoop, hookRunner, checker, fingerprints, config.resolveLoadTimeout());
     }
 
     private void describeInstallation(Credentials credentials) {

@@ -30,6 +30,10 @@ public record AgentDirectory(Path root) {
         return root.resolve("control.sock");
     }
 
+    public Path getGapDirectory() {
+        return root.resolve("control.sock.gaps");
+    }
+
     public Path getAttachmentMarker() {
         return root.resolve("control.attached");
     }

@@ -125,8 +125,8 @@ final class CertificateRenewer {
             if (time.equals(directoryTime)) {
                 return false;
             }
-            directoryTime = time;
             Credentials loaded = Credentials.load(credentialsDirectory);
+            directoryTime = time;
             readFailure = null;
             boolean replaced = !loaded.equals(storedCredentials);
             storedCredentials = loaded;

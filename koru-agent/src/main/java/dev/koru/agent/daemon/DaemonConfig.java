@@ -91,11 +91,15 @@ public record DaemonConfig(
             Path modelDirectory, LeaseWatchdog leaseWatchdog, AttachmentMarker marker) {
         return new SocketControlProcess.Options(
                 modelDirectory,
-                Duration.ofSeconds(Objects.requireNonNullElse(loadTimeoutSeconds, DEFAULT_LOAD_TIMEOUT_SECONDS)),
+                resolveLoadTimeout(),
                 Objects.requireNonNullElse(keepPreviousModelLoaded, true),
                 leaseWatchdog,
                 marker.isSet(),
                 marker::setAttached);
+    }
+
+    Duration resolveLoadTimeout() {
+        return Duration.ofSeconds(Objects.requireNonNullElse(loadTimeoutSeconds, DEFAULT_LOAD_TIMEOUT_SECONDS));
     }
 
     AgentConfig toAgentConfig(String installedDigest) {

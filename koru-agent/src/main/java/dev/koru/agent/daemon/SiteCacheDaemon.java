@@ -63,6 +63,7 @@ public final class SiteCacheDaemon implements Closeable {
                         eventLoop,
                         worker,
                         environment.createRandom()),
+                environment.getDisk(),
                 addresses::acceptAddresses);
         List<ModelServer> servers = IntStream.range(0, SERVER_COUNT)
                 .mapToObj(index -> environment.createEventLoop("model-server"))

@@ -12,9 +12,11 @@ import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RobotStatus.Condition;
 import dev.koru.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,10 @@ final class ActivationPlanner {
     private final FallbackStager fallbackStager;
     private final ModelSource modelSource;
     private final KnownGoodVerification knownGoodVerification;
+
+    /** The releases whose files change with the hardware revision. A control process may still hold the former ones. */
+    private final Set<String> replacedDigests = new HashSet<>();
+
     private List<String> retainedDigests = List.of();
     private List<ModelManifest> retainedReleases = List.of();
     private String damagedDigest = "";
@@ -109,6 +115,9 @@ final class ActivationPlanner {
                 knownGoodVerification.recordDamage();
             }
             directive = update.getDirective();
+            ModelSlots.streamSpareSlots(state.getState())
+                    .filter(slot -> ModelSlots.isOutdated(slot, directive))
+                    .forEach(slot -> replacedDigests.add(slot.getDigest()));
         }
         return accepted;
     }
@@ -134,12 +143,12 @@ final class ActivationPlanner {
         }
         String previousDigest = state.getState().getPrevious().getDigest();
         ModelManifest next = desired.hasCandidate() ? desired.getCandidate() : desired.getPrefetch();
-        return !previousDigest.isEmpty() && next.getDigest().equals(previousDigest)
+        String digest = !previousDigest.isEmpty() && next.getDigest().equals(previousDigest)
                 ? previousDigest
                 : ModelSlots.findReplacement(state.getState())
-                        .filter(slot -> !ModelSlots.isOutdated(slot, directive))
                         .map(ModelSlot::getDigest)
                         .orElse(null);
+        return replacedDigests.contains(digest) ? null : digest;
     }
 
     /** Returns why the control process may not preload {@code target} yet, or null if it may. */

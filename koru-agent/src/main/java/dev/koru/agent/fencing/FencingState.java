@@ -13,6 +13,7 @@ import dev.koru.protocol.wire.Directive;
 import dev.koru.protocol.wire.DirectiveUpdate;
 import dev.koru.protocol.wire.RevertOrder;
 import dev.koru.protocol.wire.Summary;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -119,7 +120,7 @@ final class FencingState {
                     .forEach(next::addSavedOrders);
             retainSavedOrders(next);
         }
-        next.clearHeldOrders().addAllHeldOrders(keepNewest(orders.values(), MAX_HELD_ORDERS));
+        next.clearHeldOrders().addAllHeldOrders(selectHeldOrders(orders.values(), activations));
         ModelSlots.applyHeldOrders(next);
         updateState(next);
         return accepted;
@@ -221,6 +222,24 @@ final class FencingState {
         return matches
                 && order.getClusterId().equals(state.getClusterId())
                 && RevertOrders.coversCohort(order, state.getCohortId());
+    }
+
+    /** Drops the oldest orders beyond the limit, other than one for each activation that an order forbids. */
+    private static List<RevertOrder> selectHeldOrders(Collection<RevertOrder> orders, List<Activation> activations) {
+        List<RevertOrder> held = new ArrayList<>(orders);
+        if (held.size() > MAX_HELD_ORDERS) {
+            List<RevertOrder> effective = activations.stream()
+                    .flatMap(activation -> orders.stream()
+                            .filter(order ->
+                                    RevertOrders.matchesModel(order, activation.getDigest(), activation.getRolloutId()))
+                            .limit(1))
+                    .toList();
+            held.removeAll(orders.stream()
+                    .filter(order -> !effective.contains(order))
+                    .limit(held.size() - MAX_HELD_ORDERS)
+                    .toList());
+        }
+        return held;
     }
 
     /** Drops the orders that the log rejected, and those whose revocation a promotion has ended. */

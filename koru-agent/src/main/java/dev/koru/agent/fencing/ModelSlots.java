@@ -85,10 +85,9 @@ final class ModelSlots {
 
     /** Creates the slot of a model that was staged under {@code directive}. */
     static ModelSlot createSlot(String digest, Directive directive) {
-        return ModelSlot.newBuilder()
-                .setDigest(digest)
-                .setHardwareRevision(directive.getHardwareRevision())
-                .build();
+        ModelSlot.Builder slot = ModelSlot.newBuilder().setDigest(digest);
+        labelHardware(slot, directive);
+        return slot.build();
     }
 
     /** Returns the cohort's known-good model or fallback that has {@code digest}. */
@@ -170,10 +169,8 @@ final class ModelSlots {
         if (state.hasPrevious()) {
             spareSlots.add(state.getPreviousBuilder());
         }
-        // An earlier release recorded no revision.
         Stream.concat(spareSlots.stream(), Stream.ofNullable(state.hasKnownGood() ? state.getKnownGoodBuilder() : null))
-                .filter(slot -> slot.getHardwareRevision().isEmpty())
-                .forEach(slot -> slot.setHardwareRevision(directive.getHardwareRevision()));
+                .forEach(slot -> labelHardware(slot, directive));
         DesiredState desired = directive.getDesired();
         if (!desired.hasKnownGood()) {
             return;
@@ -192,6 +189,17 @@ final class ModelSlots {
         }
     }
 
+    private static void labelHardware(ModelSlot.Builder slot, Directive directive) {
+        // An earlier release recorded no revision.
+        if (slot.getHardwareRevision().isEmpty()) {
+            slot.setHardwareRevision(directive.getHardwareRevision());
+        }
+        findManifest(directive.getDesired(), slot.getDigest())
+                .ifPresent(model ->
+                        slot.setHardwareSpecific(Releases.selectFiles(model, slot.getHardwareRevision()).stream()
+                                .anyMatch(file -> !file.getHardwareRevision().isEmpty())));
+    }
+
     private static void adoptSlot(ModelSlot.Builder slot, Directive directive) {
         if (!slot.hasCohortId() || slot.getCohortId() != directive.getStableCohortId()) {
             slot.setCohortId(directive.getStableCohortId())
@@ -204,10 +212,18 @@ final class ModelSlots {
     private static boolean isRevoked(ModelSlot slot, Directive directive) {
         DesiredState desired = directive.getDesired();
         return desired.getRevokedDigestsList().contains(slot.getDigest())
+                || isUnsupported(slot, directive)
                 || (slot.hasCohortId()
                         && slot.getCohortId() != directive.getStableCohortId()
                         && !isKnownGood(slot, desired)
                         && desired.getFormerRevokedModelIdsList().contains(ModelDigests.toModelId(slot.getDigest())));
+    }
+
+    /** Returns true if the slot has files for other hardware, which the robot cannot replace because its cohort lacks the release. */
+    private static boolean isUnsupported(ModelSlot slot, Directive directive) {
+        return slot.getHardwareSpecific()
+                && !slot.getHardwareRevision().equals(directive.getHardwareRevision())
+                && findManifest(directive.getDesired(), slot.getDigest()).isEmpty();
     }
 
     /** A probe makes a stored fallback the known-good model again. That is a revert, so it needs no grant. */

@@ -36,6 +36,12 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     /** A control process has this long to unload a model that it has left, before it is given that digest again. */
     private static final long UNLOAD_MILLIS = 1000;
 
+    /** A grant that was requested longer after a safe point does not start a switch. It allows one retry of a refused request. */
+    private static final long MAX_SAFE_POINT_AGE_MILLIS = 3500;
+
+    /** The longest delay of a request after a refusal for a site's rate limit. */
+    private static final long RATE_LIMIT_RETRY_MILLIS = 2500;
+
     /** Receives what the supervisor tells the cluster. */
     public interface Listener {
         void onGrantRequest(GrantRequest request);
@@ -62,6 +68,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     private final ActivationPlanner planner;
     private @Nullable Lease lease;
     private @Nullable String safePointDigest;
+    private long safePointMillis;
     private boolean stopped;
 
     public ModelSupervisor(
@@ -141,6 +148,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
         Activation target = planner.findTarget();
         endInvalidLease(target);
         OptionalLong sendTimeMillis = grantRequester.acceptGrant(grant);
+        sendTimeMillis.ifPresent(this::expireSafePoint);
         if (sendTimeMillis.isPresent()
                 && target != null
                 && target.getDigest().equals(grant.getDigest())
@@ -157,6 +165,10 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     public void onGrantRefusal(GrantRefusal refusal) {
         grantRequester.onRefusal(refusal);
+        if (refusal.getReason() == GrantRefusal.Reason.REASON_RATE_LIMITED) {
+            // A grant that the robot could not use would take the turn of another robot.
+            expireSafePoint(eventLoop.getTimeMillis() + RATE_LIMIT_RETRY_MILLIS);
+        }
     }
 
     /** Handles the confirmation of a lease nonce that was sent at {@code sendTimeMillis}. */
@@ -179,6 +191,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
     public void onSafePoint(String digest) {
         if (needsPermit()) {
             safePointDigest = digest;
+            safePointMillis = eventLoop.getTimeMillis();
             reconcile();
         }
     }
@@ -320,6 +333,14 @@ public final class ModelSupervisor implements ControlProcess.Listener {
      */
     private boolean needsPermit() {
         return lease == null || lease.isGrantMissed(eventLoop.getTimeMillis());
+    }
+
+    private void expireSafePoint(long requestMillis) {
+        if (safePointDigest != null
+                && requestMillis - safePointMillis > MAX_SAFE_POINT_AGE_MILLIS
+                && ports.controlProcess().tryExpireSafePoint()) {
+            safePointDigest = null;
+        }
     }
 
     /** Under a lease, the only grant that the robot needs is the one for the promotion of the running candidate. */

@@ -93,7 +93,8 @@ final class RetryPolicy {
 
     /** Backs off without counting a failure. If {@code consecutive}, the previous backoff of this activation doubles. */
     void postponeAttempt(Activation activation, boolean consecutive) {
-        suspectedExpiryCount = consecutive && activation.equals(suspectedActivation) ? suspectedExpiryCount + 1 : 1;
+        suspectedExpiryCount =
+                consecutive && Objects.equals(activation, suspectedActivation) ? suspectedExpiryCount + 1 : 1;
         suspectedActivation = activation;
         lastFailureMillis = eventLoop.getTimeMillis();
     }

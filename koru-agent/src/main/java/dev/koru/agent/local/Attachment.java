@@ -43,6 +43,7 @@ final class Attachment {
     private ModelAssignment assignment = ModelAssignment.NONE;
     private ControlResponse.@Nullable Assignment sentAssignment;
     private long revertSequence;
+    private @Nullable String unretainableDigest;
     private OptionalLong clockOffsetMillis = OptionalLong.empty();
 
     Attachment(
@@ -127,6 +128,11 @@ final class Attachment {
         applyAssignment(assignment, revertSequence);
     }
 
+    void stopRetaining(String digest) {
+        unretainableDigest = digest;
+        recordFailedModel(digest);
+    }
+
     /** A message's time in transit lowers its offset, so the highest one is the best, and never delays a deadline. */
     void recordClockOffset(long offsetMillis) {
         clockOffsetMillis = OptionalLong.of(Math.max(offsetMillis, clockOffsetMillis.orElse(offsetMillis)));
@@ -152,7 +158,10 @@ final class Attachment {
     }
 
     private @Nullable String findRetainedDigest() {
-        return announcesLoads() && options.keepPreviousModelLoaded() ? assignment.retainedDigest() : null;
+        String digest = assignment.retainedDigest();
+        return announcesLoads() && options.keepPreviousModelLoaded() && !Objects.equals(digest, unretainableDigest)
+                ? digest
+                : null;
     }
 
     private void checkFile(String digest) {

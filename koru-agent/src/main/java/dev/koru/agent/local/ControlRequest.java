@@ -147,9 +147,18 @@ public sealed interface ControlRequest {
         }
     }
 
-    /** Declares reports that no agent has confirmed. It is always confirmed, as that many reports. */
-    record Gap(int reportCount) implements ControlRequest {
+    /**
+     * Declares reports that no agent has confirmed. It is always confirmed, as that many reports.
+     *
+     * @param clientId random for each run of a client. With it, a repeated declaration counts once
+     * @param offset the number of reports in that client's earlier gaps
+     */
+    record Gap(int reportCount, @Nullable String clientId, long offset) implements ControlRequest {
         public Gap {
+            Validation.require(
+                    clientId == null || clientId.matches("[0-9a-f]{16}"),
+                    "client_id must be 16 lowercase hexadecimal digits");
+            Validation.requireRange("offset", offset, 0, 1L << 47);
             Validation.requireRange("report_count", reportCount, 1, SpoolBlock.MAX_GAP_REPORT_COUNT);
         }
     }

@@ -7,11 +7,14 @@ import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.DeadlineTimer;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class HookControlProcess extends LocalControlProcess {
     private static final Logger LOG = LoggerFactory.getLogger(HookControlProcess.class);
 
-    /** {@code EX_TEMPFAIL}: {@code activate} has missed its grant deadline, and has changed nothing. */
+    /** {@code EX_TEMPFAIL}: {@code activate} has missed its grant deadline and changed nothing, or {@code preload} has no safe point. */
     private static final int DECLINED_EXIT_CODE = 75;
 
     /** From this code on, the hook timed out, was killed or could not be executed. */
@@ -42,6 +45,7 @@ public final class HookControlProcess extends LocalControlProcess {
     private static final long AGENT_TIMEOUT_MILLIS = 5000;
 
     private static final long FALLBACK_RETRY_MILLIS = 10_000;
+    private static final long PRELOAD_RETRY_MILLIS = 1000;
 
     /** An exit of {@code activate} after its grant deadline, with a code that the hook may use to decline a switch. */
     private record LateFailure(String digest, int exitCode, long grantDeadlineMillis) {}
@@ -53,6 +57,8 @@ public final class HookControlProcess extends LocalControlProcess {
     private final SafeStopHook safeStop;
     private final DeadlineTimer retryTimer;
     private final DeadlineTimer watchdogTimer;
+    private final DeadlineTimer preloadTimer;
+    private final Duration preloadTimeout;
 
     /** The hooks and the watchdog of the previous agent. Its revert continues until this agent starts a switch. */
     private List<ProcessHandle> orphans;
@@ -61,6 +67,10 @@ public final class HookControlProcess extends LocalControlProcess {
     private ModelAssignment assignment = ModelAssignment.NONE;
     private @Nullable String selectedDigest;
     private @Nullable String preloadedDigest;
+
+    /** The content of the assignment's preload model has been read, so a repeated preload compares only its fingerprint. */
+    private boolean preloadVerified;
+
     private HookRunner.@Nullable Execution execution;
     private @Nullable Cancellable pendingCheck;
     private @Nullable Diagnosis fallbackProblem;
@@ -80,7 +90,11 @@ public final class HookControlProcess extends LocalControlProcess {
 
     /** {@code eventLoop} must have the {@code CLOCK_BOOTTIME} clock. */
     public HookControlProcess(
-            EventLoop eventLoop, HookRunner hookRunner, ModelChecker checker, ModelFingerprints fingerprints) {
+            EventLoop eventLoop,
+            HookRunner hookRunner,
+            ModelChecker checker,
+            ModelFingerprints fingerprints,
+            Duration loadTimeout) {
         super(eventLoop);
         this.hookRunner = hookRunner;
         this.fingerprints = fingerprints;
@@ -90,6 +104,9 @@ public final class HookControlProcess extends LocalControlProcess {
         safeStop = new SafeStopHook(eventLoop, hookRunner, this::onSafeStopExit);
         retryTimer = new DeadlineTimer(eventLoop, this::retryFallback);
         watchdogTimer = new DeadlineTimer(eventLoop, this::followAssignment);
+        preloadTimer = new DeadlineTimer(eventLoop, this::repeatPreload);
+        preloadTimeout =
+                Collections.max(List.of(loadTimeout, hookRunner.getHooks().resolveTimeout()));
     }
 
     @Override
@@ -99,9 +116,11 @@ public final class HookControlProcess extends LocalControlProcess {
 
     @Override
     public void applyAssignment(ModelAssignment next) {
-        if (!Objects.equals(next.preloadDigest(), preloadedDigest)) {
+        if (preloadedDigest != null && !preloadedDigest.equals(next.preloadDigest())) {
             preloadedDigest = null;
+            cancelHook();
         }
+        preloadVerified &= Objects.equals(next.preloadDigest(), assignment.preloadDigest());
         fallbackRunning &= Objects.equals(next.fallbackDigest(), assignment.fallbackDigest());
         assignment = next;
         followAssignment();
@@ -111,6 +130,15 @@ public final class HookControlProcess extends LocalControlProcess {
     @Override
     public boolean isSwitchPending() {
         return switchPending;
+    }
+
+    @Override
+    public boolean tryExpireSafePoint() {
+        if (hookRunner.getHooks().preload().isEmpty()) {
+            return false;
+        }
+        preloadTimer.setDelay(0);
+        return true;
     }
 
     @Override
@@ -327,14 +355,29 @@ public final class HookControlProcess extends LocalControlProcess {
         List<String> command = hookRunner.getHooks().preload();
         Runnable preload = command.isEmpty()
                 ? () -> events.onSafePoint(digest)
-                : () -> startHook(command, hookRunner.createModelVariables(digest), exitCode -> {
+                : () -> startHook(command, hookRunner.createModelVariables(digest), preloadTimeout, exitCode -> {
                     if (exitCode == 0) {
                         events.onSafePoint(digest);
+                    } else if (exitCode == DECLINED_EXIT_CODE) {
+                        preloadTimer.setDelay(PRELOAD_RETRY_MILLIS);
                     } else {
                         reportFailure(digest);
                     }
                 });
-        pendingCheck = checks.checkContent(digest, intact -> finishCheck(digest, intact, preload));
+        Consumer<Boolean> onChecked = intact -> {
+            preloadVerified = intact;
+            finishCheck(digest, intact, preload);
+        };
+        pendingCheck = preloadVerified
+                ? checks.checkFallback(digest, (intact, contentRead) -> onChecked.accept(intact))
+                : checks.checkContent(digest, onChecked);
+    }
+
+    private void repeatPreload() {
+        if (!isBusy()) {
+            preloadedDigest = null;
+            followAssignment();
+        }
     }
 
     private void finishCheck(String digest, boolean intact, Runnable action) {
@@ -355,7 +398,11 @@ public final class HookControlProcess extends LocalControlProcess {
     }
 
     private void startHook(List<String> command, Map<String, String> variables, IntConsumer onExit) {
-        execution = hookRunner.startHook(command, variables, exitCode -> {
+        startHook(command, variables, hookRunner.getHooks().resolveTimeout(), onExit);
+    }
+
+    private void startHook(List<String> command, Map<String, String> variables, Duration timeout, IntConsumer onExit) {
+        execution = hookRunner.startHook(command, variables, timeout, exitCode -> {
             execution = null;
             // The result of a hook is void if the watchdog has acted meanwhile.
             updateWatchdog();

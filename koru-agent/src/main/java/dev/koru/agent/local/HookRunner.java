@@ -4,6 +4,7 @@ import dev.koru.runtime.Cancellable;
 import dev.koru.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,10 @@ public final class HookRunner {
     private static final int NOT_STARTED = -1;
 
     private static final List<String> TIMEOUT_COMMAND = List.of("timeout", "-s", "KILL");
+
+    /** With these, a program that a hook starts could replace the agent as the unit's main process, or feed its watchdog. */
+    private static final List<String> NOTIFICATION_VARIABLES =
+            List.of("NOTIFY_SOCKET", "WATCHDOG_USEC", "WATCHDOG_PID");
 
     private final EventLoop eventLoop;
     private final Hooks hooks;
@@ -40,8 +45,12 @@ public final class HookRunner {
 
     /** Starts a hook, and passes its exit code to {@code onExit} in a later task, unless it is cancelled. */
     Execution startHook(List<String> command, Map<String, String> variables, IntConsumer onExit) {
+        return startHook(command, variables, hooks.resolveTimeout(), onExit);
+    }
+
+    Execution startHook(List<String> command, Map<String, String> variables, Duration timeout, IntConsumer onExit) {
         List<String> arguments = new ArrayList<>(TIMEOUT_COMMAND);
-        arguments.add(Long.toString(hooks.resolveTimeout().toSeconds()));
+        arguments.add(Long.toString(timeout.toSeconds()));
         arguments.addAll(command);
         Execution execution = new Execution(command.get(0), onExit);
         try {
@@ -83,6 +92,7 @@ public final class HookRunner {
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
         builder.environment().putAll(variables);
+        builder.environment().keySet().removeAll(NOTIFICATION_VARIABLES);
         return builder;
     }
 

@@ -12,6 +12,7 @@ final class ReportConfirmer {
     private final SocketClient client;
     private final NavigableMap<Long, Long> reportCountsBySequence = new TreeMap<>();
     private long reportCount;
+    private int unsavedGapCount;
 
     ReportConfirmer(SocketClient client) {
         this.client = client;
@@ -26,9 +27,19 @@ final class ReportConfirmer {
         }
     }
 
+    /** Adds a gap that has no sequence numbers of the agent. Nothing is confirmed until the result runs, once the gap is durable. */
+    Runnable addNumberedGap(int addedCount, long lastSequence) {
+        unsavedGapCount++;
+        addReports(addedCount, lastSequence);
+        return () -> {
+            unsavedGapCount--;
+            confirmReports(lastSequence);
+        };
+    }
+
     void confirmReports(long durableSequence) {
         Map.Entry<Long, Long> newest = reportCountsBySequence.floorEntry(durableSequence);
-        if (newest != null) {
+        if (newest != null && unsavedGapCount == 0) {
             client.send(new ControlResponse.Saved(newest.getValue()));
             reportCountsBySequence.headMap(durableSequence, true).clear();
         }

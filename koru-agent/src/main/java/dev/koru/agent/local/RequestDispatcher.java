@@ -56,8 +56,7 @@ public final class RequestDispatcher {
                 requestConfirmation(client, 1);
             }
         } else if (request instanceof ControlRequest.Gap gap) {
-            agent.submitGap(gap.reportCount());
-            requestConfirmation(client, gap.reportCount());
+            submitGap(client, gap);
         } else if (request instanceof ControlRequest.GetStatus) {
             client.send(createStatus());
         } else {
@@ -72,6 +71,22 @@ public final class RequestDispatcher {
             recordWarning("a report was refused: " + cause.getMessage());
             agent.submitGap(1);
             requestConfirmation(client, 1);
+        }
+    }
+
+    private void submitGap(SocketClient client, ControlRequest.Gap gap) {
+        String clientId = gap.clientId();
+        if (clientId == null) {
+            agent.submitGap(gap.reportCount());
+            requestConfirmation(client, gap.reportCount());
+        } else {
+            agent.submitNumberedGap(
+                    HexFormat.fromHexDigitsToLong(clientId),
+                    gap.offset(),
+                    gap.reportCount(),
+                    confirmers
+                            .computeIfAbsent(client, ReportConfirmer::new)
+                            .addNumberedGap(gap.reportCount(), agent.getLastSequence()));
         }
     }
 

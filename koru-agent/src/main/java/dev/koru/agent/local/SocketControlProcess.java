@@ -74,6 +74,8 @@ public final class SocketControlProcess extends LocalControlProcess {
         fallbackLoadTimer = new DeadlineTimer(eventLoop, this::onFallbackLoadTimeout);
         safeStop = new SafeStopHook(eventLoop, hookRunner, succeeded -> {});
         awaitingPreviousProcess = options.previouslyAttached();
+        // That process repeats a number of the previous agent, which must confirm nothing. The clock outlives an agent.
+        revertSequence = awaitingPreviousProcess ? 1 + Math.floorMod(eventLoop.getTimeMillis(), 1 << 30) : 0;
         this.checker = checker;
     }
 
@@ -145,8 +147,14 @@ public final class SocketControlProcess extends LocalControlProcess {
             recordRunningModel(running, events);
         } else if (request instanceof ControlRequest.Failed failed) {
             LOG.warn("Model {} failed in the control process", failed.digest());
-            attachment.recordFailedModel(failed.digest());
-            recordFailedModel(failed.digest(), events);
+            if (failed.digest().equals(assignment.retainedDigest())
+                    && !failed.digest().equals(runningDigest)) {
+                // The model was not going to run, and may merely not fit in memory beside the one that does.
+                attachment.stopRetaining(failed.digest());
+            } else {
+                attachment.recordFailedModel(failed.digest());
+                recordFailedModel(failed.digest(), events);
+            }
         } else if (request instanceof ControlRequest.Detach) {
             closeAttachment();
             events.onDetached();

@@ -3,16 +3,13 @@ package dev.koru.agent.model;
 import dev.koru.protocol.wire.ClusterAddresses;
 import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.runtime.Cancellable;
+import dev.koru.runtime.Disk;
 import dev.koru.runtime.EventLoop;
 import dev.koru.transfer.ModelDownloader;
 import dev.koru.transfer.ModelServer;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -26,21 +23,18 @@ import org.slf4j.LoggerFactory;
  */
 public final class SiteCache {
     private static final Logger LOG = LoggerFactory.getLogger(SiteCache.class);
-    private static final int MAX_MODELS = 8;
     private static final long AUTHORIZATION_MILLIS = 5000;
     private static final long PROGRESS_TIMEOUT_MILLIS = 30_000;
 
     private final EventLoop eventLoop;
     private final ModelSource source;
     private final ReadAuthorizer authorizer;
-
-    /** The requested files of each model, least recently requested model first. */
-    private final Map<String, Set<String>> filesByModel = new LinkedHashMap<>();
-
+    private final CacheIndex index;
     private final Map<String, Fetch> fetches = new ConcurrentHashMap<>();
 
-    /** {@code onAddresses} receives each new list of the cluster's addresses. */
-    public SiteCache(ModelDownloader.Context context, Consumer<ClusterAddresses> onAddresses) {
+    /** Keeps its index on {@code disk}. {@code onAddresses} receives each new list of the cluster's addresses. */
+    public SiteCache(ModelDownloader.Context context, Disk disk, Consumer<ClusterAddresses> onAddresses) {
+        index = new CacheIndex(disk, context.worker());
         eventLoop = context.eventLoop();
         source = new DownloadingModelSource(context);
         authorizer = new ReadAuthorizer(context, onAddresses);
@@ -53,12 +47,8 @@ public final class SiteCache {
     }
 
     private void recordUse(String modelDigest, String fileDigest) {
-        Set<String> files = Objects.requireNonNullElseGet(filesByModel.remove(modelDigest), HashSet::new);
-        files.add(fileDigest);
-        filesByModel.put(modelDigest, files);
-        if (filesByModel.size() > MAX_MODELS) {
-            filesByModel.remove(filesByModel.keySet().iterator().next());
-            retainFiles(filesByModel.values().stream().flatMap(Set::stream).toList());
+        if (index.recordUse(modelDigest, fileDigest)) {
+            retainFiles(index.listFiles());
         }
     }
 

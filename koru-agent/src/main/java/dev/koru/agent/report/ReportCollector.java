@@ -1,5 +1,6 @@
 package dev.koru.agent.report;
 
+import com.google.protobuf.ByteString;
 import dev.koru.agent.storage.SpoolBlock;
 import dev.koru.protocol.TokenBucket;
 import dev.koru.protocol.report.HealthReport;
@@ -103,6 +104,24 @@ public final class ReportCollector {
         sealBlock();
         blockBuilder.addGap(reportCount, eventLoop.getTimeMillis());
         sealBlock();
+    }
+
+    /** Spools a gap outside the sequence of this boot. */
+    public void addNumberedGap(long clientId, long offset, int reportCount, Runnable onDurable) {
+        queueSummary();
+        sealBlock();
+        spool.addForeignBlock(
+                new SpoolBlock(
+                        clientId,
+                        offset + 1,
+                        reportCount,
+                        site,
+                        modelId,
+                        eventLoop.getTimeMillis(),
+                        0,
+                        ByteString.EMPTY,
+                        ByteString.EMPTY),
+                onDurable);
     }
 
     public long getLastSequence() {

@@ -77,6 +77,12 @@ public final class ReportSpool {
         }
     }
 
+    /** Adds a block whose sequence numbers are not those of this boot. */
+    void addForeignBlock(SpoolBlock block, Runnable onDurable) {
+        enqueueBlock(block);
+        saveBlocks(onDurable);
+    }
+
     /**
      * Gives {@code site} to the blocks that have no site, and enables sending. The site selects the partition that
      * deduplicates a block, so the assignment is made durable first.

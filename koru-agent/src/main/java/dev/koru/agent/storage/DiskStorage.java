@@ -182,9 +182,11 @@ public final class DiskStorage implements AgentStorage {
                     "The spool lacks {} reports. Those that the cluster has not stored become a gap.",
                     spool.lostCount());
         }
-        spool.blocks()
-                .replaceAll(block -> block.withEndMillis(
-                        Math.min(eventLoop.getTimeMillis(), block.endMillis() - epochOffsetMillis)));
+        // A wall clock that is behind would put blocks in the future. They keep their distances instead.
+        long offsetMillis = spool.blocks().stream()
+                .mapToLong(block -> block.endMillis() - eventLoop.getTimeMillis())
+                .reduce(epochOffsetMillis, Math::max);
+        spool.blocks().replaceAll(block -> block.withEndMillis(block.endMillis() - offsetMillis));
         Queue<SpoolBlock> blocks = new ArrayDeque<>(spool.blocks());
         spool.blocks().clear();
         return blocks;

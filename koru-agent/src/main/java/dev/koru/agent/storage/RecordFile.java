@@ -109,6 +109,14 @@ final class RecordFile implements RecordWriter.Target<MessageLite> {
                             .putInt(FORMAT_VERSION)
                             .flip());
             writeRecords(file, HEADER_BYTES, records);
+        } catch (IOException e) {
+            // On a full disk, the partial copy would take the space of the other files.
+            try {
+                disk.delete(temporaryName);
+            } catch (IOException deletionFailure) {
+                e.addSuppressed(deletionFailure);
+            }
+            throw e;
         }
         disk.rename(temporaryName, name);
         disk.sync();

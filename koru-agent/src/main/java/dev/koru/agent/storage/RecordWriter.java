@@ -100,8 +100,19 @@ final class RecordWriter<M> {
                 LOG.error("Cannot write to the data directory: {}", cause.toString());
             }
             failure = "cannot write to the data directory: " + cause.getMessage();
-            eventLoop.schedule(RETRY_DELAY, () -> submitBatch(batch));
+            eventLoop.schedule(RETRY_DELAY, () -> retryBatch(batch));
         });
+    }
+
+    /** A newer replacement can be small enough for a disk on which {@code batch} does not fit. */
+    private void retryBatch(Batch<M> batch) {
+        if (queuedBatch.replacement()) {
+            queuedBatch.callbacks().addAll(0, batch.callbacks());
+            writing = false;
+            writeQueuedBatch();
+        } else {
+            submitBatch(batch);
+        }
     }
 
     private Batch<M> writeBatch(Batch<M> batch) throws IOException {

@@ -131,6 +131,31 @@ class AgentDaemonTest {
     }
 
     @Test
+    void confirmsANumberedGapWithTheReportsOfItsConnection() throws IOException {
+        try (SocketChannel channel = connect()) {
+            assertThat(exchangeLines(channel, GAP + "5,\"client_id\":\"x\"}")).contains("client_id must be");
+            assertThat(exchangeLines(channel, GAP + "5,\"client_id\":\"00000000000000ff\",\"offset\":70}"))
+                    .isEqualTo("{\"type\":\"saved\",\"report_count\":5}");
+            assertThat(exchangeLines(channel, REPORT + "10,\"confirm\":true}")).contains("\"report_count\":6");
+        }
+    }
+
+    @Test
+    void spoolsTheGapOfAClientThatClosedWhileNoAgentRan() throws Exception {
+        daemon.close();
+        Path gapFile = Files.createDirectories(directory.getGapDirectory()).resolve("00000000000000ff-0-7");
+        Files.createFile(gapFile);
+
+        daemon = new AgentDaemon(directory);
+        while (Files.exists(gapFile)) {
+            Thread.sleep(20);
+        }
+
+        assertThat(ControlSocket.requestStatus(directory.getSocketFile()).unacknowledgedReportCount())
+                .isGreaterThanOrEqualTo(7);
+    }
+
+    @Test
     void adoptsAnInstalledModelThatIsConfiguredAfterTheFirstStart() throws IOException {
         String config = Files.readString(directory.getConfigFile());
         daemon.close();

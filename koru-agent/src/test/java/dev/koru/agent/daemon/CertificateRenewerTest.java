@@ -87,6 +87,22 @@ class CertificateRenewerTest {
     }
 
     @Test
+    void readsTheCredentialsAgainAfterAReadError() throws IOException {
+        Credentials enrolled = FakeCluster.AUTHORITY.issueRobotCredentials("robot");
+        enrolled.save(directory);
+        Path keyFile = directory.resolve("identity.key");
+        String key = Files.readString(keyFile);
+        CertificateRenewer renewer = new CertificateRenewer(directory, original, credentials -> null, renewals::add);
+        Files.writeString(keyFile, "");
+        renewer.checkCredentials(Instant.now(), 0, false);
+        Files.writeString(keyFile, key);
+
+        renewer.checkCredentials(Instant.now(), 5000, false);
+
+        assertThat(renewals).containsExactly(enrolled);
+    }
+
+    @Test
     void keepsARenewedCertificateThatItCouldNotSave() throws IOException {
         original.save(directory);
         X509Certificate issued = FakeCluster.AUTHORITY

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -238,6 +239,43 @@ class HookSwitchTest implements ControlProcess.Listener {
     }
 
     @Test
+    void expiredSafePointRepeatsThePreload() throws Exception {
+        runModel("good");
+        runOnLoop(() -> applyAssignment(new ModelAssignment("good", "new", null, null)));
+        waitUntil(() -> events.remove("safe point new"));
+
+        assertThat(callOnLoop(control::tryExpireSafePoint)).isTrue();
+
+        waitUntil(() -> events.contains("safe point new"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sleep 6", "[[ -e declined ]] || { touch declined; exit 75; }"})
+    void preloadThatWaitsForASafePointIsNoFailure(String preload) throws Exception {
+        timeoutSeconds = 5;
+        writeHook("preload", preload);
+        runModel("good");
+
+        runOnLoop(() -> applyAssignment(new ModelAssignment("good", "new", null, null)));
+
+        waitUntil(() -> events.contains("safe point new") || events.contains("failed new"));
+        assertThat(events).doesNotContain("failed new");
+    }
+
+    @Test
+    void withdrawnPreloadDoesNotDelayTheNextOne() throws Exception {
+        timeoutSeconds = 600;
+        writeHook("preload", "[[ $model != old ]] || { touch started; await release; }");
+        runModel("good");
+        runOnLoop(() -> applyAssignment(new ModelAssignment("good", "old", null, null)));
+        waitForFile("started");
+
+        runOnLoop(() -> applyAssignment(new ModelAssignment("good", "new", null, null)));
+
+        waitUntil(() -> events.contains("safe point new"));
+    }
+
+    @Test
     void retryOfAFailedFallbackLetsThePreloadOfItsReplacementComplete() throws Exception {
         writeHook("activate", "exit 1");
         writeHook("preload", "sleep 11");
@@ -343,7 +381,11 @@ class HookSwitchTest implements ControlProcess.Listener {
         Hooks hooks = new Hooks(
                 List.of("bash", "./preload"), List.of("bash", "./activate"), List.of("bash", "./stop"), timeoutSeconds);
         control = new HookControlProcess(
-                eventLoop, new HookRunner(eventLoop, hooks, directory, modelDirectory), this::checkModel, fingerprints);
+                eventLoop,
+                new HookRunner(eventLoop, hooks, directory, modelDirectory),
+                this::checkModel,
+                fingerprints,
+                Duration.ofMinutes(10));
         control.start(this);
     }
 

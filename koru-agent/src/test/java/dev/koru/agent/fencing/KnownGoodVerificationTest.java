@@ -85,19 +85,7 @@ class KnownGoodVerificationTest extends SingleRobotFixture {
     @CsvSource({"false, b, true", "true, b, true", "false, c, false", "true, c, false"})
     void releaseIsLoadedAgainIfAnotherHardwareRevisionHasOtherFiles(
             boolean candidate, String revision, boolean reloaded) {
-        List<ReleaseFile> files = List.of(
-                ReleaseFile.newBuilder()
-                        .setPath("common")
-                        .setDigest(MODEL_A.getDigest())
-                        .build(),
-                ReleaseFile.newBuilder()
-                        .setPath("weights")
-                        .setDigest(MODEL_B.getDigest())
-                        .setHardwareRevision("b")
-                        .build());
-        ModelManifest release = FakeCluster.createManifest(Releases.formatListing(files)).toBuilder()
-                .addAllFiles(files)
-                .build();
+        ModelManifest release = createRelease();
         cluster.publishDirective(cluster.directive.toBuilder()
                 .setHardwareRevision("a")
                 .setDesired(candidate ? createCanaryState(MODEL_A, release, ROLLOUT_ID) : createStableState(release)));
@@ -115,6 +103,42 @@ class KnownGoodVerificationTest extends SingleRobotFixture {
     }
 
     @Test
+    void robotLeavesAReleaseThatItsNewHardwareRevisionLacks() {
+        ModelManifest release = createRelease();
+        cluster.publishDirective(cluster.directive.toBuilder()
+                .setHardwareRevision("b")
+                .setDesired(createStableState(release).toBuilder().addFallbacks(MODEL_A)));
+        robot.waitForModel(release, 5);
+
+        cluster.publishDirective(cluster.directive.toBuilder()
+                .setHardwareRevision("c")
+                .setStableCohortId(9)
+                .clearDesired());
+
+        robot.waitForModel(MODEL_A, 1);
+    }
+
+    @Test
+    void fallbackWhoseFilesWereReplacedIsNotRetained() {
+        ModelManifest release = createRelease();
+        cluster.publishDirective(
+                cluster.directive.toBuilder().setHardwareRevision("a").setDesired(createStableState(release)));
+        robot.waitForModel(release, 5);
+        cluster.publishState(createStableState(MODEL_B).toBuilder()
+                .addFallbacks(release)
+                .setWatched(true)
+                .build());
+        robot.waitForModel(MODEL_B, 5);
+        cluster.runSeconds(5);
+        assertThat(robot.control.getAssignment().retainedDigest()).isEqualTo(release.getDigest());
+
+        cluster.publishDirective(cluster.directive.toBuilder().setHardwareRevision("b"));
+        cluster.runSeconds(30);
+
+        assertThat(robot.control.getAssignment().retainedDigest()).isNull();
+    }
+
+    @Test
     void recallVerifiesThePreviousModelWithoutDelayingTheRevert() {
         promoteCandidate();
         robot.fetchedDigests.clear();
@@ -123,5 +147,22 @@ class KnownGoodVerificationTest extends SingleRobotFixture {
         robot.waitForModel(MODEL_A, 1);
 
         assertThat(robot.fetchedDigests).containsExactly(MODEL_A.getDigest());
+    }
+
+    /** Only hardware revision b has a file of its own. */
+    private static ModelManifest createRelease() {
+        List<ReleaseFile> files = List.of(
+                ReleaseFile.newBuilder()
+                        .setPath("common")
+                        .setDigest(MODEL_A.getDigest())
+                        .build(),
+                ReleaseFile.newBuilder()
+                        .setPath("weights")
+                        .setDigest(MODEL_B.getDigest())
+                        .setHardwareRevision("b")
+                        .build());
+        return FakeCluster.createManifest(Releases.formatListing(files)).toBuilder()
+                .addAllFiles(files)
+                .build();
     }
 }

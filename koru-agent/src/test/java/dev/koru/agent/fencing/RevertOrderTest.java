@@ -53,6 +53,22 @@ class RevertOrderTest extends SingleRobotFixture {
     }
 
     @Test
+    void laterOrdersDoNotEvictTheEffectiveOne() {
+        activateCandidate();
+        sendOrder(ORDER, cluster.directive);
+        cluster.revertOrders.clear();
+        for (int orderId = 2; orderId <= 65; orderId++) {
+            cluster.revertOrders.add(
+                    FakeCluster.signOrder(ORDER.toBuilder().setOrderId(orderId).setRolloutId(ROLLOUT_ID + orderId)));
+        }
+
+        cluster.sendDirective(cluster.directive);
+        cluster.runSeconds(10);
+
+        robot.assertSwitches(MODEL_A, MODEL_B, MODEL_A);
+    }
+
+    @Test
     void promotionDoesNotUndoAnOrder() {
         activateCandidate();
         sendOrder(ORDER, cluster.directive);

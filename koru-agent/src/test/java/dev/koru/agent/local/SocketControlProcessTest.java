@@ -75,6 +75,33 @@ class SocketControlProcessTest implements ControlProcess.Listener {
     }
 
     @Test
+    void revertSequenceOfThePreviousAgentConfirmsNothing() throws IOException {
+        runModel(2, NEW);
+        long previousSequence = assignment.revertSequence();
+        startControlProcess();
+        assignModels(OLD, null, null);
+        attachClient(2);
+
+        control.handleRequest(client, new ControlRequest.Running(null, previousSequence));
+
+        assertThat(control.isSwitchPending()).isTrue();
+    }
+
+    @Test
+    void retainedModelThatFailsToLoadIsNoCrashAndIsNotLoadedAgain() throws IOException {
+        runModel(2, NEW);
+        assignModels(NEW, null, OLD);
+
+        control.handleRequest(client, new ControlRequest.Failed(OLD));
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(events).isEmpty();
+        assertThat(assignment.retainedDigest()).isNull();
+        assignModels(OLD, null, null);
+        assertThat(assignment.fallbackDigest()).isEqualTo(OLD);
+    }
+
+    @Test
     void exitDuringTheLoadOfTheKnownGoodModelIsItsFailure() throws IOException {
         attachClient(2);
         assignModels(OLD, null, null);

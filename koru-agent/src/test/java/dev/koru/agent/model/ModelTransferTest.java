@@ -290,7 +290,7 @@ class ModelTransferTest {
         startServer(context, new ModelServer.Policy() {
             @Override
             public void describeCluster(String peerName, ModelChunkRequest request, ModelChunk.Builder response) {
-                response.setModelDigest("release");
+                response.setModelDigest(releaseContents.isEmpty() ? digest : "release");
                 if (request.getAddressListId() != addresses.getListId()) {
                     response.setAddresses(addresses);
                 }
@@ -313,7 +313,10 @@ class ModelTransferTest {
 
     private void startCache(SimulatedMachine machine, String originName) throws IOException {
         ModelDownloader.Context context = createContext(machine, originName);
-        startServer(context, new SiteCache(context, learnedAddresses::add).createPolicy(context.eventLoop()));
+        startServer(
+                context,
+                new SiteCache(context, machine.getDisk().getRoot(), learnedAddresses::add)
+                        .createPolicy(context.eventLoop()));
     }
 
     private CompletableFuture<Boolean> startDownload(SimulatedMachine machine, long maxSizeBytes, String... serverNames)
@@ -463,6 +466,22 @@ class ModelTransferTest {
         }
 
         assertThat(servedBytes).isEqualTo(12 * content.length);
+    }
+
+    @Test
+    void siteCacheKeepsEightModelsAcrossRestarts() throws IOException {
+        SimulatedMachine cache = simulation.addMachine("cache");
+        content = new byte[1000];
+        for (int index = 0; index < 12; index++) {
+            createModel();
+            startOrigin("origin" + index);
+            startCache(cache, "origin" + index);
+            assertStored(robot, startDownload(robot, content.length, "cache"));
+        }
+
+        assertThat(cache.getDisk().getRoot().listNames())
+                .filteredOn(ModelDigests::isValid)
+                .hasSize(8);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.koru.agent.report;
 
 import static dev.koru.agent.SimulatedRobot.NORMAL_REPORT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.koru.agent.FakeGateway;
 import dev.koru.agent.SimulatedRobot;
@@ -9,6 +10,7 @@ import dev.koru.agent.SingleRobotFixture;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.RobotLimits;
 import dev.koru.protocol.wire.ReportBlock;
+import dev.koru.protocol.wire.RobotStatus;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -114,6 +116,38 @@ class ReportSpoolTest extends SingleRobotFixture {
     void acknowledgedReportsLeaveTheDisk() {
         robot.submitReports(NORMAL_REPORT, 5000);
         assertThat(robot.machine.getDisk().getUsedBytes()).isLessThan(20_000);
+    }
+
+    @Test
+    void spoolThatDidNotFitTheDiskIsSavedAgainOnceItIsAcknowledged() {
+        robot.submitReports(NORMAL_REPORT, 3);
+        robot.disconnect();
+        robot.agent.submitBacklog(Collections.nCopies(100_000, NORMAL_REPORT));
+        cluster.runSeconds(1);
+        robot.machine.getDisk().setFreeBytes(50_000);
+        robot.start();
+        robot.submitReports(NORMAL_REPORT, 20);
+        robot.assertCondition(RobotStatus.Condition.CONDITION_STORAGE_FAILED);
+
+        cluster.simulation.getNetwork().heal();
+        robot.submitReports(NORMAL_REPORT, 60);
+
+        robot.assertCondition(RobotStatus.Condition.CONDITION_NORMAL);
+    }
+
+    @Test
+    void gapOfAClientKeepsItsNumbersAcrossRestarts() {
+        for (int reportCount : List.of(3, 5)) {
+            robot.submitReports(NORMAL_REPORT, 2);
+            robot.agent.submitNumberedGap(
+                    77, 10, reportCount, () -> cluster.simulation.schedule(Duration.ZERO, robot::cyclePower));
+            cluster.runSeconds(5);
+        }
+
+        assertThat(cluster.listBlocks())
+                .filteredOn(ReportBlock::getGap)
+                .extracting(ReportBlock::getBootId, ReportBlock::getFirstSequence, ReportBlock::getReportCount)
+                .containsOnly(tuple(77L, 11L, 3), tuple(77L, 11L, 5));
     }
 
     @Test

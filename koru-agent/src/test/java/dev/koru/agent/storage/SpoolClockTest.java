@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,6 +48,30 @@ class SpoolClockTest {
         assertThat(blocks)
                 .extracting(loaded -> Math.round((eventLoop.getTimeMillis() - loaded.endMillis()) / 1000.0))
                 .containsExactly(expectedAgeSeconds);
+    }
+
+    @Test
+    void reportsKeepTheirDistancesIfTheWallClockIsBehindAfterAReboot() throws IOException {
+        Environment environment = machine.start();
+        EventLoop eventLoop = environment.createEventLoop("agent");
+        SpoolBlock newest = new SpoolBlock(
+                1, 1, 1, SpoolBlock.Site.UNKNOWN, 2, 0, 1000, ByteString.copyFromUtf8("report"), ByteString.EMPTY);
+        new DiskStorage(environment, eventLoop, environment.createWorker("first"))
+                .replaceBlocks(
+                        List.of(
+                                newest.withEndMillis(eventLoop.getTimeMillis() - 7_200_000),
+                                newest.withEndMillis(eventLoop.getTimeMillis())),
+                        () -> {});
+        simulation.runFor(Duration.ofSeconds(60));
+        machine.setWallClockOffset(Duration.ofDays(-400));
+
+        List<SpoolBlock> blocks = new ArrayList<>();
+        new DiskStorage(environment, eventLoop, environment.createWorker("second"))
+                .loadBlocks(blocks::addAll, recovered -> {});
+
+        assertThat(blocks)
+                .extracting(loaded -> eventLoop.getTimeMillis() - loaded.endMillis())
+                .containsExactly(7_200_000L, 0L);
     }
 
     @ParameterizedTest

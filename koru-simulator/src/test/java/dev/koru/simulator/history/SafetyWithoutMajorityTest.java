@@ -39,7 +39,10 @@ class SafetyWithoutMajorityTest {
     void detectsARevertAfterTheEndOfTheLease() {
         loseContactAndRevertAt(121_001);
 
-        assertThat(history.checkHistory().getExamples()).singleElement().asString().contains("for 1 ms beyond its lease");
+        assertThat(history.checkHistory().getExamples())
+                .singleElement()
+                .asString()
+                .contains("for 1 ms beyond its lease");
         assertThat(history.findBrokenRules()).containsExactly(Rule.LEASE_EXCEEDED);
     }
 

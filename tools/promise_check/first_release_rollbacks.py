@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A robot with an agent of the first release must stay in service through two rollbacks in a row.
 
-Usage: known_issues.py LAUNCHER_OF_THE_FIRST_RELEASE
+Usage: first_release_rollbacks.py LAUNCHER_OF_THE_FIRST_RELEASE
 """
 
 import sys

@@ -1,0 +1,80 @@
+package dev.koru.agent.local;
+
+import dev.koru.agent.Agent;
+import dev.koru.runtime.BlockingCall;
+import dev.koru.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The gaps of clients that closed while no agent ran. Each is an empty file whose name has the fields of a {@link
+ * ControlRequest.Gap}, so that it appears atomically and needs no read permission. Submitting one twice is harmless.
+ */
+public final class GapFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(GapFiles.class);
+    private static final Pattern FILE_NAME =
+            Pattern.compile("(?<clientId>[0-9a-f]{16})-(?<offset>\\d{1,14})-(?<reportCount>[1-9]\\d{0,8})");
+
+    /** A client can find no agent just before this one listens, and create its file after the first scan. */
+    private static final Duration SECOND_SCAN_DELAY = Duration.ofSeconds(10);
+
+    private final Path directory;
+    private final Agent agent;
+    private final EventLoop eventLoop;
+    private final Executor worker;
+
+    public GapFiles(Path directory, Agent agent, EventLoop eventLoop, Executor worker) {
+        this.directory = directory;
+        this.agent = agent;
+        this.eventLoop = eventLoop;
+        this.worker = worker;
+    }
+
+    /** Call it once the control socket listens. */
+    public void start() {
+        scanDirectory();
+        eventLoop.schedule(SECOND_SCAN_DELAY, this::scanDirectory);
+    }
+
+    private void scanDirectory() {
+        BlockingCall.submit(
+                worker, eventLoop, this::listFiles, files -> files.forEach(this::submitGap), this::logFailure);
+    }
+
+    private List<Path> listFiles() throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Files.setPosixFilePermissions(
+                    Files.createDirectory(directory), PosixFilePermissions.fromString("rwxrwx---"));
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.toList();
+        }
+    }
+
+    private void submitGap(Path file) {
+        Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+        if (name.matches()) {
+            agent.submitNumberedGap(
+                    HexFormat.fromHexDigitsToLong(name.group("clientId")),
+                    Long.parseLong(name.group("offset")),
+                    Integer.parseInt(name.group("reportCount")),
+                    () -> BlockingCall.submit(
+                            worker, eventLoop, () -> Files.deleteIfExists(file), deleted -> {}, this::logFailure));
+        }
+    }
+
+    private void logFailure(IOException failure) {
+        LOG.warn("Cannot use {}: {}", directory, failure.toString());
+    }
+}
