@@ -84,8 +84,8 @@ class RevertRound:
         if self.command == "suspend":
             self.check.run_koru(arguments)
         else:
-            # A gateway without robots stores the order too, but that is no evidence of a revert.
-            has_robots = self.fault != "restart after order" or len(self.targets) < len(self.check.robots)
+            # A gateway without affected robots stores the order too, but that is no evidence of a revert.
+            has_robots = self.fault != "restart after order"
             self.check.send_unsaved_revert(arguments, "reverting" if has_robots else "outcome_unknown")
 
     def restore_majority(self) -> None:

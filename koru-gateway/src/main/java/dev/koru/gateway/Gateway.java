@@ -44,7 +44,7 @@ public final class Gateway {
         controllers = new ControllerClient(
                 context, controlLoop, new ControllerListener(), keeper.getView().getClusterView());
         confirmer = new QuorumConfirmer(controlLoop, controllers::broadcast);
-        relay = new OrderRelay(context, controlLoop, keeper, controllers::broadcast);
+        relay = new OrderRelay(context, controlLoop, keeper, sessions, controllers::broadcast);
         migration = new OrderMigration(context);
         modelCache = new ModelCache(context);
         EventLoop forwardLoop = environment.createEventLoop("gateway-forward");

@@ -30,8 +30,15 @@ final class OrderRelay {
     private final ViewKeeper keeper;
     private final Consumer<ControllerRequest> controllers;
     private final Random random;
+    private final OrderReach reach;
 
-    OrderRelay(NodeContext context, EventLoop eventLoop, ViewKeeper keeper, Consumer<ControllerRequest> controllers) {
+    OrderRelay(
+            NodeContext context,
+            EventLoop eventLoop,
+            ViewKeeper keeper,
+            SessionRegistry sessions,
+            Consumer<ControllerRequest> controllers) {
+        reach = new OrderReach(eventLoop, sessions);
         this.context = context;
         this.eventLoop = eventLoop;
         this.keeper = keeper;
@@ -79,6 +86,7 @@ final class OrderRelay {
             if (stored) {
                 controllers.accept(ControllerRequest.newBuilder()
                         .setStoredOrderId(order.getOrderId())
+                        .setMissesAffectedRobots(reach.missesAffectedRobots(order, keeper.getView()))
                         .build());
             }
         });

@@ -1,6 +1,7 @@
 package dev.koru.gateway;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ final class SessionRegistry {
     void recordModeChange(RobotSession session) {
         (session.isStandby() ? activeCount : standbyCount).decrementAndGet();
         getCounter(session).incrementAndGet();
+    }
+
+    /** Returns a live view of the names of the robots with an active or standby session. */
+    Set<String> getRobotNames() {
+        return sessionsByRobotName.keySet();
     }
 
     int getActiveCount() {

@@ -45,6 +45,20 @@ class GatewayOrderTest {
         assertThat(fixture.controllerRequests).noneMatch(ControllerRequest::hasStoredOrderId);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"canary", "control"})
+    void receiptTellsWhetherAnAffectedRobotIsConnected(String robotName) {
+        fixture.connectAgent(robotName, Hello.newBuilder());
+
+        fixture.sendFromController(ORDER);
+        fixture.runForMillis(500);
+
+        assertThat(fixture.controllerRequests)
+                .filteredOn(ControllerRequest::hasStoredOrderId)
+                .extracting(ControllerRequest::getMissesAffectedRobots)
+                .containsOnly(robotName.equals("control"));
+    }
+
     @Test
     void omitsAnUnchangedDirectiveFromAnOrder() {
         GatewayFixture.Robot robot = fixture.connectAgent("canary", Hello.newBuilder());

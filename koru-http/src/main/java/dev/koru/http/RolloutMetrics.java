@@ -4,6 +4,7 @@ import dev.koru.api.ControllerApi;
 import dev.koru.api.robot.RobotCounts;
 import dev.koru.api.robot.RobotCountsQuery;
 import dev.koru.api.rollout.RolloutProgress;
+import dev.koru.api.rollout.RolloutProgress.RevertState;
 import dev.koru.api.rollout.RolloutStatus;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -91,9 +92,10 @@ final class RolloutMetrics {
             }
         }
         progressReads.forEach((rollout, read) -> readValue(read).ifPresent(progress -> {
-            if (progress.unrevertedCount() + progress.remainingCount() + progress.revokedCount() == 0) {
+            if (progress.revertConfirmed()) {
                 confirmedRevisions.put(rollout.id(), rollout.revision());
-            } else if (progress.countPendingReverts() == 0 && !rollout.state().isActive()) {
+            } else if (progress.computeRevertState() != RevertState.PENDING
+                    && !rollout.state().isActive()) {
                 dormantRevisions.put(rollout.id(), rollout.revision());
             }
             Tags tags = Tags.of("rollout", labeler.apply(rollout));

@@ -234,6 +234,26 @@ class IngestNodeTest {
     }
 
     @Test
+    void reportsTheGateAsReachableAfterAFailedProposalOfAMovedRobot() {
+        cluster.waitForStatus(status -> status.getLeaderName().equals("a"));
+        FleetTable.Builder fleet = cluster.controller.view.getFleetBuilder();
+        fleet.addSitesBuilder().setName("foreign").setPartitionId(1);
+        fleet.addCohortsBuilder().setSiteId(fleet.getSitesCount() - 1);
+        fleet.addRobotNames("moved").addRobotCohortIds(TestFleet.COHORT_COUNT);
+        cluster.controller.publishView();
+        cluster.storeReports(TestFleet.createReportFrame(TestFleet.ROBOT_COUNT, 1, 4));
+
+        cluster.simulation.getNetwork().partition(List.of("a"), List.of("b", "c"));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.simulation.getNetwork().heal();
+        cluster.waitForStatus(status -> status.getLeaderName().equals("a"));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(sendSummary(TestFleet.createSummaryFrame(0, 1, 0)).getGateReachable())
+                .isTrue();
+    }
+
+    @Test
     void deduplicatesByNameAfterRestoreReassignsIds() {
         cluster.storeReports(TestFleet.createReportFrame(0, 1, 10));
         cluster.controller.view.getFleetBuilder().setRobotNames(0, "robot-1").setRobotNames(1, "robot-0");

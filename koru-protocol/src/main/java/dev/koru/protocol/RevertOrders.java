@@ -26,7 +26,7 @@ public final class RevertOrders {
         }
     }
 
-    public static boolean coversCohort(RevertOrder order, int stableCohortId) {
+    public static boolean coversCohort(RevertOrderOrBuilder order, int stableCohortId) {
         return order.getStableCohortIdsCount() == 0
                 || Collections.binarySearch(order.getStableCohortIdsList(), stableCohortId) >= 0;
     }

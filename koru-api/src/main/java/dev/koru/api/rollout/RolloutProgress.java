@@ -33,14 +33,41 @@ public record RolloutProgress(
         boolean revertConfirmed) {
     public static final int MAX_LISTED_ROBOTS = 1000;
 
+    /** What is known of the robots of a rollout's rollbacks. The CLI, the gauges and {@code revertConfirmed} derive from it. */
+    public enum RevertState {
+        /** A robot may still run the model, and is expected to leave it. */
+        PENDING,
+        /** A robot keeps the model however long one waits. */
+        INCOMPLETE,
+        /** Every robot has confirmed, except some that are revoked or hold no lease. */
+        UNCONFIRMED,
+        CONFIRMED;
+
+        private static RevertState of(
+                int unrevertedCount, int expiredLeaseCount, int remainingCount, int revokedCount) {
+            if (unrevertedCount > expiredLeaseCount) {
+                return PENDING;
+            }
+            if (remainingCount > 0) {
+                return INCOMPLETE;
+            }
+            return unrevertedCount + revokedCount > 0 ? UNCONFIRMED : CONFIRMED;
+        }
+    }
+
     /** Derives {@code revertConfirmed} from the counts, also for the response of a release that lacks the field. */
     public RolloutProgress {
-        revertConfirmed = unrevertedCount + remainingCount + revokedCount == 0;
+        revertConfirmed = RevertState.of(unrevertedCount, expiredLeaseCount, remainingCount, revokedCount)
+                == RevertState.CONFIRMED;
+    }
+
+    public RevertState computeRevertState() {
+        return RevertState.of(unrevertedCount, expiredLeaseCount, remainingCount, revokedCount);
     }
 
     /** Returns the number of robots that may still run the model although their cohort was rolled back. */
     public int countPendingReverts() {
-        return unrevertedCount - expiredLeaseCount;
+        return computeRevertState() == RevertState.PENDING ? unrevertedCount - expiredLeaseCount : 0;
     }
 
     /**

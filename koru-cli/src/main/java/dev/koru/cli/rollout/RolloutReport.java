@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.koru.api.ApiException;
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.rollout.RolloutProgress;
+import dev.koru.api.rollout.RolloutProgress.RevertState;
 import dev.koru.api.rollout.RolloutStatus;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,13 @@ record RolloutReport(
     }
 
     boolean hasNoPendingReverts() {
-        return progress != null && progress.countPendingReverts() == 0;
+        return progress != null && progress.computeRevertState() != RevertState.PENDING;
     }
 
     boolean isRevertComplete() {
-        return progress != null && progress.remainingCount() == 0 && progress.outOfServiceCount() == 0;
+        return progress != null
+                && hasNoPendingReverts()
+                && progress.computeRevertState() != RevertState.INCOMPLETE
+                && progress.outOfServiceCount() == 0;
     }
 }

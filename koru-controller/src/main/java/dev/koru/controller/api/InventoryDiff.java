@@ -214,7 +214,8 @@ final class InventoryDiff {
 
     /** Replaces the keys that the import has in each cohort that it lists completely, and adds to them in the others. */
     private void addLabels(Inventory inventory, InventoryImport request) {
-        if (request.robots().stream().allMatch(row -> row.labels().isEmpty())) {
+        if (inventory.getCohortLabelsCount() == 0
+                && request.robots().stream().allMatch(row -> row.labels().isEmpty())) {
             return;
         }
         Map<Integer, Set<String>> labelsByCohort = new TreeMap<>();
@@ -228,6 +229,7 @@ final class InventoryDiff {
                 .filter(robotId -> !listedRobotIds.get(robotId))
                 .map(saved::getRobotCohortIds)
                 .filter(cohortId -> cohortId != Cohorts.RETIRED));
+        copyLabels(inventory, request, keys, partlyListed, labelsByCohort);
         InventoryFragment.Builder labelFragment = createFragment();
         int byteCount = 0;
         for (Map.Entry<Integer, Set<String>> cohort : labelsByCohort.entrySet()) {
@@ -249,6 +251,38 @@ final class InventoryDiff {
         }
         fragments.add(labelFragment.build());
         checkLabelSpellings(inventory, labelsByCohort);
+    }
+
+    /**
+     * Gives each cohort that gets its first robots the labels of their former cohorts, except those with {@code importedKeys}.
+     * A robot that leaves its cohort for another site takes none, because they may describe the site.
+     */
+    private void copyLabels(
+            Inventory inventory,
+            InventoryImport request,
+            Set<String> importedKeys,
+            BitSet partlyListed,
+            Map<Integer, Set<String>> labelsByCohort) {
+        BitSet occupied = Cohorts.findOccupied(inventory);
+        Map<List<Integer>, String> sitesByMove = new HashMap<>();
+        for (InventoryRow row : request.robots()) {
+            int robotId = Objects.requireNonNull(robotIds.get(row.robotId()));
+            int cohortId = Objects.requireNonNull(cohortIds.get(row.toCohortKey()));
+            if (robotId < saved.getRobotNamesCount()
+                    && saved.getRobotCohortIds(robotId) != Cohorts.RETIRED
+                    && !occupied.get(cohortId)) {
+                sitesByMove.put(List.of(saved.getRobotCohortIds(robotId), cohortId), row.site());
+            }
+        }
+        sitesByMove.forEach((move, site) -> {
+            int sourceId = move.get(0);
+            boolean isEmptied = !partlyListed.get(sourceId) && !labelsByCohort.containsKey(sourceId);
+            if (isEmptied || Cohorts.getSite(saved, sourceId).getName().equals(site)) {
+                Cohorts.getLabels(inventory, sourceId).stream()
+                        .filter(label -> !importedKeys.contains(Labels.getKey(label)))
+                        .forEach(Objects.requireNonNull(labelsByCohort.get(move.get(1)))::add);
+            }
+        });
     }
 
     /** A new label must differ from every label that remains, so one import can still respell a label in all cohorts. */

@@ -149,7 +149,7 @@ public final class ModelService implements ModelApi {
                 .setRecallModel(model)
                 .build();
         return describeResult(model, requests.startOnReplica(() -> {
-            recalls.checkCommand(requests.getReplica().getState(), command);
+            recalls.checkCommand(requests.getReplica().getReverter().getLoggedState(command), command);
             return new RevertRequest(requests.getReplica(), command).execute();
         }));
     }

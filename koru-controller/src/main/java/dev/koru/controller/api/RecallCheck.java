@@ -19,7 +19,10 @@ import java.util.OptionalInt;
  * a known-good model run. It needs no leader.
  */
 record RecallCheck(PartitionTracker tracker) {
-    /** Throws {@link ApiException} if {@code command} is unconfirmed and may stop such robots. Call it on the replica's event loop. */
+    /**
+     * Throws {@link ApiException} if {@code command} is unconfirmed and may stop such robots. The refusal is provisional,
+     * because {@code state} may lack a baseline. Call it on the replica's event loop.
+     */
     void checkCommand(ControllerState state, Command command) {
         OptionalInt modelIndex = Models.findIndex(state, command.getRecallModel());
         if (command.getConfirmed() || modelIndex.isEmpty()) {
@@ -44,7 +47,8 @@ record RecallCheck(PartitionTracker tracker) {
                 .filter(count -> count.getModelId() == modelId && unmanaged.get(count.getCohortId()))
                 .mapToInt(ObservedModels.Count::getCohortId));
         if (!holders.isEmpty()) {
-            throw createRefusal(state, holders, "report the model, and have no known-good one");
+            throw createRefusal(state, holders, "report the model, and have no known-good one")
+                    .toProvisional();
         }
         if (!tracker.hasCurrentObservations(state.getTopology().getPartitionsCount())) {
             throw createRefusal(

@@ -10,6 +10,7 @@ import dev.koru.controller.state.AuditLog;
 import dev.koru.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** An operator's rollback or recall. Any replica serves it. Runs on the replica's event loop. */
 record RevertRequest(Replica replica, Command command) {
@@ -45,37 +46,48 @@ record RevertRequest(Replica replica, Command command) {
                 : replica.confirmAndPropose(command);
     }
 
-    private CompletableFuture<ControllerState> awaitSettlement(Reverter.PendingOrder pending) {
+    private CompletableFuture<ControllerState> awaitSettlement(Reverter.IssuedOrder issued) {
+        Reverter.PendingOrder pending = issued.pending();
         CompletableFuture<ControllerState> result = pending.settlement().thenCompose(settled -> confirmSaving());
         Duration saveTimeout = ELECTION_TIMEOUT.plus(replica.getTakeoverWait());
         Duration leaderSilence = replica.getLeaderSilence();
         Duration electionWait =
                 leaderSilence.compareTo(saveTimeout) < 0 ? saveTimeout.minus(leaderSilence) : Duration.ZERO;
         replica.getEventLoop()
-                .schedule(
-                        electionWait,
-                        () -> pending.storage().thenRun(() -> result.completeExceptionally(describeProgress(pending))));
-        replica.getEventLoop().schedule(saveTimeout, () -> result.completeExceptionally(describeProgress(pending)));
+                .schedule(electionWait, () -> pending.storage().thenRun(() -> reportProgress(issued, result)));
+        replica.getEventLoop().schedule(saveTimeout, () -> reportProgress(issued, result));
         return result;
     }
 
     /** A settled order without the request's record was rejected, or was saved from a robot's copy. The leader knows which. */
     private CompletableFuture<ControllerState> confirmSaving() {
-        return saveWithoutOrder().exceptionally(failure -> {
-            throw new ApiException(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "robots may have reverted, and return unless the request is saved: "
-                            + Futures.unwrapFailure(failure).getMessage());
-        });
+        // The lookup throws if another request has used the idempotency key meanwhile.
+        return CompletableFuture.allOf()
+                .thenCompose(started -> saveWithoutOrder())
+                .exceptionally(failure -> {
+                    throw new ApiException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "robots may have reverted, and return unless the request is saved: "
+                                    + Futures.unwrapFailure(failure).getMessage());
+                });
     }
 
-    private static ApiException describeProgress(Reverter.PendingOrder pending) {
-        return pending.storage().isDone()
-                ? new ApiException(
-                        ErrorCode.REVERTING,
-                        "reverting, not yet saved: the gateways deliver the order now, and the controllers save it once they have a majority")
-                : new ApiException(
-                        ErrorCode.OUTCOME_UNKNOWN,
-                        "neither a majority nor a gateway with robots has stored the order; this controller keeps sending it until it restarts");
+    private static void reportProgress(Reverter.IssuedOrder issued, CompletableFuture<ControllerState> result) {
+        if (result.isDone()) {
+            return;
+        }
+        String omissions = issued.omissions().get().stream()
+                .map(omission -> ". But " + omission)
+                .collect(Collectors.joining());
+        result.completeExceptionally(
+                issued.pending().storage().isDone()
+                        ? new ApiException(
+                                ErrorCode.REVERTING,
+                                "reverting, not yet saved: the gateways deliver the order now, and the controllers save it once they have a majority"
+                                        + omissions)
+                        : new ApiException(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "neither a majority nor a gateway with robots that the order affects has stored it; this controller keeps sending it until it restarts"
+                                        + omissions));
     }
 }

@@ -7,6 +7,7 @@ import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.StoredSelector;
+import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.RollbackScope;
 import dev.koru.controller.state.StoredDocuments;
@@ -25,7 +26,7 @@ final class RevertService {
 
     CompletableFuture<RolloutStatus> rollBack(MutationContext context, String rollout, RollbackRequest request) {
         RollBack sent = toRollBack(rollout, request);
-        CompletableFuture<ControllerState> saved = adaptToLevel(sent)
+        CompletableFuture<ControllerState> saved = adaptToLevel(context, sent)
                 .thenCompose(rollback -> requests.revertAndSave(requests.createDecision(
                                 context, "rollout.rollback", RollbackScope.formatTarget(rollback), request.reason())
                         .setRollBack(rollback)));
@@ -50,10 +51,17 @@ final class RevertService {
         return rollback.build();
     }
 
-    /** Below feature level 3, a command has cohort ids only. A name that this replica does not know then needs the leader. */
-    private CompletableFuture<RollBack> adaptToLevel(RollBack rollback) {
+    /**
+     * Below feature level 3, a command has cohort ids only, and so must the repetition of one that was saved then. A name that
+     * this replica does not know then needs the leader.
+     */
+    private CompletableFuture<RollBack> adaptToLevel(MutationContext context, RollBack rollback) {
         ControllerState local = requests.getReplica().getState();
-        if (FeatureLevels.hasThirdLevel(local.getSettings())) {
+        if (RollbackScope.isWholeRollout(rollback)
+                || (FeatureLevels.hasThirdLevel(local.getSettings())
+                        && AuditLog.findOperation(local, context.actor(), context.idempotencyKey())
+                                .filter(saved -> !saved.getTarget().equals(RollbackScope.formatTarget(rollback)))
+                                .isEmpty())) {
             return CompletableFuture.completedFuture(rollback);
         }
         try {

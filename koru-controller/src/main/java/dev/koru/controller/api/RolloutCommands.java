@@ -10,6 +10,7 @@ import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.controller.gate.FreezeWindows;
 import dev.koru.controller.gate.GateRunner;
+import dev.koru.controller.policy.Policies;
 import dev.koru.controller.proto.ChangeRollout;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.RolloutRecord;
@@ -66,12 +67,12 @@ final class RolloutCommands {
                 requests.prepareAndSave(
                         command,
                         state -> queries.readRollout(rollout)
-                                .thenCompose(describer -> prepareAdvance(describer, rollout, request))
+                                .thenCompose(describer -> prepareAdvance(describer, rollout, request, command))
                                 .thenApply(command::setStepRollout)));
     }
 
     private CompletableFuture<StepRollout.Builder> prepareAdvance(
-            RolloutDescriber describer, String nameOrId, AdvanceRequest request) {
+            RolloutDescriber describer, String nameOrId, AdvanceRequest request, Command.Builder header) {
         RolloutRecord rollout = Rollouts.getRollout(describer.state(), nameOrId);
         // The state machine checks the revision again, so the verdict below belongs to the stage that the advance ends.
         Rollouts.checkAdvance(rollout, request.expectedRevision());
@@ -80,6 +81,12 @@ final class RolloutCommands {
             throw ApiException.conflict("the stage is held, so an advance needs an override with a reason. "
                     + String.join(" ", explanation.reasons()));
         }
+        // The gate makes no step for a second after its draw, so a refused request must not cause one.
+        Policies.checkCommand(
+                describer.state(),
+                header.clone()
+                        .setStepRollout(StepRollout.newBuilder().setRolloutId(rollout.getId()))
+                        .build());
         return requests.startOnReplica(() -> gateRunner.prepareAdvance(rollout))
                 .thenApply(advance -> applyFreezeWindows(describer, rollout, request, advance)
                         .setExpectedRevision(request.expectedRevision()));

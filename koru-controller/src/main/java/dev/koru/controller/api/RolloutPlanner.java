@@ -15,6 +15,7 @@ import dev.koru.controller.state.StartValidator;
 import dev.koru.controller.state.StoredDocuments;
 import dev.koru.gate.history.FleetHistory;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.FleetTable;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
@@ -46,6 +47,11 @@ final class RolloutPlanner {
                 targets.clear(cohortId);
             }
         }
+        Cohorts.findCacheCohorts(state).stream()
+                .filter(cohortId -> !Releases.supportsRevision(
+                                model, table.getCohorts(cohortId).getHardwareRevision())
+                        || Lineages.getLineage(state.getLineages(), cohortId).getPromotionsCount() == 0)
+                .forEach(targets::clear);
         Validation.require(
                 !targets.isEmpty(),
                 "the selector matches no robots, or they already run model '" + model.getName() + "'");

@@ -99,12 +99,15 @@ public final class Replica {
     }
 
     /**
-     * Returns whether this replica leads, acts for the leader, or has lost contact with it. One that was removed, or that is
+     * Returns whether this replica leads, acts for the leader, has counts that it lacks, or has lost contact with it. One that was removed, or that is
      * cut off while a majority has moved on, would judge an outdated stage.
      */
     public boolean mayActOnAlarm() {
         if (leader || isLeaderDelegating()) {
             return true;
+        }
+        if (receivesLeaderlessCounts()) {
+            return desiredNodeNames.contains(context.nodeName());
         }
         Duration silence = getLeaderSilence();
         return silence.compareTo(LEADER_LOSS_TIMEOUT) >= 0
@@ -112,9 +115,13 @@ public final class Replica {
                 && (silence.compareTo(ISOLATION_TIMEOUT) < 0 || eventLoop.getTimeMillis() >= outdatedUntilMillis);
     }
 
+    private boolean receivesLeaderlessCounts() {
+        return eventLoop.getTimeMillis() < leaderlessCountsUntilMillis;
+    }
+
     /** Records that another node reaches a leader, and has the view at {@code stamp}. */
     public void recordLeaderView(Stamp stamp) {
-        if (Stamps.isOlder(getState().getStamp(), stamp) && eventLoop.getTimeMillis() >= leaderlessCountsUntilMillis) {
+        if (Stamps.isOlder(getState().getStamp(), stamp) && !receivesLeaderlessCounts()) {
             outdatedUntilMillis = eventLoop.getTimeMillis() + LEADER_REPORT_VALIDITY_MILLIS;
         }
     }
@@ -151,7 +158,7 @@ public final class Replica {
     public CompletableFuture<ControllerState> revert(Command command) {
         try {
             return reverter.issueOrder(command)
-                    .map(Reverter.PendingOrder::settlement)
+                    .map(issued -> issued.pending().settlement())
                     .orElseGet(() -> propose(command));
         } catch (ApiException e) {
             return CompletableFuture.failedFuture(e);

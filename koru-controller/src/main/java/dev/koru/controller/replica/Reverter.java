@@ -13,6 +13,7 @@ import dev.koru.controller.state.AuditLog;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.OrderBuilder;
 import dev.koru.controller.state.OrderControl;
+import dev.koru.controller.state.OrderParts;
 import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.wire.RevertOrder;
@@ -30,6 +31,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,11 +50,18 @@ public final class Reverter {
     /**
      * An order that is not settled yet.
      *
-     * @param storage completes once a gateway with robots, or every gateway, has fsynced the order
+     * @param storage completes once a gateway with affected robots, or every gateway, has fsynced the order
      * @param settlement completes with the first applied state that has settled it
      */
     public record PendingOrder(
             RevertOrder order, CompletableFuture<Void> storage, CompletableFuture<ControllerState> settlement) {}
+
+    /**
+     * The order of one request.
+     *
+     * @param omissions describes the cohorts of the request that the order leaves out
+     */
+    public record IssuedOrder(PendingOrder pending, Supplier<List<String>> omissions) {}
 
     private final NodeContext context;
     private final Replica replica;
@@ -82,13 +91,12 @@ public final class Reverter {
      *
      * @throws ApiException if {@code command} is invalid as far as this replica knows
      */
-    public Optional<PendingOrder> issueOrder(Command command) {
+    public Optional<IssuedOrder> issueOrder(Command command) {
         ControllerState applied = replica.publishState();
         if (AuditLog.containsRequest(applied, command)) {
             return Optional.empty();
         }
-        ControllerState state =
-                applyLogTail(applied, entry -> !repeatsRequest(entry, command), (previous, entry) -> {});
+        ControllerState state = getLoggedState(command);
         Policies.checkCommand(state, command);
         Command.Builder ordered = command.toBuilder();
         if (FeatureLevels.hasThirdLevel(applied.getSettings())) {
@@ -96,6 +104,11 @@ public final class Reverter {
                     .setOrderEpochMillis(context.environment().getWallTime().toEpochMilli());
         }
         return issueOrder(state, ordered.build());
+    }
+
+    /** Returns the state in which {@code command} is judged. Without a leader, it includes the end of the log. */
+    public ControllerState getLoggedState(Command command) {
+        return applyLogTail(replica.getState(), entry -> !repeatsRequest(entry, command), (previous, entry) -> {});
     }
 
     /** Accepts an order from another node, unless it is known or not authentic. */
@@ -174,7 +187,7 @@ public final class Reverter {
         }
     }
 
-    private Optional<PendingOrder> issueOrder(ControllerState logged, Command command) {
+    private Optional<IssuedOrder> issueOrder(ControllerState logged, Command command) {
         ControllerState published =
                 applyLogTail(replica.getState(), entry -> !OrderControl.isRevert(entry), (previous, entry) -> {});
         ControllerState state = logged;
@@ -185,7 +198,24 @@ public final class Reverter {
                         .orElse(state);
             }
         }
-        return OrderBuilder.tryCreateOrder(published, state, command).flatMap(this::signAndAdoptOrder);
+        ControllerState ordered = state;
+        return OrderBuilder.tryCreateOrder(published, ordered, command)
+                .flatMap(order -> signAndAdoptOrder(order)
+                        .or(() -> adoptParts(order))
+                        .map(pending -> new IssuedOrder(
+                                pending, () -> OrderBuilder.describeOmissions(ordered, command, order))));
+    }
+
+    /** Sends an order that exceeds the size limit in parts, and returns the last. A leader saves the request sooner. */
+    private Optional<PendingOrder> adoptParts(RevertOrder.Builder order) {
+        Optional<PendingOrder> last = Optional.empty();
+        if (replica.getLogStatus().leaderName().isEmpty()
+                && !OrderControl.isSettled(replica.getState(), order.getOrderId())) {
+            for (RevertOrder.Builder part : OrderParts.splitOrder(order)) {
+                last = signAndAdoptOrder(part);
+            }
+        }
+        return last;
     }
 
     /** Only an operator's requests have keys. */

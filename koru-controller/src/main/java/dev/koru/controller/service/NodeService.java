@@ -146,14 +146,17 @@ public final class NodeService {
                 recovery.checkPartition(request.getPartitionUpdate());
                 if (!PartitionRecoveries.isSuperseded(replica.getState(), request.getPartitionUpdate())) {
                     Contact contact = subscribers.get(session);
-                    if (contact != null && !contact.heartbeat.getLeaderReachable()) {
+                    // A node of the second release does not report whether it reaches a leader.
+                    if (contact != null
+                            && contact.heartbeat.getMaxFeatureLevel() >= FeatureLevels.THIRD
+                            && !contact.heartbeat.getLeaderReachable()) {
                         replica.recordLeaderlessCounts();
                     }
                     gateRunner.acceptUpdate(request.getPartitionUpdate(), sentTimeMillis);
                 }
             }
             case REVERT_ORDER -> replica.getReverter().acceptOrder(request.getRevertOrder());
-            case STORED_ORDER_ID -> recordStoredOrder(session, request.getStoredOrderId());
+            case STORED_ORDER_ID -> recordStoredOrder(session, request);
             case REPLICA_STATUS_QUERY -> sendReplicaStatus(session);
             case RESTART_RULE_OVERRIDE -> {
                 replica.overrideRestartRule(request.getRestartRuleOverride().getWitnessedStamp());
@@ -194,13 +197,17 @@ public final class NodeService {
     }
 
     /**
-     * A gateway without robots is no evidence of a revert: it may be cut off together with this replica, while the other
+     * A gateway without affected robots is no evidence of a revert: it may be cut off together with this replica, while the other
      * gateways serve the fleet. A gateway acknowledges each repetition of the order, so a robot that connects later counts.
      */
-    private void recordStoredOrder(NodeSession sender, long orderId) {
+    private void recordStoredOrder(NodeSession sender, ControllerRequest receipt) {
+        long orderId = receipt.getStoredOrderId();
         boolean reachedEveryGateway = receipts.addReceipt(orderId, sender.getPeerName());
         Contact contact = subscribers.get(sender);
-        if (reachedEveryGateway || (contact != null && contact.heartbeat.getConnectedRobotCount() > 0)) {
+        if (reachedEveryGateway
+                || (contact != null
+                        && contact.heartbeat.getConnectedRobotCount() > 0
+                        && !receipt.getMissesAffectedRobots())) {
             replica.getReverter()
                     .findOrder(orderId)
                     .ifPresent(pending -> pending.storage().complete(null));

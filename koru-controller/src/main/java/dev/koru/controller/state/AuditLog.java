@@ -36,15 +36,7 @@ public final class AuditLog {
      */
     public static boolean containsRequest(ControllerState state, CommandOrBuilder command) {
         Origin origin = command.getOrigin();
-        if (origin.getIdempotencyKey().isEmpty()) {
-            return false;
-        }
-        Optional<Operation> saved = Lists.takeLast(state.getAuditPagesList(), RECENT_PAGE_COUNT + 1).stream()
-                .flatMap(page -> page.getRecordsList().stream())
-                .filter(record -> record.getOrigin().getIdempotencyKey().equals(origin.getIdempotencyKey())
-                        && record.getOrigin().getActor().equals(origin.getActor()))
-                .map(AuditRecord::getOperation)
-                .findFirst();
+        Optional<Operation> saved = findOperation(state, origin.getActor(), origin.getIdempotencyKey());
         if (saved.isPresent()
                 && !normalizeOperation(state, command, saved.get())
                         .equals(normalizeOperation(state, command, command.getOperation()))) {
@@ -53,6 +45,19 @@ public final class AuditLog {
                     + saved.get().getAction() + ")");
         }
         return saved.isPresent();
+    }
+
+    /** Returns the operation that was applied with {@code idempotencyKey}. An empty key matches none. */
+    public static Optional<Operation> findOperation(ControllerState state, String actor, String idempotencyKey) {
+        if (idempotencyKey.isEmpty()) {
+            return Optional.empty();
+        }
+        return Lists.takeLast(state.getAuditPagesList(), RECENT_PAGE_COUNT + 1).stream()
+                .flatMap(page -> page.getRecordsList().stream())
+                .filter(record -> record.getOrigin().getIdempotencyKey().equals(idempotencyKey)
+                        && record.getOrigin().getActor().equals(actor))
+                .map(AuditRecord::getOperation)
+                .findFirst();
     }
 
     public static Stream<AuditRecord> streamRecords(ControllerState state) {

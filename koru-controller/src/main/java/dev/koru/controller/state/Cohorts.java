@@ -4,9 +4,11 @@ import dev.koru.api.Validation;
 import dev.koru.api.fleet.FleetSummary;
 import dev.koru.api.fleet.Selector;
 import dev.koru.controller.proto.CohortLabels;
+import dev.koru.controller.proto.ControllerStateOrBuilder;
 import dev.koru.controller.proto.Departures;
 import dev.koru.controller.proto.Inventory;
 import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.SiteCache;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Queries on the inventory, and conversions of sets of cohort ids. */
 public final class Cohorts {
@@ -137,8 +138,9 @@ public final class Cohorts {
      * @throws ApiException if the selector has a value that is not in the inventory
      */
     public static BitSet selectCohorts(Inventory inventory, Selector selector) {
-        checkSelector(inventory, selector);
-        return matchCohorts(inventory, selector);
+        SelectorIndex index = new SelectorIndex(inventory);
+        index.checkValues(selector);
+        return index.matchCohorts(selector);
     }
 
     public static List<String> getLabels(Inventory inventory, int cohortId) {
@@ -149,45 +151,31 @@ public final class Cohorts {
 
     /** Like {@link #selectCohorts}, but an unknown value merely matches nothing. */
     public static BitSet matchCohorts(Inventory inventory, Selector selector) {
-        FleetTable table = inventory.getTable();
-        BitSet selected = new BitSet();
-        for (int cohortId = 0; cohortId < table.getCohortsCount(); cohortId++) {
-            FleetTable.Cohort cohort = table.getCohorts(cohortId);
-            selected.set(
-                    cohortId,
-                    selector.matches(
-                            getSite(table, cohortId).getName(),
-                            cohort.getHardwareRevision(),
-                            cohort.getTask(),
-                            getLabels(inventory, cohortId)));
-        }
-        return selected;
+        return new SelectorIndex(inventory).matchCohorts(selector);
     }
 
     /** Throws {@link ApiException} if one of {@code siteNames} is not in the inventory. */
     public static void checkSites(FleetTable table, List<String> siteNames) {
-        checkValues("site", siteNames, table.getSitesList().stream().map(FleetTable.Site::getName));
-    }
-
-    private static void checkSelector(Inventory inventory, Selector selector) {
-        FleetTable table = inventory.getTable();
-        checkSites(table, selector.sites());
-        checkValues(
-                "hardware revision",
-                selector.hardwareRevisions(),
-                table.getCohortsList().stream().map(FleetTable.Cohort::getHardwareRevision));
-        checkValues("task", selector.tasks(), table.getCohortsList().stream().map(FleetTable.Cohort::getTask));
-        checkValues(
-                "label",
-                selector.labels(),
-                inventory.getCohortLabelsMap().values().stream().flatMap(labels -> labels.getLabelsList().stream()));
-        selector.exclude().forEach(exclusion -> checkSelector(inventory, exclusion.toSelector()));
-    }
-
-    private static void checkValues(String kind, List<String> values, Stream<String> knownValues) {
-        Set<String> known = values.isEmpty() ? Set.of() : knownValues.collect(Collectors.toSet());
-        for (String value : values) {
-            Validation.require(known.contains(value), "the inventory has no " + kind + " " + Validation.quote(value));
+        Set<String> known = siteNames.isEmpty()
+                ? Set.of()
+                : table.getSitesList().stream().map(FleetTable.Site::getName).collect(Collectors.toSet());
+        for (String name : siteNames) {
+            Validation.require(known.contains(name), "the inventory has no site " + Validation.quote(name));
         }
+    }
+
+    /** Returns the cohorts whose rows are all site caches. A cache runs no model, so it must not block one. */
+    public static BitSet findCacheCohorts(ControllerStateOrBuilder state) {
+        Set<String> cacheNames = state.getSettings().getSiteCachesList().stream()
+                .map(SiteCache::getRobotName)
+                .collect(Collectors.toSet());
+        FleetTable table = state.getInventory().getTable();
+        BitSet cohortIds = cacheNames.isEmpty() ? new BitSet() : findOccupied(state.getInventory());
+        IntStream.range(0, cacheNames.isEmpty() ? 0 : table.getRobotNamesCount())
+                .filter(robotId -> !cacheNames.contains(table.getRobotNames(robotId)))
+                .map(table::getRobotCohortIds)
+                .filter(cohortId -> cohortId != RETIRED)
+                .forEach(cohortIds::clear);
+        return cohortIds;
     }
 }

@@ -41,13 +41,14 @@ public final class Commands {
     }
 
     /**
-     * Returns the state after {@code command}. The stamp of {@code state} must be that of the command's entry.
+     * Returns the state after {@code received}. The stamp of {@code state} must be that of the command's entry.
      *
      * @throws ApiException if the command is invalid in this state
      * @throws UnreadableDataException if a later version of Koru wrote the command
      */
-    public static ControllerState applyCommand(ControllerState state, Command command) {
-        Upgrades.checkReadable(command, command.getFeatureLevel());
+    public static ControllerState applyCommand(ControllerState state, Command received) {
+        Upgrades.checkReadable(received, received.getFeatureLevel());
+        Command command = OrderControl.removeConflictingKey(state, received);
         if (OrderControl.isRepeatedOrder(state, command) || AuditLog.containsRequest(state, command)) {
             return state;
         }

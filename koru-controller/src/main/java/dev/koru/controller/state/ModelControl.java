@@ -11,6 +11,7 @@ import dev.koru.controller.proto.ModelRecord;
 import dev.koru.controller.proto.RegisterModel;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.controller.proto.SetBaseline;
+import dev.koru.protocol.Releases;
 import dev.koru.protocol.wire.ModelManifest;
 import java.util.BitSet;
 import java.util.Optional;
@@ -144,6 +145,13 @@ final class ModelControl {
         }
         BitSet accepting = Lineages.findCohorts(state.getLineages(), lineage -> acceptsBaseline(lineage, digest));
         BitSet selected = Cohorts.toSet(accepting.stream().filter(cohortFilter));
+        if (transaction.hasFourthLevel()) {
+            Cohorts.findCacheCohorts(state).stream()
+                    .filter(cohortId -> !Releases.supportsRevision(
+                            manifest,
+                            state.getInventory().getTable().getCohorts(cohortId).getHardwareRevision()))
+                    .forEach(selected::clear);
+        }
         Models.checkHardware(state.getInventory().getTable(), manifest, selected);
         if (transaction.hasFourthLevel()) {
             new ModelSpread(transaction).recordBaseline(digest, selected);
@@ -154,11 +162,7 @@ final class ModelControl {
                 .map(RolloutRecord::getId)
                 .orElse(0L);
         Lineages.changeCohorts(
-                state,
-                cohortFilter,
-                lineage -> acceptsBaseline(lineage, digest)
-                        ? ClearedHistories.resumeHistory(lineage, digest, interruptedRolloutId)
-                        : lineage);
+                state, selected::get, lineage -> ClearedHistories.resumeHistory(lineage, digest, interruptedRolloutId));
         if (transaction.hasThirdLevel()) {
             RolloutReconciler.reconcileRollouts(transaction);
         }

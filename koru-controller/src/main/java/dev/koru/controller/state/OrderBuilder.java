@@ -11,7 +11,10 @@ import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.RevertOrders;
 import dev.koru.protocol.StableIds;
 import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.protocol.wire.RevertOrderOrBuilder;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 
 /** Creates the revert order of a command. {@code specs/revert-scope.pml} checks the rules. */
@@ -92,8 +95,38 @@ public final class OrderBuilder {
             order.setGeneration(state.getStamp().getGeneration())
                     .setRequest(needsRequest ? request.build().toByteString() : ByteString.EMPTY);
         }
+        if (FeatureLevels.hasFourthLevel(state.getSettings())) {
+            order.setIssueEpochMillis(command.getOrigin().getOrderEpochMillis());
+        }
         return Optional.of(order.setOrderId(RevertOrders.computeId(order))
                 .setCommand(resolved.build().toByteString()));
+    }
+
+    /** Describes the cohorts that {@code command} selects in {@code state}, and that keep the model despite its {@code order}. */
+    public static List<String> describeOmissions(ControllerState state, Command command, RevertOrderOrBuilder order) {
+        List<String> omissions = new ArrayList<>();
+        if (!command.hasRollBack()) {
+            return omissions;
+        }
+        ControllerState after = Commands.applyCommand(state, command);
+        BitSet omitted = RollbackScope.findOmittedCohorts(after, command.getRollBack());
+        if (!omitted.isEmpty()) {
+            omissions.add(Cohorts.describeSet(state.getInventory(), omitted)
+                    + ", keep the model, because they have no fallback or another decision assigns it");
+        }
+        BitSet delayed = Cohorts.toSet(Cohorts.subtract(
+                        DesiredStates.findAssignedCohorts(state, order.getDigest()),
+                        DesiredStates.findAssignedCohorts(after, order.getDigest()))
+                .stream()
+                .filter(cohortId -> state.getInventory().getCohortRobotCounts(cohortId) > 0
+                        && !RevertOrders.coversCohort(
+                                order,
+                                StableIds.getStableCohortId(state.getInventory().getTable(), cohortId))));
+        if (!delayed.isEmpty()) {
+            omissions.add(Cohorts.describeSet(state.getInventory(), delayed)
+                    + ", keep the model until the rollback is saved, because their robots store no further fallback");
+        }
+        return omissions;
     }
 
     static String abbreviateReason(String reason) {

@@ -2,6 +2,7 @@ package dev.koru.controller.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.koru.api.ApiException;
 import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.CommandOrBuilder;
 import dev.koru.controller.proto.ControllerState;
@@ -61,6 +62,21 @@ public final class OrderControl {
                 : state.toBuilder()
                         .setRevocations(state.getRevocations().toBuilder().addSettledOrderIds(orderId))
                         .build();
+    }
+
+    /** Controllers without a majority can accept different reverts under one idempotency key, and robots have obeyed each. */
+    static Command removeConflictingKey(ControllerState state, Command command) {
+        if (!command.hasRevertOrder() || !FeatureLevels.hasFourthLevel(state.getSettings())) {
+            return command;
+        }
+        try {
+            AuditLog.containsRequest(state, command);
+            return command;
+        } catch (ApiException conflict) {
+            return command.toBuilder()
+                    .setOrigin(command.getOrigin().toBuilder().clearIdempotencyKey())
+                    .build();
+        }
     }
 
     static boolean isRepeatedOrder(ControllerState state, Command command) {
@@ -137,6 +153,7 @@ public final class OrderControl {
                 request.isPresent() && !order.getIdempotencyKey().isEmpty() && !predatesRestore(state, order);
         Command.Builder command = Commands.createCommand(Origin.newBuilder()
                         .setActor(suspension ? Commands.SYSTEM_ACTOR : order.getActor())
+                        .setOrderEpochMillis(order.getIssueEpochMillis())
                         .setIdempotencyKey(keepsKey ? order.getIdempotencyKey() : ""))
                 .setReason(order.getReason());
         if (order.getRolloutId() == 0) {

@@ -38,15 +38,22 @@ public final class Rollouts {
 
     /**
      * Returns the positive id of a new rollout. Every attempt of a start gets the same one, so the order of a replica whose log
-     * has an attempt that was never committed still matches the robots.
+     * has an attempt that was never committed still matches the robots. Once such an order is settled, the id changes, because
+     * the orders of the new rollout would otherwise count as settled too.
      */
     public static long computeId(ControllerStateOrBuilder state, String name, String digest) {
+        // Saving that order has revoked the model, unless a cohort has it.
+        boolean mayHaveOrder = state.getLineages().getLineagesList().stream()
+                .anyMatch(lineage -> lineage.getRevokedDigestsList().contains(digest)
+                        || Lineages.hasModel(ClearedHistories.getLastKnownLineage(lineage), digest));
+        int orderCount = mayHaveOrder ? state.getRevocations().getSettledOrderIdsCount() : 0;
         String key = String.join(
                 "\0",
                 state.getSettings().getClusterId(),
                 Long.toString(state.getStamp().getGeneration()),
                 name,
                 digest);
+        key += orderCount == 0 ? "" : "\0" + orderCount;
         return (ModelDigests.toModelId(ModelDigests.computeDigest(key.getBytes(StandardCharsets.UTF_8))) >>> 1) | 1;
     }
 

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.koru.api.ApiException;
 import dev.koru.api.ErrorCode;
 import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.fleet.Selector;
+import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.ModelInfo;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.Decision;
@@ -15,6 +17,7 @@ import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.Inventories;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.wire.ObservedModels;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +63,23 @@ class ConfirmationTest {
                         ApiException.class,
                         refusal -> assertThat(refusal.isProvisional()).isTrue());
         assertThat(recallModel("installed", true).recalled()).isTrue();
+    }
+
+    @Test
+    void restartedReplicaJudgesARecallByTheEndOfItsLog() {
+        cluster.mutate(
+                (api, context) -> api.models().setBaseline(context, "other", BaselineRequest.of(Selector.ALL, true)));
+        cluster.getSimulation().runFor(Duration.ofMillis(50));
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).losePower());
+        cluster.startController("c1");
+        cluster.runSeconds(3);
+
+        assertFails(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "keeps sending it",
+                () -> cluster.await(cluster.getApi("c1")
+                        .models()
+                        .recallModel(cluster.createContext(), "installed", new RecallRequest(null, false))));
     }
 
     @Test

@@ -105,6 +105,23 @@ class ImportRulesTest {
         assertThat(listLabels()).containsExactly("region=eu", "shift=late");
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, renamed, pick, true", "1, site-0, sort, true", "1, other-site, pick, false"})
+    void newCohortKeepsTheLabelsOfItsRobotsUnlessTheyLeaveTheirSite(
+            int robotCount, String site, String task, boolean expectedLabel) {
+        importRows(false, false, createLabelledRows(10, "cold_store=yes"));
+
+        importRows(
+                false,
+                true,
+                IntStream.range(0, robotCount)
+                        .mapToObj(index -> new InventoryRow("robot-" + index, site, "rev-0", task))
+                        .toArray(InventoryRow[]::new));
+
+        assertThat(cluster.call(api -> api.fleet().listCohorts()).get(40).labels())
+                .isEqualTo(expectedLabel ? List.of("cold_store=yes") : List.of());
+    }
+
     @Test
     void invalidColumnIsRefusedOnlyIfItIsASavedLabel() throws IOException {
         String csv =

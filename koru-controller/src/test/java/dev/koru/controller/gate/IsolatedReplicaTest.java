@@ -1,17 +1,25 @@
 package dev.koru.controller.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.koru.api.json.Json;
+import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.PauseRequest;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
+import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.cluster.ControllerClient;
 import dev.koru.cluster.NodeContext;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class IsolatedReplicaTest {
     private final ControllerCluster cluster = ControllerCluster.createWithFleet();
@@ -59,6 +67,69 @@ class IsolatedReplicaTest {
         cluster.runSeconds(40);
 
         assertThat(edge.getReceivedOrders()).isNotEmpty();
+    }
+
+    @Test
+    void outdatedFollowerActsOnAnAlarmThatFollowedTheLossOfTheMajority() {
+        cluster.await(cluster.requestRollback(leader));
+        cluster.registerModel("v3", false);
+        cluster.startRollout(Json.MAPPER.convertValue(
+                Map.of(
+                        "name",
+                        "next",
+                        "model",
+                        "v3",
+                        "stages",
+                        List.of(Map.of("percent", 100)),
+                        "critical_events",
+                        List.of(Map.of("metric", "crash", "count", 1))),
+                RolloutSpec.class));
+        cluster.isolateController(follower);
+        cluster.registerModel("v4", false);
+        cluster.runSeconds(6);
+        edge.getReceivedOrders().clear();
+
+        ControllerCluster.listOthers(follower)
+                .forEach(name -> cluster.getMachine(name).kill());
+        edge.crashRobot();
+        cluster.runSeconds(7);
+
+        assertThat(edge.getReceivedOrders()).isNotEmpty();
+    }
+
+    /** The transfer of the leadership takes longer, and needs a follower that lacks fewer partitions than the leader. */
+    @Test
+    void followerActsOnCountsThatItsLeaderDoesNotReceive() {
+        cluster.getSimulation().getNetwork().partition(List.of(leader), List.of(ControllerCluster.EDGE_NAME));
+
+        edge.setTakeoverFactors(cohortId -> edge.isCanary(cohortId) ? 300 : 1);
+        cluster.runSeconds(5);
+
+        assertThat(cluster.awaitLeader()).isEqualTo(leader);
+        assertThat(cluster.getReleaseStatus().rolledBackCohortCount()).isPositive();
+    }
+
+    /** The leader would have probed the harmed cohorts of the promoted model, and left the others alone. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void outdatedFollowerDoesNotRollBackAPromotionForItsFormerCanaries() {
+        List<Integer> formerCanaries = edge.listCanaries();
+        cluster.isolateController(follower);
+        RolloutStatus status = cluster.mutate(
+                (api, context) -> api.rollouts().resumeRollout(context, "release", new PauseRequest(null, null)));
+        while (status.state().isActive()) {
+            AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
+            status = cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, "release", request));
+        }
+        cluster.runSeconds(6);
+        ControllerCluster.listOthers(follower)
+                .forEach(name -> cluster.getMachine(name).kill());
+
+        edge.setTakeoverFactors(cohortId -> formerCanaries.contains(cohortId) ? 300 : 1);
+        cluster.runSeconds(60);
+
+        assertThat(edge.getReceivedOrders()).isNotEmpty();
+        assertAll(() -> assertThat(edge.getReceivedOrders()).allMatch(order -> order.getStableCohortIdsCount() > 0));
     }
 
     @Test

@@ -13,6 +13,9 @@ import dev.koru.api.fleet.RobotRetirement;
 import dev.koru.api.fleet.Selector;
 import dev.koru.api.json.Json;
 import dev.koru.api.policy.Policy;
+import dev.koru.api.rollout.AdvanceRequest;
+import dev.koru.controller.testing.ControllerCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -184,6 +187,22 @@ class RolloutRulesTest {
                 () -> fixture.startRollout(PIPELINE, "third", "v2", selectSite("site-2"), 5));
         fixture.advanceRollout("first");
         fixture.startRollout(PIPELINE, "third", "v2", selectSite("site-2"), 5);
+    }
+
+    @Test
+    void refusedOverridesDoNotSuspendTheGate() {
+        ControllerCluster cluster = fixture.cluster;
+        cluster.startRelease();
+        String leader = cluster.awaitLeader();
+
+        for (int attempt = 0; attempt < 2400 && cluster.getReleaseStatus().stage() == 1; attempt++) {
+            AdvanceRequest request =
+                    new AdvanceRequest(cluster.getReleaseStatus().revision(), true, "test");
+            cluster.getApi(leader).rollouts().advanceRollout(fixture.createContext(PIPELINE), "release", request);
+            cluster.getSimulation().runFor(Duration.ofMillis(500));
+        }
+
+        assertThat(cluster.getReleaseStatus().stage()).isEqualTo(2);
     }
 
     /** Adds {@code robotCount} robots with the baseline "v2". */

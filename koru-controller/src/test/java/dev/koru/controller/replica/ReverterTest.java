@@ -11,7 +11,9 @@ import dev.koru.api.MutationContext;
 import dev.koru.api.access.Role;
 import dev.koru.api.access.TokenRequest;
 import dev.koru.api.fleet.InventoryImport;
+import dev.koru.api.fleet.InventoryRow;
 import dev.koru.api.fleet.Selector;
+import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.AdvanceRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReverterTest {
@@ -98,6 +101,123 @@ class ReverterTest {
 
         gateway.connectedRobotCount = 1;
         assertFails(ErrorCode.REVERTING, "not yet saved", () -> cluster.await(requestRollback(follower, context)));
+    }
+
+    @Test
+    void outcomeIsUnknownWhileTheGatewayHasNoAffectedRobot() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        gateway.missesAffectedRobots = true;
+        restartAlone(follower);
+        MutationContext context = cluster.createContext();
+
+        assertFails(ErrorCode.OUTCOME_UNKNOWN, "affects", () -> cluster.await(requestRollback(follower, context)));
+        gateway.missesAffectedRobots = false;
+        assertFails(ErrorCode.REVERTING, "not yet saved", () -> cluster.await(requestRollback(follower, context)));
+    }
+
+    @Test
+    void revertingNamesTheCohortsThatKeepTheModel() {
+        new ScriptedGateway();
+        promoteRollout("release");
+        cluster.mutate((api, context) -> api.rollouts().rollBack(context, "release", selectSites(0, 1)));
+        for (String name : List.of("v3", "v4")) {
+            cluster.registerModel(name, false);
+            cluster.startRollout(RolloutSpec.of(name, name, List.of(ControllerCluster.LAST_STAGE), 1L));
+            promoteRollout(name);
+        }
+        cluster.mutate((api, context) -> api.models().recallModel(context, "v1", new RecallRequest(null, true)));
+        cluster.runSeconds(1);
+        restartAlone(follower);
+        Consumer<String> rollback = name -> cluster.await(cluster.getApi(follower)
+                .rollouts()
+                .rollBack(cluster.createContext(), name, new RollbackRequest(List.of(), null)));
+        assertFails(ErrorCode.REVERTING, "not yet saved", () -> rollback.accept("v4"));
+
+        assertFails(
+                ErrorCode.REVERTING,
+                "But 40 robots in 4 cohorts, such as site-0/rev-0/pick, keep the model",
+                () -> rollback.accept("v3"));
+    }
+
+    @Test
+    void rollbackOfThousandsOfCohortsNeedsNoMajority() {
+        ScriptedGateway gateway = new ScriptedGateway();
+        promoteRollout("release");
+        List<InventoryRow> rows = Inventories.createRows(1000, 1).stream()
+                .skip(40)
+                .map(row -> new InventoryRow("new-" + row.robotId(), row.site(), row.hardwareRevision(), row.task()))
+                .toList();
+        cluster.mutate((api, context) -> api.fleet().importInventory(context, new InventoryImport(rows, false, true)));
+        cluster.runSeconds(1);
+        restartAlone(follower);
+        RollbackRequest request = selectSites(1, 1000);
+
+        assertFails(
+                ErrorCode.REVERTING,
+                "not yet saved",
+                () -> cluster.await(
+                        cluster.getApi(follower).rollouts().rollBack(cluster.createContext(), "release", request)));
+
+        assertThat(gateway.orders.values())
+                .allMatch(order -> order.getSerializedSize() <= RevertOrders.MAX_ORDER_BYTES)
+                .flatMap(RevertOrder::getStableCohortIdsList)
+                .doesNotHaveDuplicates()
+                .hasSize(3996);
+        ControllerCluster.listOthers(follower).forEach(cluster::startController);
+        cluster.runSeconds(10);
+        assertThat(cluster.getReleaseStatus().rolledBackCohortCount()).isEqualTo(3996);
+    }
+
+    @Test
+    void twoUnsavedRollbacksWithOneKeyAreBothSaved() {
+        new ScriptedGateway();
+        promoteRollout("release");
+        String other = ControllerCluster.listOthers(leader).get(1);
+        List.of(follower, other).forEach(cluster::isolateController);
+        cluster.runSeconds(5);
+        MutationContext context = cluster.createContext();
+        List<CompletableFuture<RolloutStatus>> responses = List.of(
+                cluster.getApi(follower).rollouts().rollBack(context, "release", selectSites(0, 1)),
+                cluster.getApi(other).rollouts().rollBack(context, "release", selectSites(1, 2)));
+        responses.forEach(response -> assertFails(ErrorCode.REVERTING, "not yet", () -> cluster.await(response)));
+
+        cluster.getSimulation().getNetwork().heal();
+        cluster.runSeconds(10);
+
+        assertThat(cluster.getReleaseStatus().rolledBackCohortCount()).isEqualTo(8);
+    }
+
+    /** Below feature level 3, the receiving controller saves a selector as these cohort ids. */
+    @Test
+    void selectorRepeatsARequestThatWasSavedWithItsCohortIds() {
+        MutationContext context = cluster.createContext();
+        cluster.call(api ->
+                api.rollouts().rollBack(context, "release", new RollbackRequest(List.of(0, 1, 2, 3), null)));
+
+        assertThat(cluster.call(api -> api.rollouts().rollBack(context, "release", selectSites(0, 1)))
+                        .rolledBackCohortCount())
+                .isEqualTo(4);
+        assertFails(
+                ErrorCode.CONFLICT,
+                "different request",
+                () -> cluster.call(api -> api.rollouts().rollBack(context, "release", selectSites(1, 2))));
+    }
+
+    /** The order of a start that was never committed is settled before the start is repeated. */
+    @Test
+    void settledOrderDoesNotMatchALaterRolloutOfTheSameName() {
+        ControllerCluster divergent = ControllerCluster.createWithFleet();
+        RevertOrder order = OrderSignatures.signAsOperator(
+                RevertOrders.createSuspension(
+                        ControllerCluster.CLUSTER_ID,
+                        ControllerCluster.getDigest("v2"),
+                        HexFormat.fromHexDigitsToLong(release.id()),
+                        ""),
+                ControllerCluster.AUTHORITY.operator());
+        divergent.getEdge().broadcast(ControllerRequest.newBuilder().setRevertOrder(order));
+        divergent.runSeconds(1);
+
+        assertThat(divergent.startRelease().id()).isNotEqualTo(release.id());
     }
 
     @Test
@@ -252,6 +372,13 @@ class ReverterTest {
         assertThat(gateway.orders).hasSize(2);
     }
 
+    private static RollbackRequest selectSites(int firstSite, int endSite) {
+        List<String> sites = IntStream.range(firstSite, endSite)
+                .mapToObj(site -> "site-" + site)
+                .toList();
+        return new RollbackRequest(List.of(), null, List.of(), new Selector(sites, List.of(), List.of()));
+    }
+
     private void promoteRollout(String name) {
         for (RolloutStatus status = cluster.call(api -> api.rollouts().getStatus(name));
                 status.state().isActive(); ) {
@@ -278,6 +405,7 @@ class ReverterTest {
         private ClusterView view = ClusterView.EMPTY;
 
         int connectedRobotCount = 1;
+        boolean missesAffectedRobots;
 
         ScriptedGateway() {
             this(cluster.startProcess("gateway"));
@@ -306,6 +434,7 @@ class ReverterTest {
             orders.put(order.getOrderId(), order);
             client.broadcast(ControllerRequest.newBuilder()
                     .setStoredOrderId(order.getOrderId())
+                    .setMissesAffectedRobots(missesAffectedRobots)
                     .build());
         }
 

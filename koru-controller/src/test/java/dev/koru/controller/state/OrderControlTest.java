@@ -202,6 +202,37 @@ class OrderControlTest {
     }
 
     @Test
+    void robotsCopyDatesTheDecision() {
+        Command.Builder command = createRollback("admin", PICKERS).toBuilder();
+        command.getOriginBuilder().setOrderEpochMillis(1234);
+
+        saveOrder(createOrder(command.build(), false));
+
+        assertThat(fixture.getLastDecision().getOrigin().getOrderEpochMillis()).isEqualTo(1234);
+    }
+
+    @Test
+    void describesTheCohortsWhoseStoredFallbacksAreUsedUp() {
+        fixture.registerModel("v4", false);
+        for (String model : List.of("v3", "v4")) {
+            fixture.startRollout(model, model, false, List.of(List.of(0)));
+            fixture.advanceRollout(model);
+        }
+        ControllerState published = fixture.getState();
+        fixture.rollBack("v4");
+        fixture.rollBack("v3");
+        Command command = createRollback("admin", PICKERS);
+
+        RevertOrder.Builder order = OrderBuilder.tryCreateOrder(published, fixture.getState(), command)
+                .orElseThrow();
+
+        assertThat(OrderBuilder.describeOmissions(fixture.getState(), command, order))
+                .singleElement()
+                .asString()
+                .startsWith("1 robots in 1 cohorts, such as a/r1/pick, keep the model until the rollback is saved");
+    }
+
+    @Test
     void orderOfTheSecondLevelHasNoLaterFields() {
         StateFixture earlier = new StateFixture(FeatureLevels.MIN_WRITTEN);
         earlier.promoteModel("second", "v2");

@@ -71,7 +71,7 @@ final class ConfigurationProposer {
     void proposeChanges() {
         ClusterView view = context.services().controllers().findView().orElse(appliedView);
         PartitionConfiguration applied = log.getState().getConfiguration();
-        boolean unchanged = view.stamp().equals(appliedView.stamp()) && requestedRobotIds.isEmpty();
+        boolean unchanged = view.stamp().equals(appliedView.stamp()) && requestedRobotIds.isEmpty() && !failed;
         if (proposing
                 || unchanged
                 || !splitter.matchesTopology(view.topology())

@@ -1,0 +1,58 @@
+package dev.koru.gateway;
+
+import dev.koru.protocol.RevertOrders;
+import dev.koru.protocol.StableIds;
+import dev.koru.protocol.wire.DesiredState;
+import dev.koru.protocol.wire.FleetTable;
+import dev.koru.protocol.wire.RevertOrder;
+import dev.koru.runtime.EventLoop;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Determines whether a revert order reaches a robot that it affects. Runs on the gateway's control event loop. */
+final class OrderReach {
+    /** Every controller repeats an order twice a second, so this bounds the scans of the sessions. */
+    private static final long CACHE_MILLIS = 400;
+
+    private final EventLoop eventLoop;
+    private final SessionRegistry sessions;
+    private final BitSet connectedCohortIds = new BitSet();
+    private final Map<Long, Boolean> resultsByOrderId = new HashMap<>();
+    private long cacheEndMillis = Long.MIN_VALUE;
+
+    OrderReach(EventLoop eventLoop, SessionRegistry sessions) {
+        this.eventLoop = eventLoop;
+        this.sessions = sessions;
+    }
+
+    /** Returns whether {@code order} affects cohorts of {@code view}, and no robot of those has a connection to this gateway. */
+    boolean missesAffectedRobots(RevertOrder order, FleetView view) {
+        if (eventLoop.getTimeMillis() >= cacheEndMillis) {
+            cacheEndMillis = eventLoop.getTimeMillis() + CACHE_MILLIS;
+            resultsByOrderId.clear();
+            connectedCohortIds.clear();
+            sessions.getRobotNames()
+                    .forEach(name ->
+                            view.findRobot(name).ifPresent(placement -> connectedCohortIds.set(placement.cohortId())));
+        }
+        return resultsByOrderId.computeIfAbsent(order.getOrderId(), absent -> {
+            int[] affectedIds = findAffectedCohorts(order, view);
+            return affectedIds.length > 0 && IntStream.of(affectedIds).noneMatch(connectedCohortIds::get);
+        });
+    }
+
+    private static int[] findAffectedCohorts(RevertOrder order, FleetView view) {
+        FleetTable fleet = view.getClusterView().fleet();
+        return IntStream.range(0, fleet.getCohortsCount())
+                .filter(cohortId -> {
+                    DesiredState desired = view.getState(cohortId).getSaved();
+                    String digest = CohortState.getTargetDigest(desired);
+                    // The robots of a cohort without a model may run any.
+                    return (digest.isEmpty() || digest.equals(order.getDigest()))
+                            && RevertOrders.coversCohort(order, StableIds.getStableCohortId(fleet, cohortId));
+                })
+                .toArray();
+    }
+}
