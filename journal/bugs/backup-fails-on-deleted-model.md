@@ -8,4 +8,4 @@
 
 **Fix.** The controller answers "not found" at once for a file of no stored model, and the backup starts over.
 
-**Test.** `ClusterServiceTest.backupFileOfADeletedModelIsNotFound` and `ClusterRecoveryIT.backupStartsOverIfAModelIsDeleted`.
+**Test.** `ClusterServiceTest.backupFileOfADeletedModelIsNotFound` and `ClusterCommandsIT.backupStartsOverIfAModelIsDeleted`.

@@ -11,6 +11,6 @@ another address. It does so only while a robot is connected, because a rehearsal
 
 **Still open** where the new leader cannot reach them. Servers and robots that hear nothing of the rebuild are in the same state as if there had been none.
 
-**Test.** `FormerNodesTest`.
+**Test.** `FormerNodesTest`, whose test of the open case is expected to fail.
 
 **Cost.** A state field of feature level 4, so a rebuild from an earlier backup lacks the fix. One connection attempt per former node every 2 s.

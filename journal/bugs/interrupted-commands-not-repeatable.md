@@ -9,4 +9,4 @@
 
 **Fix.** YAML files are replaced atomically. A new cluster directory has a marker that becomes `cluster.yaml` last, and a directory with the marker starts over. The node commands succeed if the cluster's nodes already show their result.
 
-**Test.** `InterruptedCommandsTest` and `ClusterRecoveryIT.nodeCommandsCanBeRepeatedAfterTheClusterHasSavedThem`.
+**Test.** `InterruptedCommandsTest` and `ClusterCommandsIT.nodeCommandsCanBeRepeatedAfterTheClusterHasSavedThem`.

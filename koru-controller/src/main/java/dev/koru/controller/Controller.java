@@ -41,6 +41,7 @@ import dev.koru.controller.service.LeaderAnnouncer;
 import dev.koru.controller.service.LeadershipTransfer;
 import dev.koru.controller.service.LocalObservation;
 import dev.koru.controller.service.NodeService;
+import dev.koru.controller.service.ObservedGeneration;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
 import dev.koru.controller.state.SurvivingState;
@@ -171,6 +172,7 @@ public final class Controller {
         new FreezeDriver(environment, replica).start();
         FeatureLevelRaiser.start(replica, service, nodes);
         LeadershipTransfer.start(replica, tracker, nodes);
+        ObservedGeneration.start(environment, replica, service);
         new LeaderAnnouncer(context, replica, service, nodes).start();
         modelFiles.start(peerLoop);
         service.listen(
@@ -245,7 +247,7 @@ public final class Controller {
                     "node " + nodeName + " is not one of the controllers " + controllerNames);
         }
         long previousGeneration = Math.max(
-                state.getStamp().getGeneration(),
+                Math.max(state.getStamp().getGeneration(), ObservedGeneration.readGeneration(nodeDisk)),
                 GroupAdmin.readGeneration(Replica.openLogDirectory(nodeDisk), Replica.GROUP_NAME));
         long generation = GroupAdmin.selectGeneration(
                 Generations.getMinimumGeneration(previousGeneration, time), nodeName, controllerNames);

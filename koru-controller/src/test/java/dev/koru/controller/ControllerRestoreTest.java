@@ -206,6 +206,26 @@ class ControllerRestoreTest {
                 .anyMatch(warning -> warning.endsWith("koru cluster recover --controller"));
     }
 
+    @Test
+    void recoveryExceedsTheGenerationOfARestoreOnAClockThatWasAhead() throws IOException {
+        byte[] backup = createBackup();
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+        Controller.restore(getDisk("c1"), "c1", new ByteArrayInputStream(backup), TIME.plus(Duration.ofDays(365)));
+        cluster.startController("c1");
+        long earlierGeneration = cluster.awaitView().stamp().getGeneration();
+        cluster.getMachine("c1").kill();
+        restoreBackup("c2", backup);
+        cluster.startController("c2");
+        cluster.runSeconds(5);
+
+        cluster.getMachine("c2").kill();
+        Controller.recover(getDisk("c2"), "c2", TIME);
+        cluster.startController("c2");
+        cluster.runSeconds(5);
+
+        assertThat(cluster.getEdge().getView().stamp().getGeneration()).isGreaterThan(earlierGeneration);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void robotRenewsTheKeyThatItEnrolledAfterTheBackup(boolean isLogLost) throws IOException {

@@ -1,6 +1,7 @@
 package dev.koru.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.wire.IngestRequest;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ReplicaRecoveryTest {
     private static final List<String> INITIAL_NODES = List.of("a", "b", "c");
@@ -327,6 +330,24 @@ class ReplicaRecoveryTest {
         cluster.simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(IngestNode.hasLog(cluster.getDisk("a").getRoot())).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void reportsThatOldReplicasAcceptBeforeTheyLearnOfARecoverySurvive() throws IOException {
+        cluster.waitForFullReplication();
+        cluster.getMachine("c").kill();
+        IngestNode.forceRecovery(cluster.getDisk("c").getRoot(), "c", 0, 2);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.storeReports(TestFleet.createReportFrame(0, 5001, 3));
+
+        cluster.startNode("c");
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.orderRejoin("a", 2);
+        cluster.orderRejoin("b", 2);
+        cluster.waitForFullReplication();
+
+        assertAll(() -> cluster.verifyStoredReports(reportCount + 3));
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeConfig;
 import dev.koru.server.config.NodeDirectoryLayout;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -142,17 +143,19 @@ public record ClusterDirectory(Path root) {
                     replacedName == null
                             ? null
                             : findArchiveDirectory(replacedName).orElse(null));
-            writeDescription(description.withCluster(extended));
+            Yaml.write(root.resolve(DESCRIPTION_FILE_NAME), description.withCluster(extended));
         }
         try {
             registration.run();
         } catch (ApiException e) {
             if (isNew && e.code().isRefusal()) {
-                writeDescription(description);
+                Yaml.write(root.resolve(DESCRIPTION_FILE_NAME), description);
                 LocalDisk.open(getNodesDirectory()).delete(node.name());
             }
             throw e;
         }
+        // A repetition finds the node in the list already, but perhaps not in the profile.
+        updateProfile(spec.nodes().stream().filter(other -> !other.equals(node)).toList(), readDescription());
         return layout;
     }
 
@@ -216,21 +219,35 @@ public record ClusterDirectory(Path root) {
 
     /** Replaces the list of nodes, and their endpoints in the client profile. */
     public void writeDescription(Description description) throws IOException {
-        Path profileFile = root.resolve(ClientProfile.FILE_NAME);
-        ClientProfile profile = createProfile(description);
-        if (LocalDisk.pathExists(profileFile)) {
-            profile = Yaml.read(profileFile, ClientProfile.class)
-                    .withChangedControllers(createProfile(readDescription()).endpoints(), profile.endpoints());
-        }
-        profile.write(root);
+        updateProfile(readDescription().cluster().nodes(), description);
         Yaml.write(root.resolve(DESCRIPTION_FILE_NAME), description);
+    }
+
+    private void updateProfile(List<NodeSpec> previousNodes, Description description) throws IOException {
+        Path file = root.resolve(ClientProfile.FILE_NAME);
+        if (!LocalDisk.pathExists(file)) {
+            createProfile(description).write(root);
+            return;
+        }
+        ClientProfile previous = Yaml.read(file, ClientProfile.class);
+        ClientProfile changed = previous.withChangedControllers(
+                listEndpoints(previousNodes),
+                listEndpoints(description.cluster().nodes()));
+        if (!changed.equals(previous)) {
+            changed.write(root);
+        }
+    }
+
+    private static List<URI> listEndpoints(List<NodeSpec> nodes) {
+        return nodes.stream()
+                .filter(node -> node.roles().contains(NodeRole.CONTROLLER))
+                .map(NodeSpec::toUrl)
+                .toList();
     }
 
     static ClientProfile createProfile(Description description) {
         return new ClientProfile(
-                description.cluster().listNodes(NodeRole.CONTROLLER).stream()
-                        .map(NodeSpec::toUrl)
-                        .toList(),
+                listEndpoints(description.cluster().nodes()),
                 "operator/" + TrustRoots.NODE_FILE_NAME + ".crt",
                 TOKEN_FILE_NAME);
     }

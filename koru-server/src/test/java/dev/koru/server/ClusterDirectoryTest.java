@@ -108,6 +108,18 @@ class ClusterDirectoryTest {
     }
 
     @Test
+    void refusedAdditionLeavesTheClientProfileUnchanged() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(root, SPEC);
+        Path file = root.resolve(ClientProfile.FILE_NAME);
+        String content = "# edited\n" + Files.readString(file);
+        Files.writeString(file, content);
+
+        failAddition(directory, new NodeSpec("second", "127.0.0.1", 7020, ALL_ROLES), ErrorCode.FORBIDDEN);
+
+        assertThat(file).hasContent(content);
+    }
+
+    @Test
     void replacedAndRebuiltNodesKeepTheArchiveDirectory() throws IOException {
         ClusterDirectory directory = ClusterDirectory.create(root.resolve("cluster"), SPEC);
         NodeDirectoryLayout first = directory.getNodeLayout("first");

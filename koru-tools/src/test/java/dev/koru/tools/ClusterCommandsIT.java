@@ -1,15 +1,32 @@
 package dev.koru.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.koru.api.client.KoruClient;
+import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.cli.common.ExitCodes;
+import dev.koru.cli.common.OutputFiles;
+import dev.koru.protocol.ModelDigests;
+import dev.koru.server.ClusterDirectory;
+import dev.koru.server.backup.ClusterBackup;
 import dev.koru.server.config.ClusterSpec;
+import dev.koru.transfer.ModelStore;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -79,5 +96,78 @@ class ClusterCommandsIT {
                         .getCredentialsDirectory()
                         .resolve("robot-ca.key"))
                 .doesNotExist();
+    }
+
+    @Test
+    void nodeCommandsCanBeRepeatedAfterTheClusterHasSavedThem() throws IOException {
+        List<NodeSpec> spares = ClusterSpec.createLocal(2, 0).nodes();
+        ClusterDirectory.Description initial = cluster.getDirectory().readDescription();
+        String addition = "node add spare-1 --roles gateway --host 127.0.0.2 --base-port "
+                + spares.get(0).basePort();
+
+        cluster.runCommand(addition, 0);
+        cluster.runCommand(addition, 0);
+        repeatOnEarlierList("node replace spare-1 spare-2 --host 127.0.0.2 --base-port "
+                + spares.get(1).basePort());
+        repeatOnEarlierList("node remove spare-2");
+
+        assertThat(cluster.getDirectory().readDescription()).isEqualTo(initial);
+        cluster.runCommand("node remove spare-2", ExitCodes.NOT_FOUND);
+    }
+
+    /** Runs the command twice, as if the first run had not changed {@code cluster.yaml}. */
+    private static void repeatOnEarlierList(String command) throws IOException {
+        ClusterDirectory.Description earlier = cluster.getDirectory().readDescription();
+        cluster.runCommand(command, 0);
+        cluster.getDirectory().writeDescription(earlier);
+        cluster.runCommand(command, 0);
+    }
+
+    @Test
+    void backupStartsOverIfAModelIsDeleted() throws Exception {
+        Files.write(cluster.resolvePath("large.bin"), new byte[2 * ModelStore.CHUNK_BYTES]);
+        cluster.runCommand("model register ./large.bin --name large", 0);
+        Files.writeString(cluster.resolvePath("v3.bin"), "third");
+        cluster.runCommand("model register ./v3.bin --name v3", 0);
+        KoruClient client = cluster.getDirectory().connect();
+        String digest = ModelDigests.computeDigest("third".getBytes(StandardCharsets.UTF_8));
+        Path backupFile = cluster.resolvePath("restarted.bin");
+        AtomicBoolean isDeleted = new AtomicBoolean();
+
+        ClusterBackup.writeWithRetries(
+                client,
+                writer -> OutputFiles.createFile(
+                        backupFile,
+                        file -> writer.writeTo(new FilterOutputStream(file) {
+                            @Override
+                            public void write(byte[] content, int offset, int length) throws IOException {
+                                if (!isDeleted.getAndSet(true)) {
+                                    cluster.runCommand("model delete v3", 0);
+                                    awaitDeletion(client, digest);
+                                }
+                                file.write(content, offset, length);
+                            }
+                        })));
+
+        try (ZipFile backup = new ZipFile(backupFile.toFile())) {
+            assertThat(backup.stream().map(ZipEntry::getName))
+                    .filteredOn(name -> name.startsWith("models/"))
+                    .hasSize(2)
+                    .doesNotContain("models/" + digest);
+        }
+    }
+
+    private static void awaitDeletion(KoruClient client, String digest) throws IOException {
+        try {
+            Polling.pollUntil(
+                    () -> catchThrowable(() ->
+                                    client.call(ClusterEndpoints.READ_BACKUP_FILE, new BackupFileQuery(digest, 0)))
+                            != null,
+                    Boolean::booleanValue,
+                    Duration.ofMillis(50),
+                    Duration.ofMinutes(1));
+        } catch (Exception e) {
+            throw new IOException(e);
+        }
     }
 }

@@ -1,34 +1,24 @@
 package dev.koru.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.koru.api.client.KoruClient;
 import dev.koru.api.client.ServerTrust;
-import dev.koru.api.cluster.BackupFileQuery;
 import dev.koru.api.cluster.NodeSpec;
-import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.api.json.Yaml;
-import dev.koru.cli.common.OutputFiles;
-import dev.koru.protocol.ModelDigests;
 import dev.koru.runtime.LocalDisk;
 import dev.koru.server.ClusterDirectory;
-import dev.koru.server.backup.ClusterBackup;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.local.LocalCluster;
 import dev.koru.server.local.LocalNode;
-import dev.koru.transfer.ModelStore;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -311,86 +301,6 @@ class ClusterRecoveryIT {
         awaitHealthyCluster();
         edge.kill();
         awaitHealthyCluster();
-    }
-
-    @Test
-    void nodeCommandsCanBeRepeatedAfterTheClusterHasSavedThem() throws Exception {
-        List<Integer> basePorts = ClusterSpec.createLocal(2, 0).nodes().stream()
-                .map(NodeSpec::basePort)
-                .toList();
-        List<NodeSpec> initialNodes =
-                cluster.directory().readDescription().cluster().nodes();
-        String[] addition = {
-            "node", "add", "edge", "--roles=gateway", "--host=127.0.0.1", "--base-port=" + basePorts.get(0)
-        };
-        runCommand(addition);
-        runCommand(addition);
-        repeatOnEarlierList("node", "replace", "edge", "edge-2", "--host=127.0.0.1", "--base-port=" + basePorts.get(1));
-        repeatOnEarlierList("node", "remove", "edge-2");
-
-        assertThat(cluster.directory().readDescription().cluster().nodes()).isEqualTo(initialNodes);
-        CommandResult.run(
-                        "node",
-                        "remove",
-                        "edge-2",
-                        "--cluster-directory=" + cluster.directory().root())
-                .expectExitCode(3);
-        awaitHealthyCluster();
-    }
-
-    /** Runs the command twice, as if the first run had not changed {@code cluster.yaml}. */
-    private void repeatOnEarlierList(String... arguments) throws IOException {
-        ClusterDirectory.Description earlier = cluster.directory().readDescription();
-        runCommand(arguments);
-        cluster.directory().writeDescription(earlier);
-        runCommand(arguments);
-    }
-
-    @Test
-    void backupStartsOverIfAModelIsDeleted() throws Exception {
-        Path largeFile = Files.write(directory.resolve("large.bin"), new byte[2 * ModelStore.CHUNK_BYTES]);
-        runCommand("model", "register", largeFile.toString(), "--name=large");
-        runCommand("model", "register", writeFile("v3.bin", "third"), "--name=v3");
-        KoruClient client = cluster.directory().connect();
-        String digest = ModelDigests.computeDigest("third".getBytes(StandardCharsets.UTF_8));
-        Path backupFile = directory.resolve("backup.bin");
-        AtomicBoolean isDeleted = new AtomicBoolean();
-
-        ClusterBackup.writeWithRetries(
-                client,
-                writer -> OutputFiles.createFile(
-                        backupFile,
-                        file -> writer.writeTo(new FilterOutputStream(file) {
-                            @Override
-                            public void write(byte[] content, int offset, int length) throws IOException {
-                                if (!isDeleted.getAndSet(true)) {
-                                    runCommand("model", "delete", "v3");
-                                    awaitDeletion(client, digest);
-                                }
-                                file.write(content, offset, length);
-                            }
-                        })));
-
-        try (ZipFile backup = new ZipFile(backupFile.toFile())) {
-            assertThat(backup.stream().map(ZipEntry::getName))
-                    .filteredOn(name -> name.startsWith("models/"))
-                    .hasSize(3)
-                    .doesNotContain("models/" + digest);
-        }
-    }
-
-    private static void awaitDeletion(KoruClient client, String digest) throws IOException {
-        try {
-            Polling.pollUntil(
-                    () -> catchThrowable(() ->
-                                    client.call(ClusterEndpoints.READ_BACKUP_FILE, new BackupFileQuery(digest, 0)))
-                            != null,
-                    Boolean::booleanValue,
-                    Duration.ofMillis(50),
-                    CONVERGENCE_TIMEOUT);
-        } catch (Exception e) {
-            throw new IOException(e);
-        }
     }
 
     @Test

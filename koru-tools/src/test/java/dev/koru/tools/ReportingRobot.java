@@ -25,14 +25,19 @@ final class ReportingRobot implements Closeable {
     private final SocketChannel socket;
 
     ReportingRobot(ClusterExtension cluster, String robotId) throws IOException {
-        directory = cluster.resolvePath(robotId);
+        this(cluster.resolvePath(""), robotId);
+    }
+
+    /** {@code root} has the cluster directory {@code cluster} and the installed model {@code base.bin}. */
+    ReportingRobot(Path root, String robotId) throws IOException {
+        directory = root.resolve(robotId);
         CommandResult.run(
                         "agent",
                         "enroll",
                         robotId,
-                        "--installed-model=" + cluster.resolvePath("base.bin"),
+                        "--installed-model=" + root.resolve("base.bin"),
                         "--directory=" + directory,
-                        "--cluster-directory=" + cluster.resolvePath("cluster"))
+                        "--cluster-directory=" + root.resolve("cluster"))
                 .expectExitCode(0);
         Files.writeString(directory.resolve("agent.yaml"), HOOKS, StandardOpenOption.APPEND);
         AgentDirectory agentDirectory = new AgentDirectory(directory);

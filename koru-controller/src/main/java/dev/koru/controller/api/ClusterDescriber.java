@@ -168,7 +168,7 @@ record ClusterDescriber(
                 .findFirst()
                 .ifPresent(entry -> warnings.add(
                         ("Node %s follows generation %d, which no reachable controller has, so it ignores their decisions. Start the restored node."
-                                        + " If its data is lost, stop one controller, check its clock and run on it: koru cluster recover --controller")
+                                        + " If its data is lost, stop one controller and run on it: koru cluster recover --controller")
                                 .formatted(
                                         entry.getKey(),
                                         entry.getValue().getViewStamp().getGeneration())));

@@ -11,7 +11,11 @@ import dev.koru.protocol.wire.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Raises the committed feature level once every node supports a higher one. Runs on the replica's event loop. */
 public final class FeatureLevelRaiser {
@@ -47,8 +51,11 @@ public final class FeatureLevelRaiser {
         }
     }
 
-    /** Returns 0 if a node is unreachable. */
+    /** Returns 0 if a node is unreachable, or if a removed node, whose level is unknown, may still hold a log. */
     private int findCommonLevel(List<NodeReplicas> cluster) {
+        if (!hasOnlyListedMembers(cluster)) {
+            return 0;
+        }
         Map<String, NodeHeartbeat> heartbeats = service.getRecentHeartbeats();
         return cluster.stream()
                 .mapToInt(node -> node.node().getController()
@@ -60,6 +67,21 @@ public final class FeatureLevelRaiser {
                                 .getMaxFeatureLevel())
                 .min()
                 .orElse(0);
+    }
+
+    private boolean hasOnlyListedMembers(List<NodeReplicas> cluster) {
+        Set<String> listedNames =
+                cluster.stream().map(node -> node.node().getName()).collect(Collectors.toSet());
+        Stream<List<String>> partitionMembers = IntStream.range(
+                        0, replica.getState().getTopology().getPartitionsCount())
+                .mapToObj(partitionId -> cluster.stream()
+                        .map(node -> node.partitions().getOrDefault(partitionId, ReplicaStatus.getDefaultInstance()))
+                        .flatMap(status -> status.getMemberNamesList().stream())
+                        .toList());
+        // A replica that waits to be added knows no members.
+        return partitionMembers.allMatch(names -> !names.isEmpty() && listedNames.containsAll(names))
+                && replica.getLogStatus().members().stream()
+                        .allMatch(member -> listedNames.contains(member.nodeName()));
     }
 
     private CompletableFuture<ControllerState> raiseLevel(int level) {

@@ -137,6 +137,20 @@ class ClusterServiceTest {
     }
 
     @Test
+    void controllerIsNotReadyWithoutItsMajority() {
+        String follower = ControllerCluster.listOthers(cluster.awaitLeader()).get(0);
+        cluster.getMachine(follower).kill();
+        Controller controller = cluster.startController(follower);
+        cluster.runSeconds(5);
+        assertThat(controller.isReady()).isTrue();
+
+        cluster.isolateController(follower);
+        cluster.runSeconds(5);
+
+        assertThat(controller.isReady()).isFalse();
+    }
+
+    @Test
     void backupFileOfADeletedModelIsNotFound() {
         cluster.mutate((api, context) -> api.models().deleteModel(context, "v2", new ActionRequest(null)));
         cluster.runSeconds(5);

@@ -1,6 +1,7 @@
 package dev.koru.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.api.ControllerApi;
 import dev.koru.api.cluster.NodeRole;
@@ -27,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The old servers run beside a cluster that was rebuilt on one new node. */
 class FormerNodesTest {
@@ -59,6 +62,22 @@ class FormerNodesTest {
 
     @Test
     void robotsThatReachOnlyFormerNodesGetARecallOfTheRebuiltCluster() {
+        recallModel();
+
+        assertThat(fleet.robots()).noneMatch(robot -> robot.isRunning(model.getDigest()));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void robotsGetTheRecallAlthoughTheRebuiltClusterReachesNoFormerNode() {
+        fleet.cluster().listNodes().forEach(node -> simulation.getNetwork().block(rebuilt.getName(), node.getName()));
+
+        recallModel();
+
+        assertAll(() -> assertThat(fleet.robots()).noneMatch(robot -> robot.isRunning(model.getDigest())));
+    }
+
+    private void recallModel() {
         fleet.robots()
                 .forEach(robot ->
                         simulation.getNetwork().block(robot.getMachine().getName(), rebuilt.getName()));
@@ -70,8 +89,6 @@ class FormerNodesTest {
         callRebuiltNode(api -> api.models()
                 .recallModel(fleet.client().createContext(), model.getName(), new RecallRequest(null, true)));
         simulation.runFor(Duration.ofSeconds(30));
-
-        assertThat(fleet.robots()).noneMatch(robot -> robot.isRunning(model.getDigest()));
     }
 
     @Test

@@ -123,6 +123,18 @@ class LostNodeTest {
                 .endsWith("koru cluster recover --partitions 0");
     }
 
+    @Test
+    void statusPrintsTheCommandThatRecoversAPartitionWithoutAMajority() {
+        List<String> names = readStatus().partitions().get(0).replicas();
+        controllers.stream()
+                .filter(node -> names.subList(1, names.size()).contains(node.getName()))
+                .forEach(LostNodeTest::stopNode);
+        runSeconds(10);
+
+        assertThat(client.call(api -> api.cluster().getStatus()).warnings())
+                .anyMatch(warning -> warning.endsWith("koru cluster recover --partitions 0"));
+    }
+
     private void restoreBackup(byte[] backup, int offsetSeconds, boolean disksLost) throws IOException {
         ControllerState state = Generations.createRecoveredState(
                 StateCodec.readState(new ByteArrayInputStream(backup)),
