@@ -99,8 +99,10 @@ final class Shard {
 
     void applyView(FleetView next) {
         if (next.getGeneration() != view.getGeneration()) {
-            // A restore from backup can reassign robot ids.
+            // A restore from backup can reassign robot ids, and erase the cohort of a session that is still closing.
             sessions.forEach(RobotSession::close);
+            sessions.forEach(grantIssuer::removeRequest);
+            sessions.clear();
         }
         boolean robotsChanged = !next.hasSameRobots(view);
         boolean directivesChanged = !next.hasSameDirectives(view);

@@ -179,6 +179,23 @@ final class GatewayFixture {
         }
     }
 
+    /** Publishes the first view of a restore, which has only the canary and its cohort. */
+    void publishRestoredView() {
+        view = ViewUpdate.newBuilder()
+                .setStamp(createStamp(1).toBuilder().setGeneration(2))
+                .setFleet(FleetTable.newBuilder()
+                        .addSites(FleetTable.Site.getDefaultInstance())
+                        .addCohorts(FleetTable.Cohort.getDefaultInstance())
+                        .addRobotNames("canary")
+                        .addRobotCohortIds(0))
+                .setAssignments(Assignments.newBuilder()
+                        .addStates(DesiredState.getDefaultInstance())
+                        .addCohortStateIndexes(0))
+                .build();
+        subscriber.send(ControllerResponse.newBuilder().setViewUpdate(view).build());
+        runForMillis(1000);
+    }
+
     void confirmRound(long requestId) {
         subscriber.send(ControllerResponse.newBuilder()
                 .setConfirmationResponse(ConfirmationResponse.newBuilder()

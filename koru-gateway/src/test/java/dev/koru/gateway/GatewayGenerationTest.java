@@ -2,6 +2,7 @@ package dev.koru.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.protocol.wire.Hello;
 import dev.koru.protocol.wire.IngestRequest;
 import dev.koru.protocol.wire.Topology;
 import dev.koru.protocol.wire.ViewUpdate;
@@ -23,6 +24,20 @@ class GatewayGenerationTest {
         assertThat(moved.getAcknowledgements())
                 .isNotEmpty()
                 .allMatch(acknowledgement -> acknowledgement.getDegraded() && acknowledgement.getRangesCount() == 0);
+    }
+
+    @Test
+    void survivesARestoreThatErasesTheCohortOfAConnectedRobot() {
+        fixture.connectAgent("control", Hello.newBuilder());
+
+        fixture.publishRestoredView();
+
+        assertThat(fixture.connectAgent("canary", Hello.newBuilder())
+                        .getLastUpdate()
+                        .getDirective()
+                        .getStamp()
+                        .getGeneration())
+                .isEqualTo(2);
     }
 
     @Test
