@@ -50,6 +50,11 @@ public interface ControlProcess {
         return false;
     }
 
+    /** Returns true if a process of the previous agent may still be running, and has not returned. */
+    default boolean isAwaitingPreviousProcess() {
+        return false;
+    }
+
     /** Stops the robot, because a revert is overdue or no valid model can run. */
     void stopSafely(String reason);
 

@@ -89,6 +89,15 @@ final class ControlMonitor {
         }
     }
 
+    /** Continues a revert of the previous agent. Call it before the first assignment. */
+    void resumeRevert() {
+        revertPending = control.isAwaitingPreviousProcess();
+    }
+
+    boolean isRevertPending() {
+        return revertPending || (assignment != null && !assignment.allowsModel(runningDigest));
+    }
+
     /** Returns true if the control process has left every model that its assignment does not allow. */
     boolean hasCompletedReverts() {
         return assignment != null && assignment.allowsModel(runningDigest) && !control.isSwitchPending();

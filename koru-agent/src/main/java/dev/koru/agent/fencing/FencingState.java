@@ -177,6 +177,12 @@ final class FencingState {
                 .setRunningRolloutId(rolloutId));
     }
 
+    void recordRevertPending(boolean pending) {
+        if (pending != state.getRevertPending()) {
+            updateState(state.toBuilder().setRevertPending(pending));
+        }
+    }
+
     void clearRunningModel() {
         updateState(state.toBuilder().clearRunningModelId().clearRunningRolloutId());
     }

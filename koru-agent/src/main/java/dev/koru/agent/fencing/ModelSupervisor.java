@@ -91,6 +91,12 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     public void start() {
         state.listUndeliveredSignals(eventLoop.getTimeMillis()).forEach(listener::onSignal);
+        if (getState().getRevertPending()
+                || (getState().hasRunningModelId()
+                        && getState().getRunningModelId() != StatusPublisher.toModelId(state.getKnownGoodDigest()))) {
+            monitor.resumeRevert();
+            state.recordRevertPending(monitor.isRevertPending());
+        }
         if (getState().hasRunningModelId()) {
             listener.onSignal(createFailure(getState().getRunningModelId()).setUncleanRestart(true));
             state.clearRunningModel();
@@ -102,6 +108,7 @@ public final class ModelSupervisor implements ControlProcess.Listener {
 
     public void stop(Runnable onDurable) {
         stopped = true;
+        state.recordRevertPending(lease != null || monitor.isRevertPending());
         endLease();
         planner.stop();
         onDetached();
@@ -307,6 +314,9 @@ public final class ModelSupervisor implements ControlProcess.Listener {
                 preloadDigest,
                 lease == null ? null : lease.toPermit(),
                 lease == null && !preload ? planner.findRetainedDigest() : null));
+        if (!monitor.isRevertPending()) {
+            state.recordRevertPending(false);
+        }
         planner.stageModels(target, monitor.getRunningDigest());
         if (!planner.isKnownGoodOutdated() || !planner.isKnownGoodVerified() || !monitor.hasCompletedReverts()) {
             reloadTimer.cancel();

@@ -31,6 +31,7 @@ public final class HookRunner {
     private final Hooks hooks;
     private final Path workingDirectory;
     private final Path modelDirectory;
+    private final LogRelay logRelay = new LogRelay();
 
     public HookRunner(EventLoop eventLoop, Hooks hooks, Path workingDirectory, Path modelDirectory) {
         this.eventLoop = eventLoop;
@@ -86,11 +87,11 @@ public final class HookRunner {
                 modelDirectory.resolve(digest).toString()));
     }
 
-    ProcessBuilder createProcessBuilder(List<String> arguments, Map<String, String> variables) {
+    ProcessBuilder createProcessBuilder(List<String> arguments, Map<String, String> variables) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(arguments)
                 .directory(workingDirectory.toFile())
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectError(ProcessBuilder.Redirect.INHERIT);
+                .redirectError(logRelay.openInput());
         builder.environment().putAll(variables);
         builder.environment().keySet().removeAll(NOTIFICATION_VARIABLES);
         return builder;

@@ -111,6 +111,11 @@ public final class SocketControlProcess extends LocalControlProcess {
     }
 
     @Override
+    public boolean isAwaitingPreviousProcess() {
+        return awaitingPreviousProcess;
+    }
+
+    @Override
     public void stopSafely(String reason) {
         if (attachment != null) {
             attachment.getClient().send(new ControlResponse.SafeStop(reason));

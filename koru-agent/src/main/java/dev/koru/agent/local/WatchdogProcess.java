@@ -32,7 +32,7 @@ final class WatchdogProcess {
     /** Starts the script first, unless it is running. */
     void writeLine(String line, List<String> arguments, Map<String, String> variables) throws IOException {
         if (process == null || !process.isAlive()) {
-            List<String> command = new ArrayList<>(List.of("bash", "-c", readScript(), PROCESS_NAME));
+            List<String> command = new ArrayList<>(List.of("bash", "-c", readScript(scriptName), PROCESS_NAME));
             command.addAll(arguments);
             process = hookRunner.createProcessBuilder(command, variables).start();
         }
@@ -67,7 +67,7 @@ final class WatchdogProcess {
         }
     }
 
-    private String readScript() throws IOException {
+    static String readScript(String scriptName) throws IOException {
         try (InputStream input = Objects.requireNonNull(WatchdogProcess.class.getResourceAsStream(scriptName))) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }

@@ -25,6 +25,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -95,6 +96,29 @@ class AgentProcessTest {
         assertDirectConnections();
     }
 
+    @Test
+    void hookThatLogsCompletesWhileNothingReadsTheLog() throws Exception {
+        configureHook("seq 30000 >&2; touch activated");
+
+        startAgent(Map.of(), "yes >&2 & sleep 1; kill $!;");
+
+        waitForFile("activated");
+    }
+
+    @Test
+    void programThatAHookStartedLogsAfterTheAgentHasDied() throws Exception {
+        configureHook("(until [ -e release ]; do sleep 0.05; done; echo last line >&2) & touch activated");
+        startAgent(Map.of(), "exec 2>'" + directory.root().resolve("log") + "';");
+        waitForFile("activated");
+        agent.destroyForcibly().waitFor();
+
+        Files.createFile(directory.root().resolve("release"));
+
+        while (!Files.readString(directory.root().resolve("log")).contains("last line")) {
+            Thread.sleep(20);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {13, 60})
     void startsOnAFullSpoolAndOnOneFromALargerHeap(int spoolMib) throws IOException {
@@ -120,6 +144,19 @@ class AgentProcessTest {
         assertDirectConnections();
         assertThat(ControlSocket.requestStatus(directory.getSocketFile()).unacknowledgedReportCount())
                 .isEqualTo(spoolMib * 500L);
+    }
+
+    private void configureHook(String activate) throws IOException {
+        Files.writeString(
+                directory.getConfigFile(),
+                "\nhooks: {activate: [sh, -c, '%s'], safe_stop: ['true'], timeout_seconds: 60}".formatted(activate),
+                StandardOpenOption.APPEND);
+    }
+
+    private void waitForFile(String name) throws InterruptedException {
+        while (!Files.exists(directory.root().resolve(name))) {
+            Thread.sleep(20);
+        }
     }
 
     /** Nothing reads the pipe of standard error. {@code prelude} is a shell command that runs first. */

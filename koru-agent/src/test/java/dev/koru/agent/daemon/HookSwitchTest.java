@@ -288,8 +288,7 @@ class HookSwitchTest implements ControlProcess.Listener {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void confirmedModelIsTheRunningOneWhateverTheHooksDo(long seed) throws Exception {
-        SplittableRandom random = new SplittableRandom(seed);
-        List<String> behaviours = List.of(
+        runRandomSteps(seed, 1000, List.of(
                 "switch",
                 "switch",
                 "sleep 0.3; switch",
@@ -297,7 +296,20 @@ class HookSwitchTest implements ControlProcess.Listener {
                 "exit 1",
                 "switch; exit 1",
                 "(sleep 0.4; switch) & wait",
-                "switch; sleep 600");
+                "switch; sleep 600"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void confirmedModelIsTheRunningOneAfterLateFailures(long seed) throws Exception {
+        runRandomSteps(seed, 100, List.of(
+                "switch",
+                "[[ $model != new ]] || { switch; sleep 0.1; exit 1; }; switch",
+                "[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || { sleep 0.1; exit 1; }; switch"));
+    }
+
+    private void runRandomSteps(long seed, long grantMillis, List<String> behaviours) throws Exception {
+        SplittableRandom random = new SplittableRandom(seed);
         timeoutSeconds = 2;
         runModel("good");
         for (int step = 0; step < 50; step++) {
@@ -307,7 +319,7 @@ class HookSwitchTest implements ControlProcess.Listener {
                 case 0 -> assignModel(null);
                 case 1, 2 -> assignModel("good");
                 case 3 -> assignModel("old");
-                case 4, 5 -> runOnLoop(() -> applyAssignment(createPermit("good", 1000, 600_000)));
+                case 4, 5 -> runOnLoop(() -> applyAssignment(createPermit("good", grantMillis, 600_000)));
                 case 6 ->
                     runOnLoop(() -> {
                         if (control.isSwitchPending()) {
