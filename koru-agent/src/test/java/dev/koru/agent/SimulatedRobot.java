@@ -12,6 +12,7 @@ import dev.koru.protocol.wire.ModelManifest;
 import dev.koru.protocol.wire.RobotStatus.Condition;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.EventLoop;
+import dev.koru.runtime.Network;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.testkit.SimulatedMachine;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** An agent with disk storage on a simulated machine. Model A is installed. */
@@ -47,6 +49,7 @@ public final class SimulatedRobot {
 
     public Function<ModelManifest, Duration> fetchTime = manifest -> Duration.ofMillis(200);
     public GatewaySourceFactory gatewaySourceFactory;
+    public UnaryOperator<Network> networkWrapper = network -> network;
     public Agent agent;
     public MemoryControlProcess control;
 
@@ -81,7 +84,7 @@ public final class SimulatedRobot {
             DiskStorage storage = new DiskStorage(environment, eventLoop, environment.createWorker("storage"));
             agent = new Agent(
                     eventLoop,
-                    environment.getNetwork(),
+                    networkWrapper.apply(environment.getNetwork()),
                     environment.createRandom(),
                     config,
                     new AgentPorts(

@@ -85,7 +85,7 @@ final class ActivationPlanner {
 
     /** Returns true while the known-good model must not run, because its files were selected for other hardware. */
     boolean isKnownGoodOutdated() {
-        return ModelSlots.isOutdated(state.getState().getKnownGood(), directive);
+        return state.getState().getKnownGood().getOutdated();
     }
 
     boolean isKnownGoodVerified() {
@@ -116,7 +116,7 @@ final class ActivationPlanner {
             }
             directive = update.getDirective();
             ModelSlots.streamSpareSlots(state.getState())
-                    .filter(slot -> ModelSlots.isOutdated(slot, directive))
+                    .filter(ModelSlot::getOutdated)
                     .forEach(slot -> replacedDigests.add(slot.getDigest()));
         }
         return accepted;

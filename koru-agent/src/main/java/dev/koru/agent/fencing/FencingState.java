@@ -139,8 +139,10 @@ final class FencingState {
     }
 
     void recordKnownGoodRevision(String hardwareRevision) {
-        updateState(
-                state.toBuilder().setKnownGood(state.getKnownGood().toBuilder().setHardwareRevision(hardwareRevision)));
+        updateState(state.toBuilder()
+                .setKnownGood(state.getKnownGood().toBuilder()
+                        .setHardwareRevision(hardwareRevision)
+                        .clearOutdated()));
     }
 
     void discardKnownGood() {

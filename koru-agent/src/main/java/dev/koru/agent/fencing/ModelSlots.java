@@ -97,14 +97,6 @@ final class ModelSlots {
                 .findFirst();
     }
 
-    /** Returns true if {@code slot} is a release of which the robot has the files of another hardware revision. */
-    static boolean isOutdated(ModelSlot slot, Directive directive) {
-        return !slot.getHardwareRevision().isEmpty()
-                && findManifest(directive.getDesired(), slot.getDigest())
-                        .filter(model -> needsOtherFiles(model, slot.getHardwareRevision(), directive))
-                        .isPresent();
-    }
-
     static boolean needsOtherFiles(ModelManifest model, String storedRevision, Directive directive) {
         return !Releases.selectFiles(model, storedRevision)
                 .equals(Releases.selectFiles(model, directive.getHardwareRevision()));
@@ -195,8 +187,9 @@ final class ModelSlots {
             slot.setHardwareRevision(directive.getHardwareRevision());
         }
         findManifest(directive.getDesired(), slot.getDigest())
-                .ifPresent(model ->
-                        slot.setHardwareSpecific(Releases.selectFiles(model, slot.getHardwareRevision()).stream()
+                .ifPresent(model -> slot.setOutdated(
+                                slot.getOutdated() || needsOtherFiles(model, slot.getHardwareRevision(), directive))
+                        .setHardwareSpecific(Releases.selectFiles(model, slot.getHardwareRevision()).stream()
                                 .anyMatch(file -> !file.getHardwareRevision().isEmpty())));
     }
 
@@ -221,8 +214,9 @@ final class ModelSlots {
 
     /** Returns true if the slot has files for other hardware, which the robot cannot replace because its cohort lacks the release. */
     private static boolean isUnsupported(ModelSlot slot, Directive directive) {
-        return slot.getHardwareSpecific()
-                && !slot.getHardwareRevision().equals(directive.getHardwareRevision())
+        return (slot.getOutdated()
+                        || (slot.getHardwareSpecific()
+                                && !slot.getHardwareRevision().equals(directive.getHardwareRevision())))
                 && findManifest(directive.getDesired(), slot.getDigest()).isEmpty();
     }
 

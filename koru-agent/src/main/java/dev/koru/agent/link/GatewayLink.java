@@ -170,7 +170,7 @@ public final class GatewayLink {
                 ? search.takeNextAddress(this::isWorthAnAttempt)
                 : rotation.takeNextAddress(this::isWorthAnAttempt);
         nextAddress.ifPresent(address -> {
-            if (standby != null && standby.getAddress().equals(address)) {
+            if (standby != null && standby.getAddress().equals(address) && !mayLeadToHealthyGateway(address)) {
                 rebalancing = true;
                 standby.requestHealth();
             } else {
@@ -182,12 +182,29 @@ public final class GatewayLink {
 
     /** The only address can be a load balancer, which leads to another gateway when the active one has failed. */
     private boolean isWorthAnAttempt(NodeAddress address) {
+        if (mayLeadToHealthyGateway(address)) {
+            return true;
+        }
         if (rotation.getAddressCount() == 1) {
             return standby == null;
         }
         return streamSessions()
                 .noneMatch(session ->
                         session.getAddress().equals(address) && (session != standby || !hasHealthyGateway()));
+    }
+
+    /** A robot whose few configured addresses are all connected can be behind load balancers, and reach nothing else. */
+    private boolean mayLeadToHealthyGateway(NodeAddress address) {
+        if (!hasDegradedGateway()
+                || attempts.stream().anyMatch(attempt -> attempt.getAddress().equals(address))) {
+            return false;
+        }
+        List<NodeAddress> configured = source.listConfiguredGateways();
+        return configured.contains(address)
+                && Stream.concat(Stream.ofNullable(active), Stream.ofNullable(standby))
+                        .map(GatewaySession::getAddress)
+                        .toList()
+                        .containsAll(configured);
     }
 
     private boolean hasHealthyGateway() {

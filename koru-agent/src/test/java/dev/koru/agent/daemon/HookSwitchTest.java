@@ -288,24 +288,30 @@ class HookSwitchTest implements ControlProcess.Listener {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void confirmedModelIsTheRunningOneWhateverTheHooksDo(long seed) throws Exception {
-        runRandomSteps(seed, 1000, List.of(
-                "switch",
-                "switch",
-                "sleep 0.3; switch",
-                "switch; sleep 0.3",
-                "exit 1",
-                "switch; exit 1",
-                "(sleep 0.4; switch) & wait",
-                "switch; sleep 600"));
+        runRandomSteps(
+                seed,
+                1000,
+                List.of(
+                        "switch",
+                        "switch",
+                        "sleep 0.3; switch",
+                        "switch; sleep 0.3",
+                        "exit 1",
+                        "switch; exit 1",
+                        "(sleep 0.4; switch) & wait",
+                        "switch; sleep 600"));
     }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void confirmedModelIsTheRunningOneAfterLateFailures(long seed) throws Exception {
-        runRandomSteps(seed, 100, List.of(
-                "switch",
-                "[[ $model != new ]] || { switch; sleep 0.1; exit 1; }; switch",
-                "[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || { sleep 0.1; exit 1; }; switch"));
+        runRandomSteps(
+                seed,
+                100,
+                List.of(
+                        "switch",
+                        "[[ $model != new ]] || { switch; sleep 0.1; exit 1; }; switch",
+                        "[[ -z $KORU_GRANT_DEADLINE_MILLIS ]] || { sleep 0.1; exit 1; }; switch"));
     }
 
     private void runRandomSteps(long seed, long grantMillis, List<String> behaviours) throws Exception {

@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fetch verifies the stored file, and downloads the model again if that is damaged. */
 class KnownGoodVerificationTest extends SingleRobotFixture {
@@ -100,6 +101,30 @@ class KnownGoodVerificationTest extends SingleRobotFixture {
 
         assertThat(robot.control.getRunningDigest()).isEqualTo(release.getDigest());
         assertThat(robot.switchedDigests).hasSize(reloaded ? 2 : 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outdatedReleaseIsStagedAgainAfterAnOfflineRestartOrAMoveBack(boolean restarts) {
+        ModelManifest release = createRelease();
+        cluster.publishDirective(
+                cluster.directive.toBuilder().setHardwareRevision("a").setDesired(createStableState(release)));
+        robot.waitForModel(release, 5);
+        robot.fetchTime = manifest -> Duration.ofSeconds(20);
+        cluster.publishDirective(cluster.directive.toBuilder().setHardwareRevision("b"));
+        cluster.runSeconds(5);
+
+        if (restarts) {
+            robot.disconnect();
+            robot.start();
+        } else {
+            cluster.publishDirective(cluster.directive.toBuilder().setHardwareRevision("a"));
+        }
+        cluster.runSeconds(10);
+
+        assertThat(robot.control.getRunningDigest()).isNull();
+        cluster.simulation.getNetwork().heal();
+        robot.waitForModel(release, 60);
     }
 
     @Test
