@@ -7,7 +7,7 @@
 **Cause.** The restore ended the rollout and discarded its gate plan. A rollout that started after the backup was lost altogether.
 
 **Fix.** The restore keeps the plan, and keeps the monitored rollouts that only the node's own log has in `lost_rollouts`. A baseline of the model promotes that rollout
-(`LostPromotions`), and the watch starts anew from the plan. The history then shows a promotion after the restore's rollback.
+(`LostPromotions`), and the watch starts anew from the plan. The history then shows a promotion after the restore's rollback. The time of the lost promotion is unknown, so critical events that have already arrived are taken as judged.
 
 **Still open** if no log has the rollout. Its specification is then lost, and two fleets that look alike need opposite answers: one whose rollout had the default
 watch, and one whose rollout was in shadow mode, had no watch or declared a warm-up, where a default watch would roll back without consent. A plan that names cohorts or

@@ -16,6 +16,7 @@ import dev.koru.api.fleet.Selector;
 import dev.koru.api.model.BaselineRequest;
 import dev.koru.api.model.RecallRequest;
 import dev.koru.api.rollout.AdvanceRequest;
+import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
 import dev.koru.consensus.GroupAdmin;
@@ -318,6 +319,41 @@ class ControllerRestoreTest {
         assertThat(IntStream.range(0, 40)).allMatch(cohortId -> isRunning(cohortId, "v1"));
         assertThat(cluster.call(api -> api.rollouts().explainRollout("release")).reasons())
                 .noneMatch(reason -> reason.contains("recovered from index"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void eventAfterALostPromotionIsNotCritical(boolean backupHasRollout) throws IOException {
+        byte[] earlierBackup = createBackup();
+        cluster.startRollout(new RolloutSpec(
+                "release",
+                "v2",
+                Selector.ALL,
+                List.of(),
+                List.of(),
+                1L,
+                false,
+                false,
+                List.of(),
+                0,
+                false,
+                3600L,
+                null,
+                List.of(new RolloutSpec.CriticalEvent("crash", 1)),
+                false));
+        byte[] backup = backupHasRollout ? createBackup() : earlierBackup;
+        advanceToPromotion();
+        cluster.runSeconds(60);
+        cluster.getEdge().reportLateCrash(0, 1000);
+        cluster.runSeconds(10);
+        restoreBackup("c1", backup);
+        cluster.startController("c1");
+        cluster.runSeconds(10);
+
+        setBaseline("v2");
+        cluster.runSeconds(30);
+
+        assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.PROMOTED);
     }
 
     @Test

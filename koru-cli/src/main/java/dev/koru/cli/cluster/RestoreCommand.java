@@ -32,9 +32,10 @@ final class RestoreCommand implements Callable<Integer> {
         try (NodeRecovery recovery = new NodeRecovery(nodeDirectory.getLayout())) {
             recovery.restoreController(file);
         }
+        Path dataDirectory = nodeDirectory.getLayout().getDataDirectory();
         output.printResult(
                 new Result(file.toString()),
-                result -> "Restored " + file
+                result -> "Restored " + file + " into " + dataDirectory
                         + ". Start the nodes, and for each other controller run: koru node rejoin NAME --yes\n"
                         + RecoverCommand.CONTROLLER_NOTICE);
         return ExitCodes.SUCCESS;

@@ -136,19 +136,33 @@ public final class ClusterService implements ClusterApi {
     @Override
     public CompletableFuture<ClusterStatus> overrideRestartRule(
             MutationContext context, @Nullable String nodeName, RepairRequest request) {
-        return repairReplicas(
-                nodeName == null
-                        ? ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES
-                        : ClusterEndpoints.OVERRIDE_RESTART_RULE.forName(nodeName),
-                context,
-                request,
-                repairs -> repairs.overrideRestartRule(context.actor(), nodeName));
+        return queryMembers()
+                .thenCompose(members -> repairReplicas(
+                        members,
+                        nodeName == null
+                                ? ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES
+                                : ClusterEndpoints.OVERRIDE_RESTART_RULE.forName(nodeName),
+                        context,
+                        request,
+                        repairs -> repairs.overrideRestartRule(context.actor(), nodeName)));
+    }
+
+    /** A removed node votes until its replacement has caught up, which needs a majority. */
+    private CompletableFuture<Topology> queryMembers() {
+        Topology topology = nodeContext.directory().getTopology();
+        return NodeReplicas.queryNodes(nodes, topology)
+                .thenApply(cluster -> NodeReplicas.addRemovedMembers(
+                        topology,
+                        cluster,
+                        requests.getReplica().getLogStatus().getVoterNames(),
+                        nodeContext.directory()));
     }
 
     @Override
     public CompletableFuture<ClusterStatus> rejoinNode(
             MutationContext context, String nodeName, RepairRequest request) {
         return repairReplicas(
+                nodeContext.directory().getTopology(),
                 ClusterEndpoints.REJOIN_NODE.forName(nodeName),
                 context,
                 request,
@@ -219,11 +233,11 @@ public final class ClusterService implements ClusterApi {
 
     /** The heartbeats are read before the logs, so a current log is never behind them. */
     private CompletableFuture<ClusterStatus> repairReplicas(
+            Topology topology,
             Endpoint<?, ?> endpoint,
             MutationContext context,
             RepairRequest request,
             Function<ReplicaRepairs, CompletableFuture<?>> repair) {
-        Topology topology = nodeContext.directory().getTopology();
         return requests.callOnReplica(observer)
                 .thenCompose(local -> NodeReplicas.queryNodes(nodes, topology)
                         .thenCompose(cluster -> requests.callOnReplica(() -> {

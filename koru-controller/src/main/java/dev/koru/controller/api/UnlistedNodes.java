@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** The running nodes that the cluster neither lists nor has removed, because they joined after a restored backup. */
+/** The running nodes that the cluster neither lists nor has removed or rebuilt, because they joined after a restored backup. */
 record UnlistedNodes(Topology topology, List<Topology.Node> nodes) {
     private static final Set<String> REMOVAL_ACTIONS = Set.of("node.remove", "node.replace");
 
@@ -23,7 +23,8 @@ record UnlistedNodes(Topology topology, List<Topology.Node> nodes) {
                         .map(NodeHeartbeat::getUnlistedNode)
                         .filter(node -> topology.getNodesList().stream()
                                 .noneMatch(listed -> listed.getName().equals(node.getName())))
-                        .filter(node -> !wasRemoved(local.state(), node.getName()))
+                        .filter(node -> !wasRemoved(local.state(), node.getName())
+                                && !local.state().getFormerNodesList().contains(node))
                         .toList());
     }
 

@@ -1,5 +1,6 @@
 package dev.koru.controller.peer;
 
+import dev.koru.cluster.NodeDirectory;
 import dev.koru.consensus.LogStatus;
 import dev.koru.protocol.Services;
 import dev.koru.protocol.wire.ControllerRequest;
@@ -15,7 +16,9 @@ import dev.koru.protocol.wire.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -40,6 +43,28 @@ public record NodeReplicas(
                         node,
                         ControllerRequest.newBuilder().setReplicaStatusQuery(query),
                         partitionId -> IngestRequest.newBuilder().setReplicaStatusQuery(query)));
+    }
+
+    /**
+     * Returns {@code topology} with the removed nodes that are still members of a group, if {@code directory} knows them.
+     *
+     * @param controllerNames the members of the controllers' group
+     */
+    public static Topology addRemovedMembers(
+            Topology topology, List<NodeReplicas> cluster, List<String> controllerNames, NodeDirectory directory) {
+        Topology.Builder extended = topology.toBuilder();
+        Set<String> names = new TreeSet<>(controllerNames);
+        for (int partitionId : PartitionCaller.listPartitionIds(topology)) {
+            Set<String> members =
+                    new TreeSet<>(topology.getPartitions(partitionId).getNodeNamesList());
+            cluster.forEach(node ->
+                    node.findPartition(partitionId).ifPresent(replica -> members.addAll(replica.getMemberNamesList())));
+            extended.getPartitionsBuilder(partitionId).clearNodeNames().addAllNodeNames(members);
+            names.addAll(members);
+        }
+        topology.getNodesList().forEach(node -> names.remove(node.getName()));
+        names.forEach(name -> directory.findNode(name).ifPresent(extended::addNodes));
+        return extended.build();
     }
 
     public CompletableFuture<NodeReplicas> overrideRestartRule(NodeCaller nodes, Topology topology, Stamp witnessed) {

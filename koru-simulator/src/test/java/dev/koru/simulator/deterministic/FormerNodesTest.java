@@ -65,6 +65,8 @@ class FormerNodesTest {
         recallModel();
 
         assertThat(fleet.robots()).noneMatch(robot -> robot.isRunning(model.getDigest()));
+        assertThat(callRebuiltNode(api -> api.cluster().getStatus()).warnings())
+                .noneMatch(warning -> warning.contains("koru node add"));
     }
 
     @Test

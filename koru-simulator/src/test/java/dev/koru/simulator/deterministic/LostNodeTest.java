@@ -8,10 +8,13 @@ import dev.koru.api.access.TokenRequest;
 import dev.koru.api.access.TokenSecrets;
 import dev.koru.api.cluster.ClusterStatus;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.api.cluster.RepairRequest;
+import dev.koru.api.endpoint.ClusterEndpoints;
 import dev.koru.controller.Controller;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.state.Generations;
 import dev.koru.controller.state.StateCodec;
+import dev.koru.security.Signatures;
 import dev.koru.testkit.Simulation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -133,6 +136,33 @@ class LostNodeTest {
 
         assertThat(client.call(api -> api.cluster().getStatus()).warnings())
                 .anyMatch(warning -> warning.endsWith("koru cluster recover --partitions 0"));
+    }
+
+    @Test
+    void overrideReachesARemovedNodeThatStillVotes() {
+        NodeSpec spare = cluster.startSpareNode();
+        stopNode(cluster.listNodes().get(cluster.listNodes().size() - 1));
+        String leader = readStatus().leader();
+        List<VirtualNode> followers = controllers.stream()
+                .filter(node -> !node.getName().equals(leader))
+                .toList();
+        VirtualNode removed = followers.get(0);
+        client.mutate((api, context) -> api.cluster().replaceNode(context, removed.getName(), spare));
+        runSeconds(5);
+        followers.subList(1, 1 + controllers.size() / 2).forEach(LostNodeTest::stopNode);
+        removed.getMachine().kill();
+        runSeconds(10);
+        assertThat(client.call(api -> api.cluster().getStatus()).majorityAvailable())
+                .isFalse();
+
+        RepairRequest request = new RepairRequest(Signatures.signRepair(
+                ClusterEndpoints.OVERRIDE_ALL_RESTART_RULES.path(),
+                SharedCredentials.AUTHORITY.nodes().root()));
+        client.mutate((api, context) -> api.cluster().overrideRestartRule(context, null, request));
+        runSeconds(5);
+
+        assertThat(client.call(api -> api.cluster().getStatus()).majorityAvailable())
+                .isTrue();
     }
 
     private void restoreBackup(byte[] backup, int offsetSeconds, boolean disksLost) throws IOException {
