@@ -1,5 +1,6 @@
 package dev.koru.ingest;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
@@ -200,6 +201,25 @@ class ReplicaRecoveryTest {
 
         assertThat(cluster.getDisk("a").getUsedBytes()).isZero();
         assertThat(archive.getUsedBytes()).isPositive().isEqualTo(archivedBytes);
+    }
+
+    @Test
+    void departedNodeThatIsKilledWhileItDeletesItsFilesLeavesNoSegment() throws IOException {
+        cluster.waitForFullReplication();
+        cluster.getMachine("a").setWorkerDelay(Duration.ofMillis(50));
+        cluster.assignNodes(List.of("b", "c", "d"));
+        cluster.simulation.runUntil(
+                () -> assertDoesNotThrow(() -> IngestNode.listStoredPartitions(
+                                cluster.getDisk("a").getRoot()))
+                        .isEmpty(),
+                IngestCluster.TIMEOUT);
+
+        cluster.getMachine("a").kill();
+        cluster.startNode("a");
+        cluster.simulation.runFor(Duration.ofSeconds(90));
+
+        assertThat(cluster.getDisk("a").getUsedBytes()).isZero();
+        cluster.verifyStoredReports(reportCount);
     }
 
     @ParameterizedTest

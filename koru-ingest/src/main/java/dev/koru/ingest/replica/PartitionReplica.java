@@ -151,14 +151,17 @@ final class PartitionReplica implements PartitionStateMachine.Listener {
         }
     }
 
-    /** Stops the replica. The log is deleted first, so that it adds no segment during the deletion. */
+    /**
+     * Stops the replica. A node finds its replicas by their logs, so the segments are deleted before the log. The second
+     * deletion removes those that the log added meanwhile, and reports a failure.
+     */
     CompletableFuture<?> deleteFiles() {
         statuses.closeConnections();
         fetcher.close();
         gauges.removeGauges();
-        return context.services()
-                .raftHost()
-                .deleteGroup(context.getGroupName())
+        return store.deleteAll()
+                .handle((result, failure) -> context.getGroupName())
+                .thenCompose(context.services().raftHost()::deleteGroup)
                 .thenComposeAsync(deleted -> store.deleteAll(), context.eventLoop());
     }
 

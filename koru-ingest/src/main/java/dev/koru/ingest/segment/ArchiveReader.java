@@ -5,7 +5,10 @@ import dev.koru.protocol.wire.StoredReport;
 import dev.koru.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Reads an archive directory without a running cluster. */
@@ -19,39 +22,44 @@ public final class ArchiveReader {
     private ArchiveReader() {}
 
     /**
-     * Passes the reports and gaps that match {@code query} to {@code consumer}, in pages of at most the query's limit.
+     * Passes the reports and gaps that match {@code query} to {@code consumer}, in pages of at most the query's limit. A report
+     * that the archive has twice matches by its first arrival.
      *
-     * @throws IOException if {@code archive} has no segment, or a segment is corrupt
+     * @throws IOException if {@code archive} has no segment, or one that can have matches is missing or corrupt
      */
     public static void readReports(Disk archive, ReportQuery query, PageConsumer consumer) throws IOException {
         SegmentScanner.checkLimit(query.getLimit());
-        int segmentCount = 0;
-        for (String partitionName : archive.listNames().stream()
-                .filter(name -> name.matches("partition-\\d+"))
-                .toList()) {
-            SegmentFiles files = new SegmentFiles(() -> archive, partitionName, "");
-            List<SegmentId> ids = files.listAllSegments();
-            PageConsumer partitionConsumer =
-                    ids.stream().map(SegmentId::generation).distinct().count() > 1
-                            ? omitDuplicates(consumer)
-                            : consumer;
-            for (SegmentId id : ids) {
+        ReportFilter filter = ReportFilter.fromQuery(query);
+        List<ArchivedSegment> segments = ArchivedSegment.listSegments(archive);
+        if (segments.isEmpty()) {
+            throw new IOException("the archive has no partition-N directory with report segments");
+        }
+        PageConsumer uniqueConsumer =
+                segments.stream().anyMatch(ArchivedSegment::superseded) ? omitDuplicates(filter, consumer) : consumer;
+        Map<String, ArchiveGapChecker> checkers = new HashMap<>();
+        for (ArchivedSegment segment : segments) {
+            Optional<byte[]> file = checkers.computeIfAbsent(
+                            segment.files().getPartitionName(), name -> new ArchiveGapChecker(segment.files(), filter))
+                    .readNextSegment(segment.id());
+            if (file.isPresent()) {
                 readSegment(
-                        new SegmentScanner.Position(id, ReportFilter.fromQuery(query), 0),
-                        readFile(files, id),
+                        new SegmentScanner.Position(
+                                segment.id(), segment.superseded() ? filter.withoutArrivalConditions() : filter, 0),
+                        file.get(),
                         query.getLimit(),
-                        partitionConsumer);
-                segmentCount++;
+                        uniqueConsumer);
             }
         }
-        if (segmentCount == 0) {
-            throw new IOException("the archive has no partition-N directory with report segments");
+        for (ArchiveGapChecker checker : checkers.values()) {
+            checker.finishGeneration();
         }
     }
 
-    private static PageConsumer omitDuplicates(PageConsumer consumer) {
-        DuplicateFilter filter = new DuplicateFilter();
-        return page -> consumer.acceptPage(page.stream().filter(filter::addRow).toList());
+    private static PageConsumer omitDuplicates(ReportFilter filter, PageConsumer consumer) {
+        DuplicateFilter duplicates = new DuplicateFilter();
+        return page -> consumer.acceptPage(page.stream()
+                .filter(row -> duplicates.addRow(row) && filter.matchesRow(row.getArrivalEpochMillis(), row.getLate()))
+                .toList());
     }
 
     private static void readSegment(SegmentScanner.Position start, byte[] file, int limit, PageConsumer consumer)
@@ -66,14 +74,6 @@ public final class ArchiveReader {
                     limit,
                     page::add);
             consumer.acceptPage(page);
-        }
-    }
-
-    private static byte[] readFile(SegmentFiles files, SegmentId id) throws IOException {
-        try {
-            return files.readSegment(id);
-        } catch (IOException e) {
-            throw new IOException(files.getPartitionName() + "/" + id + ": " + e.getMessage(), e);
         }
     }
 }

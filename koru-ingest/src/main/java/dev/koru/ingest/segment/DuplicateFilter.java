@@ -5,7 +5,7 @@ import dev.koru.protocol.wire.StoredReport;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Recognizes the rows that a forced recovery has stored in two generations of one partition. Not thread-safe. */
+/** Recognizes the rows that a forced recovery or a rebuild has stored twice. Not thread-safe. */
 final class DuplicateFilter {
     /** A posted incident has its key's hash as the boot id. A gap does not hide the reports that another generation has. */
     private record Source(String robotName, long bootId, boolean gap) {}

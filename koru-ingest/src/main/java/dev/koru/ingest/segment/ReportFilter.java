@@ -24,6 +24,11 @@ public record ReportFilter(
                 query.hasToEpochMillis() ? query.getToEpochMillis() : Long.MAX_VALUE);
     }
 
+    /** Drops the conditions in which two copies of one report can differ. */
+    ReportFilter withoutArrivalConditions() {
+        return new ReportFilter(robotNames, siteNames, modelId, Optional.empty(), Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
     boolean matchesStream(ReportStream stream) {
         return (robotNames.isEmpty() || robotNames.contains(stream.robotName()))
                 && (siteNames.isEmpty() || siteNames.contains(stream.siteName()))

@@ -1,10 +1,13 @@
 package dev.koru.ingest.segment;
 
+import java.util.Optional;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.io.IOException;
 import dev.koru.runtime.Futures;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +22,17 @@ public final class SegmentArchiver {
     /** An unreachable network file system blocks instead of failing. */
     private static final long STALL_TIMEOUT_MILLIS = 60_000;
 
+    /** What must hold for a segment to count as archived. */
+    private enum Check {
+        /** Suffices for the files that exist at the start, so that a restart does not read the whole archive. */
+        FILE_EXISTS,
+        CONTENT_MATCHES
+    }
+
     private final SegmentStore store;
     private final SegmentFiles archive;
     private final BlockingWorker worker;
-    private final Set<SegmentId> unarchivedIds = new LinkedHashSet<>();
+    private final Map<SegmentId, Check> pendingChecks = new LinkedHashMap<>();
     /** The segments that wait for their deletion, and that were marked as unarchived again for it. */
     private Set<SegmentId> recheckedIds = Set.of();
 
@@ -37,17 +47,19 @@ public final class SegmentArchiver {
         this.store = store;
         this.archive = archive;
         this.worker = worker;
-        store.setFileListener(unarchivedIds::add);
+        store.setFileListeners(
+                id -> pendingChecks.putIfAbsent(id, Check.FILE_EXISTS),
+                id -> pendingChecks.put(id, Check.CONTENT_MATCHES));
     }
 
     /**
-     * Returns the segments among {@code ids} that may be deleted. The archive can have lost a file since it was copied, so
-     * the first call for a segment starts a new check and omits it.
+     * Returns the segments among {@code ids} that may be deleted. The archive can have lost or damaged a file since it was
+     * copied, so the first call for a segment starts a new check and omits it.
      */
     public Set<SegmentId> confirmArchived(Set<SegmentId> ids) {
         recheckSegments(ids.stream().filter(id -> !recheckedIds.contains(id)).toList());
         recheckedIds = ids;
-        return ids.stream().filter(id -> !unarchivedIds.contains(id)).collect(Collectors.toSet());
+        return ids.stream().filter(id -> !pendingChecks.containsKey(id)).collect(Collectors.toSet());
     }
 
     /** Returns why the last attempt failed or the current one is overdue, or the empty string. */
@@ -63,7 +75,7 @@ public final class SegmentArchiver {
             recheckedAll = true;
             recheckSegments(store.listFileIds());
         }
-        return unarchivedIds.isEmpty();
+        return pendingChecks.isEmpty();
     }
 
     /** Starts to copy the segments that are not archived yet, unless a copy is in progress or failed recently. */
@@ -73,14 +85,16 @@ public final class SegmentArchiver {
             progressMillis = worker.eventLoop().getTimeMillis();
             worker.submitTask(archive::getFreeBytes).whenComplete((freeBytes, failure) -> {
                 problem = failure == null ? "" : failure.toString();
-                archiveNextSegment(List.copyOf(unarchivedIds).iterator());
+                archiveNextSegment(List.copyOf(pendingChecks.keySet()).iterator());
             });
         }
     }
 
     private void recheckSegments(Collection<SegmentId> ids) {
-        if (unarchivedIds.addAll(ids)) {
-            nextRunMillis = Long.MIN_VALUE;
+        for (SegmentId id : ids) {
+            if (pendingChecks.put(id, Check.CONTENT_MATCHES) != Check.CONTENT_MATCHES) {
+                nextRunMillis = Long.MIN_VALUE;
+            }
         }
     }
 
@@ -92,7 +106,8 @@ public final class SegmentArchiver {
             return;
         }
         SegmentId id = ids.next();
-        worker.submitTask(() -> archive.hasSegment(id))
+        Check check = pendingChecks.get(id);
+        worker.submitTask(() -> check == Check.FILE_EXISTS && archive.hasSegment(id))
                 .thenCompose(exists -> exists ? CompletableFuture.completedFuture(true) : copySegment(id))
                 .whenComplete((archived, failure) -> {
                     if (failure != null) {
@@ -103,19 +118,43 @@ public final class SegmentArchiver {
                                 archive.getPartitionName(),
                                 failure.getMessage());
                     } else if (archived) {
-                        unarchivedIds.remove(id);
+                        pendingChecks.remove(id, check);
                     }
                     archiveNextSegment(failure == null ? ids : Collections.emptyIterator());
                 });
     }
 
+    /** Without an intact local file, the result is true if a peer has archived an intact one. */
     private CompletableFuture<Boolean> copySegment(SegmentId id) {
         return store.readSegment(id)
                 .thenCompose(content -> worker.submitTask(() -> {
-                    if (content.isPresent()) {
-                        archive.writeSegment(id, content.get());
+                    if (content.isEmpty()) {
+                        return readIntactCopy(id).isPresent();
                     }
-                    return content.isPresent();
+                    writeUnlessArchived(id, content.get());
+                    return true;
                 }));
+    }
+
+    /** A forced recovery can commit entries that the lost majority had replaced, and so seal other rows under the same id. */
+    private void writeUnlessArchived(SegmentId id, byte[] content) throws IOException {
+        Optional<byte[]> archived = readIntactCopy(id);
+        if (archived.isEmpty()) {
+            archive.writeSegment(id, content);
+        } else if (!SegmentReader.haveSameRows(archived.get(), content)) {
+            writeUnlessArchived(id.getAlternativeId(), content);
+        }
+    }
+
+    private Optional<byte[]> readIntactCopy(SegmentId id) throws IOException {
+        if (!archive.hasSegment(id)) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(archive.readSegment(id));
+        } catch (IOException e) {
+            LOG.warn("The archived copy of {}/{} is damaged: {}", archive.getPartitionName(), id, e.getMessage());
+            return Optional.empty();
+        }
     }
 }

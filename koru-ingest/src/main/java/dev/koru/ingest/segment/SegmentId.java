@@ -46,6 +46,11 @@ public record SegmentId(long number, long generation, long clockHour, String dir
         return new SegmentId(otherNumber, generation, clockHour, directoryName);
     }
 
+    /** Returns the id under which an archive stores this segment if it has another one with this id. */
+    SegmentId getAlternativeId() {
+        return new SegmentId(number, generation, clockHour, "recovered-" + directoryName);
+    }
+
     String getFileName() {
         return String.format(Locale.ROOT, "%010d.segment", number);
     }

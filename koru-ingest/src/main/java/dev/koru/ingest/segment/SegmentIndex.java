@@ -1,5 +1,7 @@
 package dev.koru.ingest.segment;
 
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.SegmentPeriod;
 import java.util.ArrayList;
@@ -19,9 +21,11 @@ import java.util.stream.LongStream;
  * visits the files of more than one directory. Not thread-safe.
  */
 final class SegmentIndex {
+    private static final Comparator<SegmentId> ID_ORDER =
+            Comparator.comparingLong(SegmentId::number).thenComparing(SegmentId::directoryName);
 
-    private final NavigableMap<SegmentId, Long> sizes =
-            new TreeMap<>(Comparator.comparingLong(SegmentId::number).thenComparing(SegmentId::directoryName));
+    private final NavigableMap<SegmentId, Long> sizes = new TreeMap<>(ID_ORDER);
+    private final Map<String, SegmentId> firstIdsByDirectory = new HashMap<>();
     private final Map<String, RangeSet> numbersByDirectory = new HashMap<>();
     private long totalBytes;
 
@@ -37,7 +41,7 @@ final class SegmentIndex {
             return false;
         }
         removeSize(id);
-        numbersByDirectory.remove(id.directoryName());
+        removeNumbers(id.directoryName());
         remaining.forEach(this::addNumber);
         return true;
     }
@@ -45,7 +49,7 @@ final class SegmentIndex {
     /** Removes all segments in the directory of {@code id}. */
     void removeDirectory(SegmentId id) {
         listDirectory(id).forEach(this::removeSize);
-        numbersByDirectory.remove(id.directoryName());
+        removeNumbers(id.directoryName());
     }
 
     /** Returns the segments in the directory of {@code id}. */
@@ -72,8 +76,9 @@ final class SegmentIndex {
                 .or(() -> Optional.ofNullable(sizes.lastEntry()).map(Map.Entry::getKey));
     }
 
-    Optional<SegmentId> findOldestSegment() {
-        return Optional.ofNullable(sizes.firstEntry()).map(Map.Entry::getKey);
+    /** Tests {@code condition} on the first segment of each directory, and returns the lowest match. */
+    Optional<SegmentId> findOldestSegment(Predicate<SegmentId> condition) {
+        return firstIdsByDirectory.values().stream().filter(condition).min(ID_ORDER);
     }
 
     long getTotalBytes() {
@@ -84,6 +89,12 @@ final class SegmentIndex {
         numbersByDirectory
                 .computeIfAbsent(id.directoryName(), name -> new RangeSet())
                 .addRange(id.number(), id.number());
+        firstIdsByDirectory.merge(id.directoryName(), id, BinaryOperator.minBy(ID_ORDER));
+    }
+
+    private void removeNumbers(String directoryName) {
+        numbersByDirectory.remove(directoryName);
+        firstIdsByDirectory.remove(directoryName);
     }
 
     private void removeSize(SegmentId id) {

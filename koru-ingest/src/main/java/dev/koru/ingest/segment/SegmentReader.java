@@ -62,6 +62,21 @@ public final class SegmentReader implements Iterator<StoredReport> {
         readings = new ReadingDecoder(columns);
     }
 
+    /** Two releases can encode the same rows differently, so files that differ are decoded. */
+    static boolean haveSameRows(byte[] firstFile, byte[] secondFile) throws IOException {
+        if (Arrays.equals(firstFile, secondFile)) {
+            return true;
+        }
+        SegmentReader first = new SegmentReader(firstFile, ReportFilter.ALL, 0);
+        SegmentReader second = new SegmentReader(secondFile, ReportFilter.ALL, 0);
+        while (first.hasNext() && second.hasNext()) {
+            if (!first.next().equals(second.next())) {
+                return false;
+            }
+        }
+        return first.hasNext() == second.hasNext();
+    }
+
     @Override
     public boolean hasNext() {
         while (rowReports.isEmpty() && (remainingRowCount > 0 || streams.hasNext())) {

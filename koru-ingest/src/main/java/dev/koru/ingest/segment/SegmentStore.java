@@ -52,7 +52,8 @@ public final class SegmentStore implements SegmentSink {
 
     private SegmentCatalog catalog = SegmentCatalog.EMPTY;
     private @Nullable SegmentCoverage coverage;
-    private Consumer<SegmentId> fileListener = id -> {};
+    private Consumer<SegmentId> listingListener = id -> {};
+    private Consumer<SegmentId> writeListener = id -> {};
     private Optional<SegmentId> lastScrubbedId = Optional.empty();
     private long nextScrubMillis = Long.MIN_VALUE;
     private long freeBytes = Long.MAX_VALUE;
@@ -151,7 +152,7 @@ public final class SegmentStore implements SegmentSink {
     }
 
     public boolean hasFiles() {
-        return index.findOldestSegment().isPresent() || !unreadableIds.isEmpty();
+        return !index.listSegments(0, Long.MAX_VALUE).isEmpty() || !unreadableIds.isEmpty();
     }
 
     /** Returns the segments that have a file, readable or not. */
@@ -201,9 +202,10 @@ public final class SegmentStore implements SegmentSink {
         return worker.submitAction(files::deleteAll);
     }
 
-    /** {@code listener} receives each file that is found at the start, written or repaired from now on. */
-    void setFileListener(Consumer<SegmentId> listener) {
-        fileListener = listener;
+    /** {@code onListed} receives each file that is found at the start, and {@code onWritten} each that is written or repaired. */
+    void setFileListeners(Consumer<SegmentId> onListed, Consumer<SegmentId> onWritten) {
+        listingListener = onListed;
+        writeListener = onWritten;
     }
 
     private Optional<PendingSegment> findPendingSegment(SegmentId id) {
@@ -240,10 +242,14 @@ public final class SegmentStore implements SegmentSink {
     }
 
     private void recordStored(SegmentId id, long sizeBytes) {
+        addToIndex(id, sizeBytes);
+        writeListener.accept(id);
+    }
+
+    private void addToIndex(SegmentId id, long sizeBytes) {
         index.addSegment(id, sizeBytes);
         unreadableIds.remove(id);
         coverage = null;
-        fileListener.accept(id);
     }
 
     private CompletableFuture<Void> listFiles() {
@@ -258,18 +264,17 @@ public final class SegmentStore implements SegmentSink {
         }
         String directoryName = directoryNames.next();
         return worker.submitTask(() -> files.listSegments(directoryName)).thenCompose(sizes -> {
-            sizes.forEach((id, size) -> size.ifPresentOrElse(sizeBytes -> recordStored(id, sizeBytes), () -> {
+            sizes.forEach((id, size) -> size.ifPresentOrElse(sizeBytes -> addToIndex(id, sizeBytes), () -> {
                 LOG.warn("Segment {} of {} cannot be opened", id, files.getPartitionName());
                 unreadableIds.add(id);
-                fileListener.accept(id);
             }));
+            sizes.keySet().forEach(listingListener);
             return listNextDirectory(directoryNames);
         });
     }
 
     private CompletableFuture<Void> deleteExpiredDirectory(UnaryOperator<Set<SegmentId>> selectDeletable) {
-        SegmentId oldest = index.findOldestSegment()
-                .filter(catalog::isExpired)
+        SegmentId oldest = index.findOldestSegment(catalog::isExpired)
                 .or(() -> unreadableIds.stream()
                         .filter(catalog::isExpired)
                         .min(Comparator.comparingLong(SegmentId::number)))

@@ -1,5 +1,8 @@
 package dev.koru.ingest.segment;
 
+import dev.koru.protocol.wire.StoredReport;
+import dev.koru.protocol.wire.ReportQuery;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.ingest.proto.SegmentRows;
@@ -205,6 +208,72 @@ class SegmentStoreTest {
     }
 
     @Test
+    void repairsADamagedArchivedFileBeforeItsSegmentExpires() throws IOException {
+        Runnable maintenance = createArchivingMaintenance();
+        SegmentId id = sealSegment(0);
+        runSeconds(40, maintenance);
+        archiveDisk.corruptFile(path -> true);
+
+        expireFirstHour();
+        runSeconds(40, maintenance);
+
+        assertThat(files.listAllSegments()).isEmpty();
+        assertThat(archive.readSegment(id)).isEqualTo(SegmentEncoder.encodeSegment(ROWS));
+    }
+
+    @Test
+    void keepsACorruptExpiredFileWhileItsArchivedCopyIsCorruptToo() throws IOException {
+        Runnable maintenance = createArchivingMaintenance();
+        SegmentId id = sealSegment(0);
+        runSeconds(40, maintenance);
+        archiveDisk.corruptFile(path -> true);
+        machine.getDisk().corruptFile(path -> true);
+
+        expireFirstHour();
+        runSeconds(40, maintenance);
+
+        assertThat(files.listAllSegments()).containsExactly(id);
+    }
+
+    /** A forced recovery commits entries of the survivor that the lost majority may have replaced. */
+    @Test
+    void archivesASegmentBesideADifferentOneWithTheSameId() throws IOException {
+        Runnable maintenance = createArchivingMaintenance();
+        SegmentId id = sealSegment(0);
+        byte[] otherFile = SegmentEncoder.encodeSegment(SegmentEncoderTest.createJitteredRows(3, 100));
+        archive.writeSegment(id, otherFile);
+        runSeconds(40, maintenance);
+
+        List<StoredReport> reports = new ArrayList<>();
+        ArchiveReader.readReports(
+                archiveDisk.getRoot(), ReportQuery.newBuilder().setLimit(100).build(), reports::addAll);
+        assertThat(reports).hasSize(ROWS.getRowCount());
+        assertThat(archive.readSegment(id)).isEqualTo(otherFile);
+
+        expireFirstHour();
+        runSeconds(40, maintenance);
+        assertThat(files.listAllSegments()).isEmpty();
+        assertThat(archive.listAllSegments()).hasSize(2);
+    }
+
+    /** A recovery from an empty disk restarts the numbers and the log clock. */
+    @Test
+    void fileOfAnEarlierGenerationDoesNotBlockTheRetention() throws IOException {
+        SegmentId formerId = SegmentCatalog.EMPTY
+                .withSegment(ROWS, 0, Duration.ofHours(400).toMillis())
+                .findSegment(0)
+                .orElseThrow();
+        files.writeSegment(formerId, SegmentEncoder.encodeSegment(ROWS));
+        List<SegmentId> ids = Stream.of(0, 1, 2).map(this::sealSegment).toList();
+
+        store.setCatalog(
+                store.getCatalog().withoutPeriodsBefore(Duration.ofHours(2).toMillis()));
+        runSeconds(5, () -> store.runMaintenance(expired -> expired));
+
+        assertThat(files.listAllSegments()).containsExactlyInAnyOrder(formerId, ids.get(2));
+    }
+
+    @Test
     void reportsAnArchiveThatHangs() {
         Queue<Runnable> blockedTasks = new ArrayDeque<>();
         SegmentArchiver archiver =
@@ -250,6 +319,11 @@ class SegmentStoreTest {
         runSeconds(12, () -> store.runMaintenance(expired -> expired));
 
         assertThat(store.getCoverage(1).missingSegments()).isEmpty();
+    }
+
+    private void expireFirstHour() {
+        store.setCatalog(
+                store.getCatalog().withoutPeriodsBefore(Duration.ofHours(1).toMillis()));
     }
 
     private Runnable createArchivingMaintenance() {
