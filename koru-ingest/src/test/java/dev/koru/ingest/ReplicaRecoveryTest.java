@@ -1,8 +1,8 @@
 package dev.koru.ingest;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.wire.IngestRequest;

@@ -73,8 +73,12 @@ final class ArchiveGapChecker {
                     "%s. Reports that arrived from %s to %s can be missing. Copy the files from a node, or exclude that time with --from or --to"
                             .formatted(
                                     gapDescription,
-                                    minEpochMillis == Long.MIN_VALUE ? "the start" : Instant.ofEpochMilli(minEpochMillis),
-                                    maxEpochMillis == Long.MAX_VALUE ? "the end" : Instant.ofEpochMilli(maxEpochMillis)));
+                                    minEpochMillis == Long.MIN_VALUE
+                                            ? "the start"
+                                            : Instant.ofEpochMilli(minEpochMillis),
+                                    maxEpochMillis == Long.MAX_VALUE
+                                            ? "the end"
+                                            : Instant.ofEpochMilli(maxEpochMillis)));
         }
         gapDescription = "";
     }

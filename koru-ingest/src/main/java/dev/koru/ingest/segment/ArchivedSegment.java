@@ -28,7 +28,8 @@ record ArchivedSegment(SegmentFiles files, SegmentId id, boolean superseded) {
         long rebuildGeneration = 0;
         for (int index = 1; index < segments.size(); index++) {
             ArchivedSegment segment = segments.get(index);
-            if (segment.id().number() == 0 && segment.files().equals(segments.get(index - 1).files())) {
+            if (segment.id().number() == 0
+                    && segment.files().equals(segments.get(index - 1).files())) {
                 rebuildGeneration = Math.max(rebuildGeneration, segment.id().generation());
             }
         }
@@ -43,7 +44,8 @@ record ArchivedSegment(SegmentFiles files, SegmentId id, boolean superseded) {
 
     /** A segment is superseded if a later one has the same or a lower number. */
     private static List<ArchivedSegment> listPartition(SegmentFiles files) throws IOException {
-        List<SegmentId> ids = files.listAllSegments().stream().sorted(SEAL_ORDER).toList();
+        List<SegmentId> ids =
+                files.listAllSegments().stream().sorted(SEAL_ORDER).toList();
         ArchivedSegment[] segments = new ArchivedSegment[ids.size()];
         long minLaterNumber = Long.MAX_VALUE;
         for (int index = ids.size() - 1; index >= 0; index--) {

@@ -1,7 +1,5 @@
 package dev.koru.ingest.segment;
 
-import java.util.function.BinaryOperator;
-import java.util.function.Predicate;
 import dev.koru.ingest.encoding.RangeSet;
 import dev.koru.ingest.proto.SegmentPeriod;
 import java.util.ArrayList;
@@ -14,6 +12,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**

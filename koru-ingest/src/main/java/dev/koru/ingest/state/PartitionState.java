@@ -100,7 +100,7 @@ final class PartitionState {
         splits = new SplitState(snapshot);
         featureLevel = Math.max(FeatureLevels.MIN_WRITTEN, snapshot.getFeatureLevel());
         metricTotals = new MetricTotals(snapshot);
-        robots = new RobotTable(rows);
+        robots = new RobotTable(rows, this::hasFourthLevel);
         this.counter = counter;
         this.openSegment = openSegment;
         gateways = new GatewayWatermarks(snapshot);
@@ -196,6 +196,10 @@ final class PartitionState {
 
     boolean hasThirdLevel() {
         return featureLevel >= FeatureLevels.THIRD;
+    }
+
+    boolean hasFourthLevel() {
+        return featureLevel >= FeatureLevels.FOURTH;
     }
 
     /** Takes the feature level and the wall clock of the entry that is about to be applied. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,10 @@ final class RobotState {
     /** Excludes the ranges of archived boots. */
     static final int MAX_RANGE_COUNT = 16_384;
 
-    /** Beyond this, the oldest reports of a boot that the gate has not counted are given up. */
+    /**
+     * Up to feature level 3, the oldest reports of a boot that the gate has not counted are given up beyond this. From level 4,
+     * the scored ranges are merged across stored reports at each multiple of it.
+     */
     private static final int MAX_SCORED_RANGE_COUNT = 256;
 
     /** The archive has no statuses, and frames of consecutive boots can overtake each other. */
@@ -67,13 +71,15 @@ final class RobotState {
     List<Long> adoptedBootIds = List.of();
 
     private final RobotRows rows;
+    private final BooleanSupplier hasFourthLevel;
     private final List<BootState> boots = new ArrayList<>(0);
     private BootArchive archive = BootArchive.EMPTY;
     private @Nullable BootState currentBoot;
     private int rangeCount;
 
-    RobotState(String name, RobotRows rows) {
+    RobotState(String name, RobotRows rows, BooleanSupplier hasFourthLevel) {
         this.name = name;
+        this.hasFourthLevel = hasFourthLevel;
         this.rows = rows;
     }
 
@@ -177,7 +183,9 @@ final class RobotState {
         RangeSet scored = boot.scoredSequences;
         List<RangeSet.Range> newRanges = scored.findMissingRanges(range.first(), range.last());
         scored.addRange(range.first(), range.last());
-        if (scored.getRangeCount() > MAX_SCORED_RANGE_COUNT) {
+        if (hasFourthLevel.getAsBoolean()) {
+            mergeScoredRanges(boot);
+        } else if (scored.getRangeCount() > MAX_SCORED_RANGE_COUNT) {
             scored.addRange(1, scored.getRanges().get(1).last());
         }
         if (boot.equals(currentBoot)) {
@@ -190,13 +198,37 @@ final class RobotState {
         return newRanges;
     }
 
-    /** Does the same if the gate has counted no part of {@code range}, and returns whether it did. */
+    /**
+     * Does the same if the gate has counted no part of {@code range}, and returns whether it did. A further range beyond
+     * {@link #MAX_RANGE_COUNT} is left to the raw reports.
+     */
     boolean markScoredIfNew(long bootId, RangeSet.Range range) {
         BootState boot = useBoot(bootId);
         mergeScoredTail();
-        return boot != null
-                && !boot.scoredSequences.overlapsRange(range.first(), range.last())
+        if (boot == null) {
+            return false;
+        }
+        RangeSet scored = boot.scoredSequences;
+        if (scored.getRangeCount() >= MAX_RANGE_COUNT) {
+            mergeScoredRanges(boot);
+        }
+        return !scored.overlapsRange(range.first(), range.last())
+                && (scored.getRangeCount() < MAX_RANGE_COUNT
+                        || scored.overlapsRange(range.first() - 1, range.last() + 1))
                 && !markScored(bootId, range).isEmpty();
+    }
+
+    /** A report is scored on arrival or never, so a gap between two scored ranges is closed once all of it is stored. */
+    private static void mergeScoredRanges(BootState boot) {
+        RangeSet scored = boot.scoredSequences;
+        if (scored.getRangeCount() % MAX_SCORED_RANGE_COUNT != 0 && scored.getRangeCount() < MAX_RANGE_COUNT) {
+            return;
+        }
+        for (RangeSet.Range gap : scored.findMissingRanges(1, scored.getLastOrZero())) {
+            if (boot.storedSequences.findMissingRanges(gap.first(), gap.last()).isEmpty()) {
+                scored.addRange(gap.first(), gap.last());
+            }
+        }
     }
 
     /** Returns true if an agent of the first release sent the boot's summaries, which do not name their reports. */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class RobotTable {
 
     final RobotRows rows;
 
+    private final BooleanSupplier hasFourthLevel;
     private final Map<String, RobotState> robotsByName = new HashMap<>();
     private final List<RobotState> robotsBySlot = new ArrayList<>();
     private final List<RobotSnapshot> snapshotsBySlot = new ArrayList<>();
@@ -33,12 +35,13 @@ final class RobotTable {
     private final BitSet slotsWithOtherSites = new BitSet();
     private final Map<Long, RobotState> robotsByAdoptedBoot = new HashMap<>();
 
-    RobotTable(RobotRows rows) {
+    RobotTable(RobotRows rows, BooleanSupplier hasFourthLevel) {
         this.rows = rows;
+        this.hasFourthLevel = hasFourthLevel;
     }
 
     RobotState findOrAddRobot(String name) {
-        return robotsByName.computeIfAbsent(name, absent -> new RobotState(name, rows));
+        return robotsByName.computeIfAbsent(name, absent -> new RobotState(name, rows, hasFourthLevel));
     }
 
     /** Adds the robot of the next slot, whose row is already restored. */

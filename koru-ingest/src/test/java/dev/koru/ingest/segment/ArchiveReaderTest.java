@@ -1,15 +1,12 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.protocol.report.ReportCodec;
-import dev.koru.protocol.report.MetricNames;
-import dev.koru.protocol.report.HealthReport;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.koru.ingest.proto.SegmentRows;
+import dev.koru.protocol.report.HealthReport;
+import dev.koru.protocol.report.MetricNames;
+import dev.koru.protocol.report.ReportCodec;
 import dev.koru.protocol.wire.ReportQuery;
 import dev.koru.protocol.wire.StoredReport;
 import dev.koru.testkit.SimulatedDisk;
@@ -18,6 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveReaderTest {
     private static final ReportQuery QUERY =

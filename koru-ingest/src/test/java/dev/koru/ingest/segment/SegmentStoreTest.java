@@ -1,12 +1,11 @@
 package dev.koru.ingest.segment;
 
-import dev.koru.protocol.wire.StoredReport;
-import dev.koru.protocol.wire.ReportQuery;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.ingest.proto.SegmentRows;
 import dev.koru.ingest.proto.UnwrittenSegment;
+import dev.koru.protocol.wire.ReportQuery;
+import dev.koru.protocol.wire.StoredReport;
 import dev.koru.runtime.Disk;
 import dev.koru.runtime.Environment;
 import dev.koru.runtime.LocalDisk;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,6 @@
 package dev.koru.ingest.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.koru.gate.count.CohortCounts;
 import dev.koru.gate.count.MetricSums;
@@ -12,6 +11,7 @@ import dev.koru.ingest.encoding.Compression;
 import dev.koru.ingest.proto.PartitionConfiguration;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.report.HealthReport;
 import dev.koru.protocol.report.MetricNames;
 import dev.koru.protocol.report.MetricReading;
@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -30,8 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Raw reports whose summaries are lost or arrive later. */
 class BacklogScorerTest {
@@ -101,18 +100,53 @@ class BacklogScorerTest {
         assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(10);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void countsCriticalEventOfTheOldestOfManyLostSummaries() {
-        int lostSummaryCount = 300;
-        for (int index = 0; index <= lostSummaryCount; index++) {
-            partition.applySummaries(1, createSummary(1 + 2 * index, List.of(createReport(0, 0))));
+    /** The last count exceeds the ranges that a boot's summaries may create. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, RobotState.MAX_RANGE_COUNT + 10})
+    void countsEachCriticalEventOnceAfterManyLostSummaries(int lostSummaryCount) throws IOException {
+        List<HealthReport> collision = List.of(createReport(0, 1));
+        partition.applySummaries(
+                1,
+                IntStream.rangeClosed(0, lostSummaryCount)
+                        .mapToObj(index -> createSummary(1 + 2 * index, collision))
+                        .toArray(SummaryRow.Builder[]::new));
+        partition.restartFromSnapshot();
+
+        int reportCount = 2 * lostSummaryCount + 1;
+        for (int sequence = 1; sequence <= reportCount; sequence += 100) {
+            partition.applyReports(createBlock(
+                    sequence, Collections.nCopies(Math.min(100, reportCount + 1 - sequence), collision.get(0)), 0));
         }
 
-        partition.applyReports(createBlock(2, List.of(createReport(0, 1)), 0));
+        assertThat(countEvents(TestFleet.COLLISION.getId())).isEqualTo(reportCount);
+    }
 
-        long eventCount = countEvents(TestFleet.COLLISION.getId());
-        assertAll(() -> assertThat(eventCount).isEqualTo(1));
+    @Test
+    void forgetsLostSummariesWhoseReportsAreStored() throws IOException {
+        int snapshotBytes = 0;
+        for (int sequence = 1; sequence < 6000; sequence += 2) {
+            partition.applySummaries(1, createSummary(sequence, List.of(createReport(0, 0))));
+            partition.applyReports(createBlock(sequence, Collections.nCopies(2, createReport(0, 0)), 0));
+            if (sequence == 1) {
+                snapshotBytes = partition.writeSnapshot().length;
+            }
+        }
+
+        partition.readReports();
+        assertThat(partition.writeSnapshot().length).isLessThan(snapshotBytes + 2000);
+    }
+
+    @Test
+    void thirdLevelGivesUpTheOldestOfManyLostSummaries() {
+        TestPartition replica = TestPartition.createAtLevel(FeatureLevels.THIRD);
+        for (int index = 0; index <= 300; index++) {
+            replica.applySummaries(1, createSummary(1 + 2 * index, List.of(createReport(0, 0))));
+        }
+
+        replica.applyReports(createBlock(2, List.of(createReport(1, 0)), 12_000));
+        assertThat(replica.countScoredEvents()).isZero();
+        replica.applyReports(createBlock(600, List.of(createReport(1, 0)), 12_000));
+        assertThat(replica.countScoredEvents()).isEqualTo(1);
     }
 
     @Test
