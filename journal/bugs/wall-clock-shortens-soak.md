@@ -12,4 +12,4 @@
 
 **Cost.** If a restarted controller leads before it has followed two steps, the soak is longer by the time from the last step to its start: the outage and up to 5 minutes.
 
-**Remains.** Such a clock still shortens a running warm-up, a probe's period and the watch, by at most an hour.
+[restart-trusts-wall-clock](restart-trusts-wall-clock.md) covers the watch, probes and critical events.

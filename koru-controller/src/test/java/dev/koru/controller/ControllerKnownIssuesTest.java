@@ -95,10 +95,11 @@ class ControllerKnownIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void criticalEventFromBeforeThePromotionCountsAfterARestartWithWallClocksAhead() {
+    void criticalEventFromBeforeThePromotionCountsAfterARestartOfAllNodesWithWallClocksAhead() {
         startRelease();
         cluster.runSeconds(300);
         promoteRelease();
+        cluster.getEdge().replaceReferenceClock();
         restartControllers(Duration.ofMinutes(10));
 
         cluster.getEdge().reportLateCrash(0, Duration.ofMinutes(2).toMillis());
@@ -106,20 +107,6 @@ class ControllerKnownIssuesTest {
 
         RolloutState state = cluster.getReleaseStatus().state();
         assertAll(() -> assertThat(state).isEqualTo(RolloutState.ROLLED_BACK));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void watchContinuesAfterARestartWithWallClocksAhead() {
-        startRelease();
-        promoteRelease();
-        assertThat(cluster.getReleaseStatus().watchedUntil()).isNotNull();
-
-        restartControllers(Duration.ofSeconds(WATCH_SECONDS + 600));
-        cluster.runSeconds(60);
-
-        RolloutStatus status = cluster.getReleaseStatus();
-        assertAll(() -> assertThat(status.watchedUntil()).as("end of the watch").isNotNull());
     }
 
     private void startRelease() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.koru.controller.proto.GateClockRecord;
 import dev.koru.controller.proto.RolloutRecord;
 import dev.koru.gate.StoredFormat;
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.runtime.Environment;
@@ -11,6 +12,9 @@ import dev.koru.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * and is corrected only by the times of saved steps, so no wall clock can end a watch or suspend a test. Not thread-safe.
  *
  * <p>A step proves only that its time has passed, because a replica may apply it late. The clock is <em>anchored</em> once it
- * has timed a step itself, or two steps have arrived as far apart as they were made. Until then, the wall clock supplies the
- * time since the last step.
+ * has timed a step itself, or two steps have arrived as far apart as they were made. Until then, the time since the last
+ * step comes from the monotonic clock of a partition's leader that has run since, or else from the wall clock.
  */
 final class GateClock {
     /** The leader saves a step at least this often, so that only an outage exceeds {@link #MAX_INITIAL_LEAD_MILLIS}. */
@@ -44,11 +48,22 @@ final class GateClock {
     /** The steps of a catch-up arrive closer together than this. */
     private static final long MIN_ANCHOR_INTERVAL_MILLIS = 20_000;
 
+    /** After its start, a replica waits this long for a reference clock before it saves its own time without a need. */
+    private static final long REFERENCE_TIMEOUT_MILLIS = 10_000;
+
+    private static final int MAX_SAVED_REFERENCE_COUNT = 16;
+
+    /** @param offsetMillis the local monotonic clock less the reference clock */
+    private record ReferenceClock(long id, long offsetMillis) {}
+
     /** A step's time, and the monotonic time at which this replica applied it. */
     private record Arrival(long savedMillis, long localMillis) {}
 
     private final Environment environment;
     private final EventLoop eventLoop;
+    private final long startMillis;
+    private final Map<Integer, ReferenceClock> referenceClocksByPartition = new TreeMap<>();
+    private GateClockRecord lastSaved = GateClockRecord.getDefaultInstance();
     private long offsetMillis;
     private long skippedMillis;
     private long unverifiedMillis;
@@ -59,6 +74,7 @@ final class GateClock {
     GateClock(Environment environment, EventLoop eventLoop) {
         this.environment = environment;
         this.eventLoop = eventLoop;
+        startMillis = eventLoop.getTimeMillis();
         offsetMillis = environment.getWallTime().toEpochMilli() - eventLoop.getTimeMillis();
     }
 
@@ -89,32 +105,50 @@ final class GateClock {
             reference = null;
             skippedMillis = 0;
             unverifiedMillis = 0;
+            lastSaved = GateClockRecord.getDefaultInstance();
             return correctTime(environment.getWallTime().toEpochMilli(), MAX_LAG_MILLIS);
         }
-        return changed
-                ? correctTime(
-                        estimateTime(
-                                savedMillis,
-                                StoredFormat.parseMessage(
-                                        "gate clock",
-                                        GateClockRecord.parser(),
-                                        latest.getGateRecordsOrDefault(RECORD_KEY, ByteString.EMPTY))),
-                        MAX_LEAD_MILLIS)
+        if (!changed) {
+            return 0;
+        }
+        lastSaved = StoredFormat.parseMessage(
+                "gate clock", GateClockRecord.parser(), latest.getGateRecordsOrDefault(RECORD_KEY, ByteString.EMPTY));
+        return correctTime(estimateTime(), MAX_LEAD_MILLIS);
+    }
+
+    /**
+     * Records a partition's {@code reading}, which was sent at {@code sentTimeMillis} on this process's clock. Returns the
+     * correction, which is 0 unless the reading replaces the wall clock.
+     */
+    long observeReference(int partitionId, CountUpdate.ReferenceClock reading, long sentTimeMillis) {
+        boolean usesWallClock =
+                !anchored && lastSavedMillis != 0 && findReferenceTime().isEmpty();
+        referenceClocksByPartition.put(
+                partitionId, new ReferenceClock(reading.getId(), sentTimeMillis - reading.getTimeMillis()));
+        return usesWallClock && findReferenceTime().isPresent()
+                ? correctTime(estimateTimeSinceStep(), MAX_LEAD_MILLIS)
                 : 0;
+    }
+
+    /** Returns whether a reference clock may still correct the time. A step would make it final. */
+    boolean awaitsReference() {
+        return !anchored
+                && findReferenceTime().isEmpty()
+                && eventLoop.getTimeMillis() - startMillis < REFERENCE_TIMEOUT_MILLIS;
     }
 
     /** Returns {@code step} with the record from which other replicas set their clocks. */
     GateStep addRecord(GateStep step) {
         anchored = true;
+        GateClockRecord.Builder record = GateClockRecord.newBuilder()
+                .setWallLeadMillis(getWallLeadMillis())
+                .setSkippedMillis(skippedMillis)
+                .setUnverifiedMillis(unverifiedMillis);
+        referenceClocksByPartition.values().stream()
+                .limit(MAX_SAVED_REFERENCE_COUNT)
+                .forEach(clock -> record.putReferenceOffsetsMillis(clock.id(), offsetMillis + clock.offsetMillis()));
         return step.toBuilder()
-                .putRecords(
-                        RECORD_KEY,
-                        GateClockRecord.newBuilder()
-                                .setWallLeadMillis(getWallLeadMillis())
-                                .setSkippedMillis(skippedMillis)
-                                .setUnverifiedMillis(unverifiedMillis)
-                                .build()
-                                .toByteString())
+                .putRecords(RECORD_KEY, record.build().toByteString())
                 .build();
     }
 
@@ -151,23 +185,41 @@ final class GateClock {
         return converted.build();
     }
 
-    private long estimateTime(long savedMillis, GateClockRecord saved) {
-        skippedMillis = saved.getSkippedMillis();
-        unverifiedMillis = saved.getUnverifiedMillis();
-        if (recordArrival(savedMillis)) {
-            anchored = true;
-            return savedMillis;
+    private long estimateTime() {
+        boolean timely = recordArrival(lastSavedMillis);
+        anchored |= timely;
+        if (!anchored) {
+            return estimateTimeSinceStep();
         }
-        if (anchored) {
-            return Math.max(getTimeMillis(), savedMillis);
-        }
-        long elapsedMillis = environment.getWallTime().toEpochMilli() - saved.getWallLeadMillis() - savedMillis;
+        skippedMillis = lastSaved.getSkippedMillis();
+        unverifiedMillis = lastSaved.getUnverifiedMillis();
+        return timely ? lastSavedMillis : Math.max(getTimeMillis(), lastSavedMillis);
+    }
+
+    /** Accounts for the time since the last step, and returns the gates' time. */
+    private long estimateTimeSinceStep() {
+        skippedMillis = lastSaved.getSkippedMillis();
+        unverifiedMillis = lastSaved.getUnverifiedMillis();
+        OptionalLong referenceMillis = findReferenceTime();
+        long elapsedMillis =
+                referenceMillis.orElse(environment.getWallTime().toEpochMilli() - lastSaved.getWallLeadMillis())
+                        - lastSavedMillis;
         if (elapsedMillis <= MAX_INITIAL_LEAD_MILLIS) {
-            unverifiedMillis += elapsedMillis > MAX_LAG_MILLIS ? elapsedMillis : 0;
-            return savedMillis + Math.max(0, elapsedMillis);
+            unverifiedMillis += referenceMillis.isEmpty() && elapsedMillis > MAX_LAG_MILLIS ? elapsedMillis : 0;
+            return lastSavedMillis + Math.max(0, elapsedMillis);
         }
         skippedMillis += elapsedMillis <= MAX_OUTAGE_MILLIS ? elapsedMillis : 0;
-        return savedMillis;
+        return lastSavedMillis;
+    }
+
+    /** Returns the gates' time by a reference clock that the last step has read too. */
+    private OptionalLong findReferenceTime() {
+        return referenceClocksByPartition.values().stream()
+                .filter(clock -> lastSaved.containsReferenceOffsetsMillis(clock.id()))
+                .mapToLong(clock -> eventLoop.getTimeMillis()
+                        - clock.offsetMillis()
+                        + lastSaved.getReferenceOffsetsMillisOrThrow(clock.id()))
+                .max();
     }
 
     /** Returns whether the step has arrived without delay. */

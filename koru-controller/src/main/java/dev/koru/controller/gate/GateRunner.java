@@ -48,6 +48,7 @@ public final class GateRunner {
     private final PartitionTracker partitions;
     private final EventLoop gateLoop;
     private final RollbackWarmUp warmUp;
+    private ControllerState adoptedState = ControllerState.getDefaultInstance();
     private boolean stageAdopted;
 
     public GateRunner(NodeContext context, Replica replica, PartitionTracker partitions) {
@@ -136,7 +137,8 @@ public final class GateRunner {
         Set<Long> endedIds = new HashSet<>(drivers.keySet());
         rollouts.forEach(rollout -> endedIds.remove(rollout.getId()));
         endedIds.stream().map(drivers::remove).forEach(RolloutDriver::close);
-        synchronizeClock(rollouts);
+        applyCorrection(inputs.clock().synchronizeTime(rollouts));
+        adoptedState = state;
         for (RolloutRecord rollout : rollouts) {
             RolloutDriver driver = drivers.get(rollout.getId());
             stageAdopted |= driver == null || driver.getStageIndex() != rollout.getStageIndex();
@@ -149,10 +151,16 @@ public final class GateRunner {
 
     private void applyCounts(PartitionUpdate update, long sentTimeMillis, long dataTimeMillis) {
         try {
+            CountUpdate counts = CountUpdate.parseFrom(update.getCounts());
+            if (counts.hasReferenceClock()
+                    && applyCorrection(inputs.clock()
+                            .observeReference(update.getPartitionId(), counts.getReferenceClock(), sentTimeMillis))) {
+                adoptState(adoptedState);
+            }
             inputs.counts()
                     .applyUpdate(
                             update.getPartitionId(),
-                            CountUpdate.parseFrom(update.getCounts()),
+                            counts,
                             inputs.clock().getTimeMillis(),
                             gateLoop.getTimeMillis() - sentTimeMillis);
             inputs.partitions().recordUpdate(update, dataTimeMillis);
@@ -162,8 +170,8 @@ public final class GateRunner {
         }
     }
 
-    private void synchronizeClock(List<RolloutRecord> rollouts) {
-        long correctionMillis = inputs.clock().synchronizeTime(rollouts);
+    /** Returns whether the gates have been closed. */
+    private boolean applyCorrection(long correctionMillis) {
         inputs.counts().setSkippedMillis(inputs.clock().getSkippedMillis());
         inputs.counts().setUnverifiedMillis(inputs.clock().getUnverifiedMillis());
         if (correctionMillis != 0) {
@@ -171,6 +179,7 @@ public final class GateRunner {
             drivers.values().forEach(RolloutDriver::close);
             drivers.clear();
         }
+        return correctionMillis != 0;
     }
 
     private void scheduleReview() {

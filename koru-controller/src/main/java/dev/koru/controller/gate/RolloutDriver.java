@@ -156,6 +156,7 @@ final class RolloutDriver implements AutoCloseable {
                             .addAllJoinedCohortIds(extension.get().cohortIds()))
                     .build());
         } else if (gate.hasPlan()
+                && !inputs.clock().awaitsReference()
                 && nowMillis - rollout.getGateTimeMillis()
                         >= (nextClockStepMillis == 0
                                 ? GateClock.FIRST_STEP_INTERVAL_MILLIS

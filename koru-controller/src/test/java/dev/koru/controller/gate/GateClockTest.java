@@ -13,9 +13,11 @@ import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A critical event counts by when it occurred, whatever happens to the controllers and their clocks. */
 class GateClockTest {
@@ -56,10 +58,14 @@ class GateClockTest {
                 .anyMatch(reason -> reason.matches("The soak has 3... s left.*"));
     }
 
-    @Test
-    void restartWithWallClocksAheadDoesNotShortenTheSoak() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartWithWallClocksAheadDoesNotShortenTheSoak(boolean partitionRestarts) {
         cluster.startRollout(createSpec("release"));
         cluster.runSeconds(60);
+        if (partitionRestarts) {
+            edge.replaceReferenceClock();
+        }
         ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).setWallClockOffset(Duration.ofMinutes(30)));
         restartControllers(ControllerCluster.NAMES, 3);
         cluster.runSeconds(60);
@@ -76,8 +82,59 @@ class GateClockTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1000, PROMOTED", "0, 4300, ROLLED_BACK", "4000, 1000, PROMOTED", "4000, 4300, ROLLED_BACK"})
-    void restartsKeepThePromotionAsTheBoundary(int outageSeconds, int ageSeconds, RolloutState expectedState) {
+    @CsvSource({
+        "600, 3, 120, ROLLED_BACK",
+        "86400, 3, 120, ROLLED_BACK",
+        "-600, 300, 120, PROMOTED",
+        "600, 4000, 4100, ROLLED_BACK",
+        "-600, 4000, 3900, PROMOTED"
+    })
+    void partitionThatOutlivesTheControllersDatesEventsDespiteWrongWallClocks(
+            int offsetSeconds, int outageSeconds, int ageSeconds, RolloutState expectedState) {
+        cluster.startRollout(createSpec("release"));
+        cluster.runSeconds(300);
+        advanceRelease();
+        advanceRelease();
+        cluster.runSeconds(5);
+        ControllerCluster.NAMES.forEach(
+                name -> cluster.getMachine(name).setWallClockOffset(Duration.ofSeconds(offsetSeconds)));
+        restartControllers(ControllerCluster.NAMES, outageSeconds);
+
+        edge.reportLateCrash(0, 1000L * ageSeconds);
+
+        assertStateAfterEvent(expectedState);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartWithWallClocksAheadDoesNotShortenTheWatch(boolean partitionRestarts) {
+        cluster.startRollout(createSpec("release", 1800L));
+        advanceRelease();
+        advanceRelease();
+        cluster.runSeconds(5);
+        if (partitionRestarts) {
+            edge.replaceReferenceClock();
+        }
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).setWallClockOffset(Duration.ofMinutes(40)));
+        restartControllers(ControllerCluster.NAMES, 3);
+
+        cluster.runSeconds(1700);
+        assertThat(cluster.getReleaseStatus().watchedUntil()).isNotNull();
+        cluster.runSeconds(200);
+        assertThat(cluster.getReleaseStatus().watchedUntil()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 1000, false, PROMOTED",
+        "0, 4300, false, ROLLED_BACK",
+        "4000, 1000, false, PROMOTED",
+        "4000, 4300, false, ROLLED_BACK",
+        "4000, 1000, true, PROMOTED",
+        "4000, 4300, true, ROLLED_BACK"
+    })
+    void restartsKeepThePromotionAsTheBoundary(
+            int outageSeconds, int ageSeconds, boolean partitionRestarts, RolloutState expectedState) {
         cluster.startRollout(createSpec("release"));
         advanceRelease();
         cluster.runSeconds(1200);
@@ -86,6 +143,9 @@ class GateClockTest {
             cluster.runSeconds(4000);
             ControllerCluster.NAMES.forEach(name -> restartControllers(List.of(name), 3));
         } else {
+            if (partitionRestarts) {
+                edge.replaceReferenceClock();
+            }
             restartControllers(ControllerCluster.NAMES, outageSeconds);
         }
 
@@ -117,8 +177,12 @@ class GateClockTest {
         cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, "release", request));
     }
 
-    /** Without probes, the gate has nothing to save for long times. */
     private static RolloutSpec createSpec(String name) {
+        return createSpec(name, null);
+    }
+
+    /** Without probes, the gate has nothing to save for long times. */
+    private static RolloutSpec createSpec(String name, @Nullable Long watchSeconds) {
         return new RolloutSpec(
                 name,
                 "v2",
@@ -131,7 +195,7 @@ class GateClockTest {
                 List.of(),
                 0,
                 false,
-                null,
+                watchSeconds,
                 null,
                 List.of(new RolloutSpec.CriticalEvent("crash", 1)),
                 false);

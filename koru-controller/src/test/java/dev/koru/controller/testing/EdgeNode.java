@@ -8,6 +8,7 @@ import dev.koru.controller.state.DesiredStates;
 import dev.koru.gate.count.CountedCohort;
 import dev.koru.gate.count.PartitionCounter;
 import dev.koru.gate.history.FleetHistory;
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.ModelDigests;
 import dev.koru.protocol.Services;
@@ -56,6 +57,7 @@ public final class EdgeNode implements ControllerClient.Listener {
     private ObservedModels observedModels = ObservedModels.getDefaultInstance();
     private boolean publishing = true;
     private int nextSummaryFlags;
+    private long referenceClockId;
     private long secondCount;
     private long requestCount;
 
@@ -129,6 +131,11 @@ public final class EdgeNode implements ControllerClient.Listener {
                 1000 * secondCount - ageMillis,
                 ModelDigests.toModelId(ControllerCluster.getDigest("v2")),
                 1);
+    }
+
+    /** Makes the partition look as if its leader had restarted. */
+    public void replaceReferenceClock() {
+        referenceClockId++;
     }
 
     public void setPublishing(boolean enabled) {
@@ -237,7 +244,12 @@ public final class EdgeNode implements ControllerClient.Listener {
         }
         counter.advanceWatermark(nowMillis);
         PartitionUpdate.Builder update = PartitionUpdate.newBuilder()
-                .setCounts(counter.createUpdate(0).toByteString())
+                .setCounts(counter.createUpdate(0).toBuilder()
+                        .setReferenceClock(CountUpdate.ReferenceClock.newBuilder()
+                                .setId(referenceClockId)
+                                .setTimeMillis(eventLoop.getTimeMillis()))
+                        .build()
+                        .toByteString())
                 .setObservedModels(observedModels);
         if (publishing) {
             broadcast(ControllerRequest.newBuilder().setPartitionUpdate(update));

@@ -3,6 +3,7 @@ package dev.koru.gate.count;
 import dev.koru.gate.proto.CountUpdate;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The cumulative counts of one cohort. A getter without a model sums over all models. */
@@ -26,6 +27,7 @@ public final class CohortCounts {
     private final int id;
     private final FleetCounts fleet;
     private final MetricSums sums;
+    private final CohortStops stops;
     private final RecentTotals recentTotals = new RecentTotals(this);
 
     /** Oldest first. */
@@ -40,6 +42,7 @@ public final class CohortCounts {
         this.id = id;
         this.fleet = fleet;
         sums = new MetricSums(fleet.sums);
+        stops = new CohortStops(fleet);
     }
 
     /** Returns false until the cohort's partition has published it. All counts are 0 until then. */
@@ -61,6 +64,10 @@ public final class CohortCounts {
         return sums;
     }
 
+    public CohortStops getStops() {
+        return stops;
+    }
+
     public RecentTotals getRecentTotals() {
         return recentTotals;
     }
@@ -71,6 +78,15 @@ public final class CohortCounts {
             count += model.getRobotCount(gauge);
         }
         return count;
+    }
+
+    /** Returns the {@link RobotGauge#CRASHED} robots of the models that most robots have not left, without {@code omittedModelId}. */
+    public int countCrashedRobotsOnKeptModels(long omittedModelId) {
+        return Arrays.stream(models)
+                .filter(model -> model.modelId != omittedModelId
+                        && 2 * model.getRobotCount(RobotGauge.REPORTING) >= getRobotCount(RobotGauge.REPORTING))
+                .mapToInt(model -> model.getRobotCount(RobotGauge.CRASHED))
+                .sum();
     }
 
     public double getWorkingSeconds() {
@@ -192,6 +208,15 @@ public final class CohortCounts {
         announceIncident(metricId, modelId, IncidentKind.DROPPED);
     }
 
+    long getTimeMillis() {
+        return fleet.getTimeMillis();
+    }
+
+    void addStop(List<CountUpdate.StopLoop> loops) {
+        stops.addStop(loops, fleet.recordChange(id));
+        announceRobotChange();
+    }
+
     void removeUnusedEventTimes() {
         Arrays.stream(models).forEach(ModelCounts::removeUnusedEventTimes);
     }
@@ -244,6 +269,9 @@ public final class CohortCounts {
             }
         }
         sums.writeRow(row);
+        if (withFloods) {
+            stops.writeRow(row, sinceVersion);
+        }
         return row.build();
     }
 
@@ -252,6 +280,7 @@ public final class CohortCounts {
             model.shiftClock(shiftMillis);
         }
         sums.shiftClock(shiftMillis);
+        stops.shiftClock(shiftMillis);
         recentTotals.shiftClock(shiftMillis);
     }
 
@@ -282,6 +311,10 @@ public final class CohortCounts {
                     announces ? backlogSeconds - gapSeconds * model.getRobotCount(RobotGauge.WORKING) : 0);
         }
         sums.applyRow(row, known, fleet.getTimeMillis());
+        if (row.hasStops()) {
+            stops.applyRow(row.getStops(), clockOffsetMillis);
+            announceRobotChange();
+        }
         if (!known) {
             known = true;
             recentTotals.reset(fleet.getTimeMillis());

@@ -67,6 +67,7 @@ public final class EventCounter {
             if (robot != null && !robotIds.get(robot.id)) {
                 robot.changeGauges(-1);
                 crashedRobots.remove(robot);
+                robot.cohort.stops.removeRobot(robot);
                 robotsById[robot.id] = null;
             }
         }
@@ -132,7 +133,16 @@ public final class EventCounter {
         }
     }
 
-    /** Records that a robot has stopped reporting for a reason that is no evidence, such as an orderly shutdown. */
+    /** Records that a robot has stopped in order. That is no incident. */
+    public void markStopped(int robotId) {
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null && robot.getActivity() != TrackedRobot.Activity.OFFLINE) {
+            robot.cohort.addStop(robot, robot.getModelId(), false);
+            markOffline(robotId);
+        }
+    }
+
+    /** Records that a robot has stopped reporting for a reason that is no evidence, such as a failed gateway. */
     public void markOffline(int robotId) {
         TrackedRobot robot = findRobot(robotId);
         if (robot != null) {
@@ -212,7 +222,11 @@ public final class EventCounter {
 
     /** Records that an agent has just restarted without an orderly stop. A power cut does that too, so it is a silence. */
     public void addRestart(int robotId, long modelId) {
-        addIncident(robotId, BuiltInMetrics.SILENCE, modelId, 0);
+        TrackedRobot robot = findRobot(robotId);
+        if (robot != null) {
+            robot.cohort.addStop(robot, modelId, true);
+            addIncident(robotId, BuiltInMetrics.SILENCE, modelId, 0);
+        }
     }
 
     /** Adds the working time of a gap that has just ended, except the stale part. Call it after adding the events of that time. */
@@ -379,6 +393,7 @@ public final class EventCounter {
             robotsById[robotId] = robot;
         } else if (!robot.cohort.equals(cohort)) {
             robot.changeGauges(-1);
+            robot.cohort.stops.removeRobot(robot);
             robot.cohort = cohort;
             robot.changeGauges(1);
         }

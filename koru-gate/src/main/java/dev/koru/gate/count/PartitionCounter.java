@@ -383,6 +383,7 @@ public final class PartitionCounter {
         robot.lastSummaryMillis = summaryEndMillis;
         robot.lastArrivalMillis = counts.getTimeMillis();
         if ((flags & STOPPED) != 0) {
+            events.markStopped(robot.id);
             robot.setState(TrackedRobot.Activity.OFFLINE, summaryModelId);
         } else if (working || flags == 0) {
             // A summary of a failure alone names a model that the robot may never have run.

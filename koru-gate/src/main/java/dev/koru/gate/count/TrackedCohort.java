@@ -16,6 +16,7 @@ final class TrackedCohort implements RobotCounter {
     final CohortCounts counts;
     final DayRecorder history;
     final List<TrackedRobot> robots = new ArrayList<>();
+    final StopTracker stops = new StopTracker();
 
     /** By metric id, the robots of the latest counted events, newest first. A robot's number is its id plus 1. */
     private int[] recentRobotNumbers = new int[MAX_DISTINCT_DEPTH * (BuiltInMetrics.CRASH + 1)];
@@ -63,6 +64,10 @@ final class TrackedCohort implements RobotCounter {
         }
         lastSilenceMillis = nowMillis;
         return true;
+    }
+
+    void addStop(TrackedRobot robot, long modelId, boolean unclean) {
+        counts.addStop(stops.addStop(robot, modelId, unclean, counts.getTimeMillis()));
     }
 
     /** Limits a nonnegative {@code value} to a multiple of the cohort's running median, which it also updates. */

@@ -38,6 +38,9 @@ final class TrackedRobot {
     /** When the robot's reports last timed out. */
     long timeoutMillis = NEVER;
 
+    /** When the robot last began to report after it was offline. Snapshots omit it. */
+    long returnMillis = NEVER;
+
     private Activity activity = Activity.OFFLINE;
     private long modelId;
     private long crashedModelId;
@@ -85,6 +88,9 @@ final class TrackedRobot {
             activity = newActivity;
             cohort.counts.changeRobotCount(modelId, RobotGauge.WORKING, activity == Activity.WORKING ? 1 : -1);
             return;
+        }
+        if (activity == Activity.OFFLINE) {
+            returnMillis = cohort.counts.getTimeMillis();
         }
         changeGauges(-1);
         activity = newActivity;

@@ -26,6 +26,8 @@ public final class Layout {
 
     public static final int FIRST_POOLED_POSITION = 2;
 
+    private static final double MIN_CONTINUOUS_WORKING_SHARE = 0.7;
+
     private static final List<Scope.Kind> KINDS = List.of(
             Scope.Kind.KIND_COHORT,
             Scope.Kind.KIND_SITE,
@@ -114,6 +116,11 @@ public final class Layout {
 
     public int getRobotCount(int cohort) {
         return robotCounts[cohort];
+    }
+
+    /** Returns whether the history has a day on which the cohort worked for so long that it had no shift off. */
+    public boolean worksAroundTheClock(int cohort) {
+        return plan.getCohorts(cohort).getUsualWorkingCount() >= MIN_CONTINUOUS_WORKING_SHARE * robotCounts[cohort];
     }
 
     public List<Integer> listCohortIds(IntStream cohorts) {

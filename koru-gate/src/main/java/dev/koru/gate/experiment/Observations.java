@@ -68,6 +68,11 @@ public final class Observations {
         return counts.getUnverifiedMillis();
     }
 
+    /** Returns the time that has certainly passed since {@code timeMillis}, when {@link #getUnverifiedMillis} was {@code unverifiedMillis}. */
+    public long getVerifiedMillisSince(long timeMillis, long unverifiedMillis) {
+        return Math.max(0, getTimeMillis() - timeMillis - Math.max(0, getUnverifiedMillis() - unverifiedMillis));
+    }
+
     /** See {@link FleetCounts#getOldestQueuedMillis}. */
     public long getOldestQueuedMillis() {
         return counts.getOldestQueuedMillis();

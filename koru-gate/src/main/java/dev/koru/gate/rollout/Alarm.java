@@ -22,6 +22,8 @@ record Alarm(
     private static final String FLOOD_NOTE =
             "Many robots have events without a pause, and the debounce drops nearly all of them.";
 
+    private static final String MILD_RISE_NOTE = "The rise is small, but it has lasted.";
+
     static Alarm ofRule(Evidence.Rule rule, int scope, int metric, String note) {
         return new Alarm(rule, scope, metric, 1, 1, null, note);
     }
@@ -37,6 +39,28 @@ record Alarm(
     /** Returns a suspicion whose rule has consulted the controls already. */
     static Alarm ofFlood(int scope, int metric, double observedCount, double expectedCount) {
         return new Alarm(Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, FLOOD_NOTE);
+    }
+
+    /** Returns a suspicion of robots that have stopped. No count of incidents shows them. */
+    static Alarm ofStops(int scope, int metric, double observedCount, double expectedCount) {
+        return new Alarm(
+                Evidence.Rule.RULE_DETECTOR,
+                scope,
+                metric,
+                observedCount,
+                expectedCount,
+                null,
+                "Most robots have shut down or restarted on the candidate.");
+    }
+
+    /** Returns a suspicion of the {@link MildRiseDetector}. */
+    static Alarm ofMildRise(int scope, int metric, double observedCount, double expectedCount) {
+        return new Alarm(
+                Evidence.Rule.RULE_DETECTOR, scope, metric, observedCount, expectedCount, null, MILD_RISE_NOTE);
+    }
+
+    boolean isMild() {
+        return note.equals(MILD_RISE_NOTE);
     }
 
     boolean isFlood() {

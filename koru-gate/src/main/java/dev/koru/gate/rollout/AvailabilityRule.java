@@ -10,13 +10,19 @@ import java.util.stream.IntStream;
  * A rule for cohorts whose robots have stopped. They add no further events, so no test of rates might ever decide. Such a rule
  * applies in every stage, in the watch and in probes.
  */
-abstract sealed class AvailabilityRule permits CrashRule, SilenceRule {
+abstract sealed class AvailabilityRule permits CrashRule, ShutdownRule, SilenceRule, StopLoopRule {
     static final long CHECK_INTERVAL_MILLIS = 1000;
 
     /** A loss or failure that begins this soon after a switch is attributed to it. A later one may be the end of a shift. */
     static final long MAX_ATTRIBUTION_DELAY_MILLIS = 1_800_000;
 
     static final int MIN_SITE_COUNT = 3;
+
+    /** Among this many canaries, local trouble rarely coincides with a switch. */
+    static final int MAX_PROMPT_CANARY_COUNT = 30;
+
+    /** The ratio with which stops are probed. It does not override a freeze window. */
+    static final double SUSPECTED_RATIO = 6;
 
     final RolloutContext context;
     final Layout layout;

@@ -112,11 +112,15 @@ final class CrashRule extends AvailabilityRule {
 
     private boolean haveControlsCrashed(int cohort) {
         return streamControls(layout.getSite(cohort))
-                .anyMatch(control -> 2
-                                * (context.observations.getCohort(control).getRobotCount(RobotGauge.CRASHED)
-                                        - context.observations
-                                                .getCandidate(control)
-                                                .getRobotCount(RobotGauge.CRASHED))
-                        > context.observations.getRobotCount(control));
+                .filter(control -> !assignments.isExcluded(control))
+                .anyMatch(control ->
+                        2 * countCrashedControlRobots(control) > context.observations.getRobotCount(control));
+    }
+
+    /** Crashes on a model that the control has left, such as another rollout's candidate, say nothing about its site. */
+    private int countCrashedControlRobots(int control) {
+        return context.observations
+                .getCohort(control)
+                .countCrashedRobotsOnKeptModels(layout.getSpec().getCandidateModelId());
     }
 }

@@ -18,6 +18,12 @@ final class DenseLevelDetector {
     /** The score counts windows at twice the first stage's limit. This is 12 hours of them. */
     private static final double THRESHOLD = 36;
 
+    /** The same for the working share of a site or class, which follows demand less than other dense metrics do. */
+    private static final double WORKING_SHARE_THRESHOLD = 12;
+
+    /** A cohort below this working share may be off shift. */
+    private static final double MAX_OFF_SHIFT_SHARE = 0.1;
+
     private static final double MAX_WINDOW_SCORE = 4;
 
     /** Each alarm multiplies its scope's threshold by this, because the history may be out of date. */
@@ -66,9 +72,7 @@ final class DenseLevelDetector {
             addCohort(cohort, arms[cohort] == Arm.CANDIDATE, observed, expected);
         }
         boolean alarmRaised = false;
-        // Robots that idle for days at one site or in one task are ordinary.
-        int narrowestScope = definition.getId() == BuiltInMetrics.WORKING_SHARE ? layout.getFleetScope() : 0;
-        for (int scope = layout.getFleetScope(); scope >= narrowestScope; scope--) {
+        for (int scope = layout.getFleetScope(); scope >= 0; scope--) {
             if (!(expected[scope] > 0)) {
                 continue;
             }
@@ -86,13 +90,25 @@ final class DenseLevelDetector {
             double gain = (ratio - 1) / (Tolerances.getLimitRatio(definition, true) - 1) - 1;
             scores[scope] = Math.max(0, scores[scope] + Math.min(MAX_WINDOW_SCORE, gain));
             // One alarm per window, the widest first, bounds the switches that a wrong history can cause.
-            if (!alarmRaised && gain > 0 && scores[scope] >= THRESHOLD * Math.pow(BACKOFF, alarmCounts[scope])) {
+            if (!alarmRaised
+                    && gain > 0
+                    && scores[scope] >= getThreshold(scope) * Math.pow(BACKOFF, alarmCounts[scope])) {
                 context.alarms.raiseAlarm(Alarm.ofSuspicion(scope, metric, ratio, 1));
                 scores[scope] = 0;
                 alarmCounts[scope]++;
                 alarmRaised = true;
             }
         }
+    }
+
+    private double getThreshold(int scope) {
+        return isWorkingShare() && !layout.isCohort(scope) && scope != layout.getFleetScope()
+                ? WORKING_SHARE_THRESHOLD
+                : THRESHOLD;
+    }
+
+    private boolean isWorkingShare() {
+        return definition.getId() == BuiltInMetrics.WORKING_SHARE;
     }
 
     private void addCohort(int cohort, boolean onCandidate, double[] observed, double[] expected) {
@@ -104,7 +120,10 @@ final class DenseLevelDetector {
             double expectedNumerator =
                     context.observations.getDenseBaselines(metric).getUsualValue(cohort) * addedDenominator;
             double eventCount = DenseArms.countEvents(definition, addedDenominator, expectedNumerator);
-            for (int scope : layout.getScopes(cohort)) {
+            boolean offShift = isWorkingShare()
+                    && !layout.worksAroundTheClock(cohort)
+                    && numerator - numerators[cohort] < MAX_OFF_SHIFT_SHARE * addedDenominator;
+            for (int scope : offShift ? new int[] {layout.getFleetScope()} : layout.getScopes(cohort)) {
                 observed[scope] += numerator - numerators[cohort];
                 expected[scope] += expectedNumerator;
                 windowEventCounts[scope] += eventCount;

@@ -62,6 +62,7 @@ final class Detectors {
     private final SiteRates siteRates;
     private final SlowDetectors slow;
     private final RepeatDetector repeats;
+    private final MildRiseDetector mildRises;
     private final ObstructionFilter obstructions;
 
     /** They were selected for their high rates, so the gross harm rule ignores them. */
@@ -89,6 +90,7 @@ final class Detectors {
         siteRates = new SiteRates(layout);
         slow = new SlowDetectors(layout, context.baselines);
         repeats = new RepeatDetector(context);
+        mildRises = new MildRiseDetector(context);
         obstructions = new ObstructionFilter(context);
         toleratedRatios = layout.getSpec().getMetricsList().stream()
                 .mapToDouble(Tolerances::getToleratedRatio)
@@ -106,6 +108,7 @@ final class Detectors {
         }
         if (watched[cohort] && kind != IncidentKind.RECOUNT) {
             repeats.addEvent(cohort, metric, kind.isCounted());
+            mildRises.addEvent(cohort, metric);
         }
         if (!watched[cohort] || !obstructions.acceptEvent(cohort, metric, kind)) {
             return;
@@ -197,6 +200,7 @@ final class Detectors {
             for (int metric = 0; metric < metricCount && windowSeconds[cohort] > 0; metric++) {
                 float expectedCount = (float) (getRobotRate(metric, cohort) * windowSeconds[cohort]);
                 repeats.addExpectedEvents(cohort, metric, expectedCount);
+                mildRises.addExpectedEvents(cohort, metric, expectedCount);
                 for (int scope : layout.getScopes(cohort)) {
                     slow.addExpectedEvents(scope, metric, expectedCount);
                 }
@@ -205,6 +209,7 @@ final class Detectors {
         }
         slow.finishWindow(context.getTimeMillis(), this::raiseSuspicion);
         repeats.finishWindow();
+        mildRises.finishWindow();
     }
 
     /** Forgets the evidence of every scope of which {@code probedCohorts} are half or more. */
@@ -229,6 +234,7 @@ final class Detectors {
         slow.resetScore(scope, metric);
         if (layout.isPooled(scope)) {
             repeats.resetScore(scope, metric);
+            mildRises.resetScore(scope, metric);
         }
     }
 

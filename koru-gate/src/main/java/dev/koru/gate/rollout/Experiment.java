@@ -56,16 +56,20 @@ final class Experiment {
             this.fields = fields;
         }
 
-        void awaitOrigin(BooleanSupplier switched, long washoutMillis) {
-            if (period == null || origin != null) {
-                return;
-            }
-            if (switchedMillis == Long.MAX_VALUE && observations.getTimeMillis() >= nextScanMillis) {
+        void observeSwitches(BooleanSupplier switched) {
+            if (period != null
+                    && origin == null
+                    && switchedMillis == Long.MAX_VALUE
+                    && observations.getTimeMillis() >= nextScanMillis) {
                 nextScanMillis = observations.getTimeMillis()
                         + scanIntervalMillis * (period.getDraw().getDrawnCount() / COHORTS_PER_SCAN_INTERVAL);
                 switchedMillis = switched.getAsBoolean() ? observations.getTimeMillis() : Long.MAX_VALUE;
             }
-            if (observations.getTimeMillis() - washoutMillis >= switchedMillis) {
+        }
+
+        void awaitOrigin(BooleanSupplier switched, long washoutMillis) {
+            observeSwitches(switched);
+            if (period != null && origin == null && observations.getTimeMillis() - washoutMillis >= switchedMillis) {
                 origin = new Origin(observations, getPeriod().getDraw().getCohorts(), fields);
                 records.writeRecord(key, origin.toRecord());
             }
@@ -161,7 +165,12 @@ final class Experiment {
                 washoutMillis);
     }
 
-    /** The same for sums. A switch interrupts work, so nearly every robot must have finished it, {@code pauseMillis} ago. */
+    /** Notes the time from which {@link #awaitOrigin} counts the washout of a period that must end, and saves nothing. */
+    void observeSwitches(double switchedShare) {
+        incidentStart.observeSwitches(() -> hasSwitched(switchedShare, true));
+    }
+
+    /** Does what {@link #awaitOrigin} does, for sums. A switch interrupts work, so nearly every robot must have finished it, {@code pauseMillis} ago. */
     void awaitDenseOrigin(boolean mustEnd, long pauseMillis) {
         denseStart.awaitOrigin(
                 () -> hasSwitched(DENSE_SWITCHED_SHARE, mustEnd),

@@ -151,17 +151,18 @@ final class FloodRule {
 
     /** The floods of a few robots are faulty hardware or an obstruction, unless the cohort has hardly any others. */
     private boolean isFlooded(int cohort, int metric) {
-        int floodingCount = isWatched(cohort) ? countFloodingRobots(cohort, metric, true) : 0;
+        int floodingCount = isWatched(cohort, metric) ? countFloodingRobots(cohort, metric, true) : 0;
         int workingCount = context.observations.getCandidate(cohort).getRobotCount(RobotGauge.WORKING);
         return floodingCount >= (context.observations.getRobotCount(cohort) > MIN_ROBOT_COUNT ? MIN_ROBOT_COUNT : 1)
                 && 3 * floodingCount
                         >= (floodingCount > RateComparison.RARE_OBSTRUCTED_ROBOT_COUNT ? 1 : 2) * workingCount
-                && Arrays.stream(layout.getScopes(cohort)).noneMatch(context.offsets::acceptsFlood);
+                && Arrays.stream(layout.getScopes(cohort))
+                        .noneMatch(scope -> context.offsets.acceptsFlood(scope, metric));
     }
 
-    private boolean isWatched(int cohort) {
+    private boolean isWatched(int cohort, int metric) {
         return context.assignments.isOnCandidate(cohort)
-                && !context.assignments.isProbed(cohort)
+                && (!context.assignments.isProbed(cohort) || context.preemptingFloodMetrics[cohort].test(metric))
                 && !context.assignments.isInWashout(cohort);
     }
 

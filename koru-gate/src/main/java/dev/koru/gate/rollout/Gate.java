@@ -3,6 +3,7 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.design.GateCohort;
 import dev.koru.gate.proto.GatePlan;
+import dev.koru.gate.proto.StageRecord;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateHold;
@@ -110,6 +111,7 @@ public final class Gate implements AutoCloseable {
         counts.advanceTime(nowMillis);
         if (!ended) {
             monitors.runDueChecks();
+            probes.getProbes().forEach(Probe::observeSwitches);
         }
     }
 
@@ -268,9 +270,7 @@ public final class Gate implements AutoCloseable {
             reportOutages(decision);
         }
         if (stage.isPromoted()) {
-            if (nowMillis - stage.getRecord().getPromotionMillis()
-                            >= context.layout.getSpec().getWatchMillis()
-                    && probes.endAllProbes(decision)) {
+            if (getWatchedMillis() >= context.layout.getSpec().getWatchMillis() && probes.endAllProbes(decision)) {
                 decision.endWatch();
             }
             return;
@@ -298,6 +298,16 @@ public final class Gate implements AutoCloseable {
             advanceListener.run();
             leaveStage(decision);
         }
+    }
+
+    /** Returns the time for which the watch has certainly lasted. */
+    private long getWatchedMillis() {
+        StageRecord record = stage.getRecord();
+        return context.observations.getVerifiedMillisSince(
+                record.getPromotionMillis(),
+                record.hasPromotionUnverifiedMillis()
+                        ? record.getPromotionUnverifiedMillis()
+                        : record.getStartUnverifiedMillis());
     }
 
     private boolean mayLeaveStage(Decision decision) {
@@ -336,6 +346,12 @@ public final class Gate implements AutoCloseable {
                     Alarm.ofSuspicion(fleet, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
                     "Most cohorts on the candidate have been silent for 10 minutes, and no controls show whether it is the cause.");
         }
+        monitors.shutdownRule
+                .findStoppedScope()
+                .ifPresent(
+                        scope -> decision.reportAlarm(
+                                Alarm.ofSuspicion(scope, context.layout.findMetric(BuiltInMetrics.SILENCE), 1, 1),
+                                "Most of these robots usually work around the clock, but have been shut down for 10 minutes. No controls show whether the candidate is the cause."));
         if (!stage.isPromoted() && !stages.allowsRedraw() && new Holds(context).hasLostAllCanaries()) {
             decision.reportAlarm(
                     Alarm.ofRule(Evidence.Rule.RULE_NONE, fleet, context.layout.findMetric(BuiltInMetrics.CRASH), ""),

@@ -2,6 +2,7 @@ package dev.koru.gate.rollout;
 
 import dev.koru.gate.count.RobotGauge;
 import dev.koru.gate.design.Baselines;
+import dev.koru.gate.design.Layout;
 import dev.koru.gate.design.StageSchedule;
 import dev.koru.gate.design.Tolerances;
 import dev.koru.gate.experiment.CountSample;
@@ -13,11 +14,13 @@ import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.proto.OffsetRecord;
 import dev.koru.gate.proto.OffsetRecordOrBuilder;
 import dev.koru.gate.proto.ProbeRecord;
+import dev.koru.protocol.BuiltInMetrics;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -26,6 +29,11 @@ import java.util.stream.IntStream;
 final class IncidentProbe extends Probe {
     private static final double[] LOCAL_BETS = {9, 3};
     private static final double[] POOLED_BETS = {9, 3, Math.sqrt(3)};
+    private static final double[] MILD_BETS = {3, Math.sqrt(3), 1.3};
+
+    /** A period of a mild rise has this many events over the squared logarithm of its ratio. */
+    private static final double MILD_PERIOD_EVENT_COUNT = 30;
+
     private static final double LOG_CLEAR_LEVEL = Math.log(0.05);
 
     // An undecided probe points to the candidate above a log likelihood ratio that falls from 5 to 1.5 after two days.
@@ -89,6 +97,8 @@ final class IncidentProbe extends Probe {
      */
     private static final double MIN_SUSPECT_PROGRESS = 0.1;
 
+    private static final double MAX_COUNT_OVER_EXPECTED = 3;
+
     private static final double SATURATED_RECOUNT_SHARE = 0.3;
 
     /** Whether the period that is being scored counts the recounts of the probe's metric. */
@@ -103,22 +113,13 @@ final class IncidentProbe extends Probe {
         List<Double> zeros = Collections.nCopies(context.layout.getIncidentMetricCount(), 0.0);
         state.addHarmTests(Wealth.createTest(state.getScope(), state.getMetric()))
                 .addAllObservedCounts(zeros)
-                .addAllExpectedCounts(zeros);
-        if (getOffset().getRiseAgeMillis() > 0) {
-            state.setLongWashoutMillis(Math.min(TIMEOUT_MILLIS, getOffset().getRiseAgeMillis()));
-        } else if (hasAcceptedLargeRise()) {
-            state.setLongWashoutMillis(Math.round(Math.min(
-                    (double) MAX_LONG_WASHOUT_MILLIS, (double) MIN_LONG_WASHOUT_MILLIS * BACKOFF * getBackoff())));
-            drawSample(decision.getRandom());
-        } else if (isRecurrence() && getOffset().getSharedRise()) {
-            // After a rise on both models, only harm that outlasts a switch remains possible. A sample can show that.
-            state.setLongWashoutMillis(MIN_LONG_WASHOUT_MILLIS);
-            drawSample(decision.getRandom());
-        } else if (!omitAgedCohorts(decision.getRandom()) && isRecurrence()) {
-            // Harm that needs a while to build up, such as a leak, vanishes with each switch and returns after the
-            // probe.
-            state.setLongWashoutMillis(
-                    Math.max(state.getStartMillis() - getOffset().getProvisionalMillis(), MIN_LONG_WASHOUT_MILLIS));
+                .addAllExpectedCounts(zeros)
+                .addAllOldObservedCounts(zeros)
+                .addAllOldExpectedCounts(zeros)
+                .setStartAgeMillis(AgedCohorts.computeMedianAgeMillis(
+                        context, streamCohorts().toArray()));
+        if (!state.getMild()) {
+            planWashout(decision);
         }
         streamSample().forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         state.setNextDrawMillis(context.getTimeMillis() + FIRST_PERIOD_MILLIS);
@@ -158,6 +159,61 @@ final class IncidentProbe extends Probe {
                 .setExpectedCounts(state.getMetric(), counts.expectedCount())
                 .setCandidateObservedCount(counts.observedCount())
                 .setCandidateExpectedCount(counts.expectedCount());
+    }
+
+    /** Chooses the washout and the sample by what earlier probes of the scope have found. */
+    private void planWashout(Decision decision) {
+        long loopUptimeMillis = streamCohorts()
+                .mapToLong(cohort -> StopLoopRule.getLoop(context, cohort).getMaxUptimeMillis())
+                .max()
+                .orElse(0);
+        if (countsStops() && loopUptimeMillis > 0) {
+            // A shorter period would end before its robots stop.
+            state.setLongWashoutMillis(loopUptimeMillis);
+        } else if (getOffset().getRiseAgeMillis() > 0) {
+            state.setLongWashoutMillis(Math.min(TIMEOUT_MILLIS, getOffset().getRiseAgeMillis()));
+        } else if (hasAcceptedLargeRise()) {
+            state.setLongWashoutMillis(Math.round(Math.min(
+                    (double) MAX_LONG_WASHOUT_MILLIS, (double) MIN_LONG_WASHOUT_MILLIS * BACKOFF * getBackoff())));
+            drawSample(decision.getRandom());
+        } else if (isRecurrence() && getOffset().getSharedRise()) {
+            // After a rise on both models, only harm that outlasts a switch remains possible. A sample can show that.
+            state.setLongWashoutMillis(MIN_LONG_WASHOUT_MILLIS);
+            drawSample(decision.getRandom());
+        } else if (!omitAgedCohorts(decision.getRandom()) && isRecurrence()) {
+            // Harm that needs a while to build up, such as a leak, vanishes with each switch and returns after the
+            // probe.
+            state.setLongWashoutMillis(
+                    Math.max(state.getStartMillis() - getOffset().getProvisionalMillis(), MIN_LONG_WASHOUT_MILLIS));
+        }
+    }
+
+    /** Returns whether {@code suspicion} may take its cohorts from this probe. */
+    boolean yieldsTo(Alarm suspicion) {
+        Layout layout = context.layout;
+        if (layout.isDense(suspicion.metric()) || suspicion.isMild()) {
+            return false;
+        }
+        if (suspicion.isFlood()) {
+            return yieldsToFlood(suspicion.metric());
+        }
+        return state.getMild()
+                ? layout.isPooled(suspicion.scope())
+                : suspicion.metric() == state.getMetric()
+                        && context.offsets.getOffset(suspicion.scope()).getRiseAgeMillis() > 0
+                        && suspicion.scope() > state.getScope()
+                        && !favorsHarm();
+    }
+
+    @Override
+    boolean yieldsToFlood(int metric) {
+        return state.getMild()
+                || (metric != state.getMetric() && state.getSuspectedRatio() < Probes.FREEZE_OVERRIDING_RATIO);
+    }
+
+    /** A probe of silence also counts the robots that stop in order. The draw keeps the end of a shift from deciding it. */
+    private boolean countsStops() {
+        return context.layout.getMetricId(state.getMetric()) == BuiltInMetrics.SILENCE;
     }
 
     private boolean isRecurrence() {
@@ -214,7 +270,8 @@ final class IncidentProbe extends Probe {
         if (context.layout.isAvailability(state.getMetric())) {
             streamCohorts()
                     .filter(cohort -> !isActive(cohort)
-                            && context.observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT) > 0
+                            && (context.observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT) > 0
+                                    || countStops(cohort, state.getStartMillis()) > 0)
                             && decision.canRedraw(cohort))
                     .forEach(cohort -> context.assignments.setProbeArm(cohort, Assignments.Arm.OLD));
         }
@@ -244,10 +301,11 @@ final class IncidentProbe extends Probe {
     Period drawPeriod(int[] cohorts, RandomGenerator random) {
         int scope = state.getScope();
         long washoutMillis = context.assignments.getProbeWashoutMillis();
-        double blockSize =
-                state.getSampleSize() > 0 && state.getLongWashoutMillis() > 0 ? 2 : computeBlockSize(cohorts.length);
+        double blockSize = state.getMild() || (state.getSampleSize() > 0 && state.getLongWashoutMillis() > 0)
+                ? 2
+                : computeBlockSize(cohorts.length);
         state.setPeriodMillis(Math.max(computePeriodMillis(), Math.max(washoutMillis, computeLongPeriodMillis())));
-        Draw draw = blockSize <= 2 && getHarmProgress() > MIN_SUSPECT_PROGRESS
+        Draw draw = blockSize <= 2 && !state.getMild() && getHarmProgress() > MIN_SUSPECT_PROGRESS
                 ? Draw.drawThird(context.layout, cohorts, random)
                 : Draw.drawShare(context.layout, cohorts, 1 / Math.max(2, blockSize), random);
         if (context.layout.isCohort(scope)) {
@@ -265,6 +323,13 @@ final class IncidentProbe extends Probe {
     @Override
     boolean isActive(int cohort) {
         return context.observations.getWorkingCount(cohort) > 0;
+    }
+
+    @Override
+    void observeSwitches() {
+        if (!context.layout.isAvailability(state.getMetric())) {
+            experiment.observeSwitches(SWITCHED_SHARE);
+        }
     }
 
     @Override
@@ -293,27 +358,57 @@ final class IncidentProbe extends Probe {
         IntStream.range(0, context.layout.getIncidentMetricCount()).forEach(metric -> addTotals(origin, metric));
         int metric = state.getMetric();
         double referenceLevel = computeReferenceLevel(origin, metric);
-        CountSample sample = new CountSample(
-                period,
-                metric,
-                context.selectTested(state.getScope()),
-                row -> origin.getIncrease(Field.DEBOUNCED, metric, row) + countRecounts(origin, metric, row),
-                row -> referenceLevel * period.getDebouncedRate(metric, row) * origin.getWorkingSeconds(row));
-        sample.cancelRatio(Tolerances.getToleratedRatio(context.layout.getMetric(metric)), random);
-        sample.equalizeWork(period.compareExposure(metric, origin, origin::getWorkingSeconds), random);
+        IntToDoubleFunction observedCounts = row -> origin.getIncrease(Field.DEBOUNCED, metric, row)
+                + countRecounts(origin, metric, row)
+                + countStops(origin, metric, row);
+        IntToDoubleFunction expectedCounts =
+                row -> referenceLevel * period.getDebouncedRate(metric, row) * origin.getWorkingSeconds(row);
+        CountSample sample = createSample(origin, observedCounts, expectedCounts, random);
         DoubleStream payoffs = Arrays.stream(sample.computeProbePayoffs(computeLevel(), getBets()));
-        if (context.layout.isPooled(state.getScope())) {
+        if (isWide()) {
             payoffs = DoubleStream.concat(
-                    payoffs, DoubleStream.of(sample.computeProbePayoff(computeLevel(), POOLED_BETS[1], ROBUST_HEDGE)));
+                    payoffs,
+                    DoubleStream.of(
+                            sample.computeProbePayoff(computeLevel(), getBets()[1], ROBUST_HEDGE),
+                            computeCappedPayoff(origin, observedCounts, expectedCounts, random)));
         }
         state.setHarmTests(0, Wealth.addPayoffs(state.getHarmTests(0), payoffs.toArray()));
-        if (computeLogLikelihoodRatio() > LOG_CLEAR_LEVEL) {
+        if ((isWide() && getHarmProgress() > MIN_SUSPECT_PROGRESS) || computeLogLikelihoodRatio() > LOG_CLEAR_LEVEL) {
             return false;
         }
         double ageEvidence = computeAgeEvidence();
         return ageEvidence <= 0
                 || ageEvidence >= AgedCohorts.MIN_EVIDENCE
                 || state.getFinishedPeriodCount() >= MAX_AGED_PERIOD_COUNT;
+    }
+
+    private CountSample createSample(
+            Origin origin,
+            IntToDoubleFunction observedCounts,
+            IntToDoubleFunction expectedCounts,
+            RandomGenerator random) {
+        int metric = state.getMetric();
+        Period period = experiment.getPeriod();
+        CountSample sample =
+                new CountSample(period, metric, context.selectTested(state.getScope()), observedCounts, expectedCounts);
+        sample.cancelRatio(Tolerances.getToleratedRatio(context.layout.getMetric(metric)), random);
+        sample.equalizeWork(period.compareExposure(metric, origin, origin::getWorkingSeconds), random);
+        return sample;
+    }
+
+    /** Bets on counts that are capped near their expected values, so that one obstruction cannot outweigh a rare metric's other events. */
+    private double computeCappedPayoff(
+            Origin origin,
+            IntToDoubleFunction observedCounts,
+            IntToDoubleFunction expectedCounts,
+            RandomGenerator random) {
+        IntToDoubleFunction cappedCounts = row -> Math.min(
+                observedCounts.applyAsDouble(row),
+                Math.ceil(MAX_COUNT_OVER_EXPECTED * expectedCounts.applyAsDouble(row)));
+        int rowCount = experiment.getPeriod().getDraw().getDrawnCount();
+        double level = (IntStream.range(0, rowCount).mapToDouble(cappedCounts).sum() + 1)
+                / (IntStream.range(0, rowCount).mapToDouble(expectedCounts).sum() + 1);
+        return createSample(origin, cappedCounts, expectedCounts, random).computeProbePayoffs(level, POOLED_BETS[1])[0];
     }
 
     /**
@@ -374,10 +469,20 @@ final class IncidentProbe extends Probe {
         double[] bets = getBets();
         double bet = bets[bets.length - 1] * Tolerances.getToleratedRatio(context.layout.getMetric(metric));
         double excessCount = (bet - 1) * state.getCandidateExpectedCount();
-        double baselineCost = excessCount * context.offsets.getFactor(state.getScope(), metric);
+        double baselineCost = excessCount * context.offsets.getFactor(state.getScope(), metric) * computeActivity();
         double armCost =
                 state.getObservedCounts(metric) * Math.log1p(excessCount / (state.getExpectedCounts(metric) + 1e-9));
         return state.getCandidateObservedCount() * Math.log(bet) - Math.max(baselineCost, armCost);
+    }
+
+    /** Returns the level of the other metrics, if it is below 1. A quiet shift must not make a harmed arm look normal. */
+    private double computeActivity() {
+        return context.layout.isAvailability(state.getMetric())
+                ? 1
+                : Math.min(
+                        1,
+                        ActivityLevel.estimateLevel(
+                                context.layout, state.getMetric(), state::getObservedCounts, state::getExpectedCounts));
     }
 
     /** With a long washout, the cohorts outside the sample are random ones instead. */
@@ -399,7 +504,17 @@ final class IncidentProbe extends Probe {
     }
 
     private double[] getBets() {
-        return context.layout.isPooled(state.getScope()) ? POOLED_BETS : LOCAL_BETS;
+        if (state.getMild() && state.getScope() == context.layout.getFleetScope()) {
+            return MILD_BETS;
+        }
+        return isWide() ? POOLED_BETS : LOCAL_BETS;
+    }
+
+    /** Returns whether the scope is pooled, or is a site that has most of the fleet. */
+    private boolean isWide() {
+        return context.layout.isPooled(state.getScope())
+                || (!context.layout.isCohort(state.getScope())
+                        && 2 * context.layout.getMembers(state.getScope()).length > context.layout.getCohortCount());
     }
 
     /**
@@ -407,6 +522,10 @@ final class IncidentProbe extends Probe {
      * If the rise lasts on the aged cohorts alone, a further probe follows at once.
      */
     void saveOffset(boolean cleared) {
+        if (state.getMild()) {
+            MildRiseDetector.recordClear(context, state.getScope(), state.getMetric());
+            return;
+        }
         OffsetRecord.Builder offset = getOffset().toBuilder().clearFactors().clearRiseAgeMillis();
         if (cleared && computeAgeEvidence() >= AgedCohorts.MIN_EVIDENCE) {
             offset.setRiseAgeMillis(AgedCohorts.computeMedianAgeMillis(context, listAgedCohorts()));
@@ -417,11 +536,8 @@ final class IncidentProbe extends Probe {
                     .setSharedRise(state.getObservedCounts(state.getMetric())
                             > SHARED_RISE_RATIO * state.getExpectedCounts(state.getMetric()));
         } else {
-            for (int metric = 0; metric < state.getObservedCountsCount(); metric++) {
-                double count =
-                        state.getObservedCounts(metric) - (metric == state.getMetric() ? state.getRecountCount() : 0);
-                offset.addFactors((float) Math.max(1, (count + 1) / (state.getExpectedCounts(metric) + 1)));
-            }
+            IntStream.range(0, state.getObservedCountsCount())
+                    .forEach(metric -> offset.addFactors((float) Math.max(1, computeAcceptedLevel(metric))));
             boolean probesSoon = offset.getClearCount() == 0 && isLargeRise(offset);
             offset.setExpiryMillis(context.getTimeMillis()
                             + Math.round(Math.min(
@@ -430,9 +546,33 @@ final class IncidentProbe extends Probe {
                                             * getBackoff())))
                     .setFlooded(state.getRecountCount()
                             > SATURATED_RECOUNT_SHARE * state.getObservedCounts(state.getMetric()))
+                    .setFloodedMetric(state.getMetric())
                     .setClearCount(offset.getClearCount() + 1);
         }
         context.offsets.setOffset(state.getScope(), offset.build());
+        if (cleared && hasRiseEnded()) {
+            LeakSuspicion.recordEndedRise(context, state);
+        } else if (state.getLongWashoutMillis() > 0) {
+            LeakSuspicion.forgetRises(context, state.getScope(), state.getMetric());
+        }
+    }
+
+    /** The probe has tested only its own metric, so the others are accepted at their level on the old model. */
+    private double computeAcceptedLevel(int metric) {
+        if (metric != state.getMetric() && state.getOldObservedCountsCount() > 0) {
+            return (state.getOldObservedCounts(metric) + 1) / (state.getOldExpectedCounts(metric) + 1);
+        }
+        double omittedCount = metric == state.getMetric() ? state.getRecountCount() + state.getStopCount() : 0;
+        return (state.getObservedCounts(metric) - omittedCount + 1) / (state.getExpectedCounts(metric) + 1);
+    }
+
+    /** Returns whether the rise was gone on both models after the switches, and no aged cohorts show what would have happened without them. */
+    private boolean hasRiseEnded() {
+        return state.getLongWashoutMillis() == 0
+                && !context.layout.isAvailability(state.getMetric())
+                && listAgedCohorts().length == 0
+                && state.getObservedCounts(state.getMetric())
+                        <= SHARED_RISE_RATIO * state.getExpectedCounts(state.getMetric());
     }
 
     private OffsetRecord getOffset() {
@@ -492,6 +632,12 @@ final class IncidentProbe extends Probe {
                 / Math.log(estimateRatio())
                 * switchBudgetFactor
                 * getBackoff();
+        if (state.getMild()) {
+            // The suspected rate assumes the estimated ratio in both arms.
+            eventCount = MILD_PERIOD_EVENT_COUNT
+                    * estimateRatio()
+                    / Math.pow(Math.log(Math.max(MILD_BETS[2], state.getSuspectedRatio())), 2);
+        }
         // A cohort that goes silent adds no further events, so the first periods must not wait for them.
         double maxMillis = context.layout.isAvailability(state.getMetric())
                 ? FIRST_AVAILABILITY_PERIOD_MILLIS
@@ -506,6 +652,16 @@ final class IncidentProbe extends Probe {
         return usesRecounts && metric == state.getMetric()
                 ? origin.getIncrease(Field.RECOUNTED, metric, row) * getRecountWeight(row)
                 : 0;
+    }
+
+    private double countStops(Origin origin, int metric, int row) {
+        return metric == state.getMetric()
+                ? countStops(experiment.getPeriod().getDraw().getCohorts()[row], origin.getTimeMillis())
+                : 0;
+    }
+
+    private int countStops(int cohort, long sinceMillis) {
+        return countsStops() ? context.observations.getCohort(cohort).getStops().countStops(sinceMillis) : 0;
     }
 
     private double getRecountWeight(int row) {
@@ -543,14 +699,21 @@ final class IncidentProbe extends Probe {
         boolean withRepeats = context.layout.isPooled(state.getScope());
         for (int row = 0; row < period.getDraw().getDrawnCount(); row++) {
             double recountCount = countRecounts(origin, metric, row);
-            double observedCount =
-                    origin.getIncrease(withRepeats ? Field.DEBOUNCED : Field.COUNTED, metric, row) + recountCount;
+            double stopCount = countStops(origin, metric, row);
+            double observedCount = origin.getIncrease(withRepeats ? Field.DEBOUNCED : Field.COUNTED, metric, row)
+                    + recountCount
+                    + stopCount;
             double expectedCount = referenceLevel
                     * (withRepeats ? period.getDebouncedRate(metric, row) : period.getCountedRate(metric, row))
                     * origin.getWorkingSeconds(row);
             state.setObservedCounts(metric, state.getObservedCounts(metric) + observedCount)
                     .setExpectedCounts(metric, state.getExpectedCounts(metric) + expectedCount)
-                    .setRecountCount(state.getRecountCount() + recountCount);
+                    .setRecountCount(state.getRecountCount() + recountCount)
+                    .setStopCount(state.getStopCount() + stopCount);
+            if (!period.getDraw().isCanary(row) && state.getOldObservedCountsCount() > 0) {
+                state.setOldObservedCounts(metric, state.getOldObservedCounts(metric) + observedCount)
+                        .setOldExpectedCounts(metric, state.getOldExpectedCounts(metric) + expectedCount);
+            }
             if (metric == state.getMetric() && period.getDraw().isCanary(row)) {
                 state.setCandidateObservedCount(state.getCandidateObservedCount() + observedCount)
                         .setCandidateExpectedCount(state.getCandidateExpectedCount() + expectedCount);

@@ -13,6 +13,7 @@ final class Monitors implements CountListener {
     final CohortRule cohortRule;
     final RateRule rateRule;
     final SilenceRule silenceRule;
+    final ShutdownRule shutdownRule;
     final FloodRule floodRule;
     final WarmUpClock warmUpClock;
     final DenseLooks denseLooks;
@@ -25,6 +26,7 @@ final class Monitors implements CountListener {
     private final SiteRule siteRule;
     private final CanaryDetector canaryDetector;
     private final CrashRule crashRule;
+    private final StopLoopRule stopLoopRule;
     private final DenseDetectors denseDetectors;
     private final BurstWeights burstWeights;
     private long windowNumber;
@@ -41,6 +43,8 @@ final class Monitors implements CountListener {
         detectors = new Detectors(context, grossHarm, cohortRule, siteRule);
         crashRule = new CrashRule(context);
         silenceRule = new SilenceRule(context);
+        shutdownRule = new ShutdownRule(context);
+        stopLoopRule = new StopLoopRule(context);
         floodRule = new FloodRule(context);
         warmUpClock = new WarmUpClock(context);
         denseLooks = new DenseLooks(context);
@@ -126,6 +130,8 @@ final class Monitors implements CountListener {
         detectors.checkWorkingCount(cohort);
         crashRule.markChanged(cohort);
         silenceRule.markChanged(cohort);
+        shutdownRule.markChanged(cohort);
+        stopLoopRule.markChanged(cohort);
         denseDetectors.markChanged(cohort);
         markCriticalEvents(cohort);
     }
@@ -144,6 +150,8 @@ final class Monitors implements CountListener {
         warmUpClock.advanceTime();
         crashRule.runChecks();
         silenceRule.runChecks();
+        shutdownRule.runChecks();
+        stopLoopRule.runChecks();
         detectors.confirmFastAlarms();
         denseDetectors.finishDueInterval();
         boolean windowEnded = context.getTimeMillis() / Detectors.WINDOW_MILLIS > windowNumber;

@@ -15,6 +15,7 @@ final class Offsets {
     private final Records records;
     private final OffsetRecord[] offsets;
     private final boolean[] active;
+    private long expiryCheckMillis;
 
     Offsets(Layout layout, Baselines baselines, Records records) {
         this.layout = layout;
@@ -42,8 +43,10 @@ final class Offsets {
         return active[scope];
     }
 
-    boolean acceptsFlood(int scope) {
-        return active[scope] && offsets[scope].getFlooded();
+    boolean acceptsFlood(int scope, int metric) {
+        return active[scope]
+                && offsets[scope].getFlooded()
+                && (!offsets[scope].hasFloodedMetric() || offsets[scope].getFloodedMetric() == metric);
     }
 
     OffsetRecord getOffset(int scope) {
@@ -56,6 +59,7 @@ final class Offsets {
     }
 
     void expireOffsets(long nowMillis) {
+        expiryCheckMillis = nowMillis;
         for (int scope = 0; scope < offsets.length; scope++) {
             active[scope] = active[scope] && nowMillis < offsets[scope].getExpiryMillis();
         }
@@ -71,6 +75,6 @@ final class Offsets {
 
     private void loadOffset(int scope, OffsetRecord offset) {
         offsets[scope] = offset;
-        active[scope] = offset.getFactorsCount() > 0;
+        active[scope] = offset.getFactorsCount() > 0 && expiryCheckMillis < offset.getExpiryMillis();
     }
 }

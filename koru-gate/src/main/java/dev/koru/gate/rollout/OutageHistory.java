@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
  */
 final class OutageHistory {
     /** A loss is probed again if it lasts this many times as long as the cohort's longest probed outage. */
-    private static final double REPROBE_DURATION_FACTOR = 1.5;
+    static final double REPROBE_DURATION_FACTOR = 1.5;
 
     private static final class Outage {
         final long startMillis;

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -72,6 +74,14 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
         return false;
     }
 
+    /** Notes when the robots have switched, on every replica, so that a new leader does not repeat the washout. */
+    void observeSwitches() {}
+
+    /** Returns whether a flood of {@code metric} may take its cohorts from this probe. */
+    boolean yieldsToFlood(int metric) {
+        return false;
+    }
+
     Outcome advanceProbe(Decision decision) {
         if (lacksData(decision)) {
             staleSinceMillis = Math.min(staleSinceMillis, context.getTimeMillis());
@@ -119,7 +129,9 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     }
 
     long getElapsedMillis() {
-        return context.getTimeMillis() - state.getStartMillis();
+        return context.observations.getVerifiedMillisSince(
+                state.getStartMillis(),
+                state.hasStartUnverifiedMillis() ? state.getStartUnverifiedMillis() : Long.MAX_VALUE);
     }
 
     void startPeriod(Decision decision) {
@@ -154,6 +166,19 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     /** Returns those of them that switch. The others keep their model, but start no further probes. */
     IntStream streamSample() {
         return IntStream.range(0, getSampleSize()).map(state::getCohorts).filter(context.assignments::isProbed);
+    }
+
+    /** Removes the cohorts that pass {@code filter}, and returns them. They keep their arms. */
+    int[] removeCohorts(IntPredicate filter) {
+        int[] removed = streamCohorts().filter(filter).toArray();
+        if (removed.length > 0) {
+            int sampleSize = (int) streamSample().filter(filter.negate()).count();
+            List<Integer> remaining =
+                    streamCohorts().filter(filter.negate()).boxed().toList();
+            state.clearCohorts().addAllCohorts(remaining).setSampleSize(state.getSampleSize() > 0 ? sampleSize : 0);
+            saveState();
+        }
+        return removed;
     }
 
     int getSampleSize() {

@@ -3,6 +3,7 @@ package dev.koru.gate.rollout;
 import dev.koru.gate.design.ErrorBudget;
 import dev.koru.gate.design.Layout;
 import dev.koru.gate.experiment.DenseArms;
+import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.proto.BetRecord;
 import dev.koru.gate.proto.ProbeBudgetRecord;
 import dev.koru.gate.proto.ProbeRecord;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** Starts, runs and ends a rollout's probes. A cohort is in one at most. */
 final class Probes {
@@ -25,6 +27,8 @@ final class Probes {
 
     /** A suspicion of this ratio takes the candidate off a frozen site, although it cannot return until the freeze ends. */
     static final double FREEZE_OVERRIDING_RATIO = 8;
+
+    private static final int MAX_MILD_COHORT_COUNT = 400;
 
     private final RolloutContext context;
     private final Layout layout;
@@ -35,6 +39,9 @@ final class Probes {
 
     /** Cohorts whose probe has ended, but which a freeze window keeps from returning to the candidate. */
     private final BitSet waitingCohorts = new BitSet();
+
+    /** Cohorts that the current suspicion has taken from other probes. They wait too, unless its probe starts. */
+    private final BitSet preemptedCohorts = new BitSet();
 
     private ProbeBudgetRecord budget = ProbeBudgetRecord.getDefaultInstance();
     private long nextScheduleCheckMillis;
@@ -144,8 +151,11 @@ final class Probes {
                 .forEach(suspicion -> {
                     int[] members = layout.getMembers(suspicion.scope());
                     boolean dense = layout.isDense(suspicion.metric());
-                    if (Arrays.stream(members).anyMatch(takenCohorts::get)
-                            || Arrays.stream(members).noneMatch(this::isUnprobedCanary)
+                    if (Arrays.stream(members).anyMatch(takenCohorts::get)) {
+                        return;
+                    }
+                    preemptProbes(suspicion, decision);
+                    if (Arrays.stream(members).noneMatch(this::isUnprobedCanary)
                             || ((dense && layout.isPooled(suspicion.scope()))
                                     ? !isDenseProbeDue(suspicion)
                                     : probes.values().stream()
@@ -178,11 +188,40 @@ final class Probes {
                                                     .filter(cohort -> isAvailable(cohort) && !decision.isFrozen(cohort))
                                                     .toArray(),
                                             decision.getRandom())
-                                    : cohorts,
+                                    : suspicion.isMild() ? selectMildSample(cohorts, decision) : cohorts,
                             false,
                             decision);
                     probe.streamCohorts().forEach(takenCohorts::set);
                 });
+        preemptedCohorts.clear();
+    }
+
+    /** Frees the suspected cohorts from the probes that matter less than {@code suspicion}. Those continue with the others. */
+    private void preemptProbes(Alarm suspicion, Decision decision) {
+        preemptedCohorts.clear();
+        probes.values().removeIf(probe -> {
+            if (!(probe instanceof IncidentProbe incidentProbe && incidentProbe.yieldsTo(suspicion))) {
+                return false;
+            }
+            int[] cohorts = probe.removeCohorts(
+                    cohort -> layout.isMember(cohort, suspicion.scope()) && decision.canRedraw(cohort));
+            Arrays.stream(cohorts).forEach(waitingCohorts::set);
+            Arrays.stream(cohorts).forEach(preemptedCohorts::set);
+            boolean empty =
+                    cohorts.length > 0 && probe.streamCohorts().findAny().isEmpty();
+            if (empty) {
+                probe.deleteState();
+            }
+            return empty;
+        });
+    }
+
+    /** The detectors do not see probed cohorts, so a probe that can take hours leaves them some. */
+    private static int[] selectMildSample(int[] cohorts, Decision decision) {
+        return Draw.shuffleValues(cohorts, decision.getRandom()).stream()
+                .limit(Math.min(MAX_MILD_COHORT_COUNT, cohorts.length - cohorts.length / 4))
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     Evidence describeProbe(Probe probe) {
@@ -193,6 +232,11 @@ final class Probes {
                 .toBuilder();
         if (layout.isDense(test.getMetric())) {
             DenseArms.describeArms(described, layout.getMetric(test.getMetric()), test.getCanary(), test.getControl());
+        }
+        if (probe.state.getStopCount() > 0) {
+            described.addNotes(
+                    "The probe also compared the arms by %d shutdowns and restarts of robots, which these counts omit."
+                            .formatted(Math.round(probe.state.getStopCount())));
         }
         return described
                 .setHarmProgress(Math.max(0, Math.min(1, probe.getHarmProgress())))
@@ -220,7 +264,7 @@ final class Probes {
                 .ifPresent(record -> {
                     Probe probe = Probe.fromRecord(context, number, record.toBuilder());
                     probe.experiment.readRecords(key -> true);
-                    probes.put(number, probe);
+                    addProbe(number, probe);
                     if (!known && probe instanceof IncidentProbe) {
                         detectors.resetScores(record.getScope(), record.getMetric());
                         detectors.onProbeStarted(record.getScope(), record.getCohortsList());
@@ -228,14 +272,21 @@ final class Probes {
                 });
     }
 
+    private void addProbe(int number, Probe probe) {
+        probes.put(number, probe);
+        IntPredicate floodMetrics = probe::yieldsToFlood;
+        probe.state.getCohortsList().forEach(cohort -> context.preemptingFloodMetrics[cohort] = floodMetrics);
+    }
+
     private boolean isUnprobedCanary(int cohort) {
-        return assignments.isOnCandidate(cohort) && !assignments.isProbed(cohort);
+        return preemptedCohorts.get(cohort) || (assignments.isOnCandidate(cohort) && !assignments.isProbed(cohort));
     }
 
     /** During a swap, a cohort on the old model may run the candidate in the next period, so it is suspected too. */
     private boolean isAvailable(int cohort) {
-        return !assignments.isProbed(cohort)
-                && (assignments.isOnCandidate(cohort) || assignments.isSwapped(cohort))
+        return (preemptedCohorts.get(cohort)
+                        || (!assignments.isProbed(cohort)
+                                && (assignments.isOnCandidate(cohort) || assignments.isSwapped(cohort))))
                 && context.hasSwitchesForDraw(cohort);
     }
 
@@ -306,6 +357,8 @@ final class Probes {
                 .setStartMillis(context.getTimeMillis())
                 .setLevel(context.budget.getProbeLevel(tier, tierCount))
                 .setSuspectedRatio(suspicion.getRatio())
+                .setStartUnverifiedMillis(context.observations.getUnverifiedMillis())
+                .setMild(suspicion.isMild())
                 .setScheduled(scheduled);
         decision.addNotice(
                 GateStep.Notice.Kind.KIND_PROBE_STARTED,
@@ -316,13 +369,14 @@ final class Probes {
                         : "The metric got worse, so a probe compares the two models.");
         for (int cohort : cohorts) {
             state.addCohorts(cohort);
+            waitingCohorts.clear(cohort);
             assignments.setProbeArm(cohort, Assignments.Arm.ofModel(assignments.isOnCandidate(cohort)));
         }
         int number = budget.getProbeCountsMap().values().stream()
                 .mapToInt(Integer::intValue)
                 .sum();
         Probe probe = Probe.fromRecord(context, number, state);
-        probes.put(number, probe);
+        addProbe(number, probe);
         probe.startFirstPeriod(decision);
         if (probe instanceof IncidentProbe) {
             detectors.onProbeStarted(state.getScope(), state.getCohortsList());

@@ -37,6 +37,9 @@ final class RolloutContext {
     final WorkLog workLog;
     final Alarms alarms;
 
+    /** By cohort, the metrics whose flood would take it out of its probe. Meaningless for a cohort that is in none. */
+    final IntPredicate[] preemptingFloodMetrics;
+
     /** By cohort * metric count + metric. */
     private final Map<Integer, SiteComparison> siteComparisons = new HashMap<>();
 
@@ -53,6 +56,8 @@ final class RolloutContext {
         rawEventLog = new RawEventLog(layout, counts.getTimeMillis());
         workLog = new WorkLog(observations, assignments);
         alarms = new Alarms(observations);
+        preemptingFloodMetrics = new IntPredicate[layout.getCohortCount()];
+        Arrays.fill(preemptingFloodMetrics, (IntPredicate) metric -> false);
     }
 
     long getTimeMillis() {

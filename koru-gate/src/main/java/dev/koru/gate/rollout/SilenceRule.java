@@ -27,8 +27,7 @@ final class SilenceRule extends AvailabilityRule {
     /** A loss that follows such a retry within this time continues the previous one. */
     private static final long RELAPSE_MILLIS = 180_000;
 
-    // Among this many canaries, an outage of an access point rarely begins this soon after the switch.
-    private static final int MAX_PROMPT_CANARY_COUNT = 30;
+    /** Among a few canaries, an outage of an access point rarely begins this soon after the switch. */
     private static final long MAX_PROMPT_DELAY_MILLIS = 120_000;
 
     /** A loss is attributed by its timing only if the controls' outages make that less likely than this in any canary. */
@@ -302,6 +301,11 @@ final class SilenceRule extends AvailabilityRule {
     private boolean attributeLoss(int cohort) {
         long sinceMillis = lostSinceMillis.getOrDefault(cohort, 0L);
         long delayMillis = getLossDelayMillis(cohort);
+        // The link of one faulty robot can fail for minutes again and again.
+        if (relapseCounts.containsKey(cohort)
+                && context.observations.getCandidate(cohort).getRobotCount(RobotGauge.SILENT) == 1) {
+            return false;
+        }
         boolean repeated = delayMillis <= LASTING_LOSS_MILLIS
                 && firstLossMillis.computeIfAbsent(cohort, key -> sinceMillis) < sinceMillis;
         boolean relapsing = delayMillis <= MAX_ATTRIBUTION_DELAY_MILLIS

@@ -29,7 +29,6 @@ final class SlowDetectors {
     private static final double OBSTRUCTION_COUNT = 0.003;
 
     private static final double MIN_ACTIVITY = 0.5;
-    private static final double PRIOR_EVENT_COUNT = 8;
     private static final float RECENT_DECAY = 0.875f;
     private static final double MIN_CLASS_OVER_COHORT = 15;
 
@@ -123,7 +122,9 @@ final class SlowDetectors {
         Arrays.setAll(
                 fleetLevels,
                 metric -> Math.max(
-                        1, shrinkLevel(windowCounts[fleetIndex + metric], windowExpectedCounts[fleetIndex + metric])));
+                        1,
+                        ActivityLevel.shrinkLevel(
+                                windowCounts[fleetIndex + metric], windowExpectedCounts[fleetIndex + metric])));
         for (int index = getIndex(layout.getFirstPooledScope(), 0); index < windowCounts.length; index++) {
             recentCounts[index] = RECENT_DECAY * recentCounts[index] + windowCounts[index];
             recentExpectedCounts[index] = RECENT_DECAY * recentExpectedCounts[index] + windowExpectedCounts[index];
@@ -191,7 +192,8 @@ final class SlowDetectors {
     }
 
     private double computeRecentLevel(int scope, int metric) {
-        return shrinkLevel(recentCounts[getIndex(scope, metric)], recentExpectedCounts[getIndex(scope, metric)]);
+        return ActivityLevel.shrinkLevel(
+                recentCounts[getIndex(scope, metric)], recentExpectedCounts[getIndex(scope, metric)]);
     }
 
     private double computeGain(int scope, int metric) {
@@ -207,7 +209,7 @@ final class SlowDetectors {
                 MIN_ACTIVITY,
                 Math.min(
                         scope == layout.getFleetScope() ? 1 : MAX_ACTIVITY,
-                        shrinkLevel(otherCount, otherExpectedCount)));
+                        ActivityLevel.shrinkLevel(otherCount, otherExpectedCount)));
         return scoreWindow(windowCounts[getIndex(scope, metric)], activity * computeExpectedCount(scope, metric));
     }
 
@@ -219,11 +221,10 @@ final class SlowDetectors {
         return windowExpectedCounts[index]
                 * (restExpectedCount < windowExpectedCounts[index]
                         ? 1
-                        : Math.max(1, shrinkLevel(windowCounts[fleetIndex] - windowCounts[index], restExpectedCount)));
-    }
-
-    private static double shrinkLevel(double observedCount, double expectedCount) {
-        return (observedCount + PRIOR_EVENT_COUNT) / (expectedCount + PRIOR_EVENT_COUNT);
+                        : Math.max(
+                                1,
+                                ActivityLevel.shrinkLevel(
+                                        windowCounts[fleetIndex] - windowCounts[index], restExpectedCount)));
     }
 
     private int getIndex(int scope, int metric) {

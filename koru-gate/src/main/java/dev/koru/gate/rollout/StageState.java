@@ -77,10 +77,9 @@ final class StageState {
 
     /** Returns the time for which the stage has certainly lasted. */
     long getElapsedMillis() {
-        long unverifiedMillis = Math.max(0, observations.getUnverifiedMillis() - record.getStartUnverifiedMillis());
         return getIndex() < 0
                 ? 0
-                : Math.max(0, observations.getTimeMillis() - record.getStartMillis() - unverifiedMillis);
+                : observations.getVerifiedMillisSince(record.getStartMillis(), record.getStartUnverifiedMillis());
     }
 
     /** Returns the experiments by stage index. */

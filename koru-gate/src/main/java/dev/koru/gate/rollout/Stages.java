@@ -143,6 +143,7 @@ final class Stages {
         stage.getDraws().forEach(Experiment::endPeriod);
         stage.setRecord(stage.getRecord().toBuilder()
                 .setPromotionMillis(context.getTimeMillis())
+                .setPromotionUnverifiedMillis(context.observations.getUnverifiedMillis())
                 .setPromotionSkippedMillis(context.observations.getSkippedMillis()));
     }
 

@@ -187,6 +187,22 @@ class AvailabilityRulesTest {
     }
 
     @Test
+    void onlyProbesACohortWhoseOneRobotKeepsLosingItsLink() {
+        Predicate<RobotSecond> present = robot -> robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT == 0;
+        fleet.setBehavior(robot -> robot.reporting = present.test(robot));
+        fleet.start(createSpec(0.1, 0.5));
+        int cohortId = fleet.listCandidateCohortIds().get(1);
+        fleet.runFor(Duration.ofMinutes(3));
+
+        fleet.setBehavior(robot -> robot.reporting =
+                present.test(robot) && (robot.cohort.id() != cohortId || fleet.nowMillis / 1000 % 170 < 30));
+        fleet.runUntil(() -> !fleet.gate.isOnCandidate(cohortId), Duration.ofMinutes(15));
+
+        fleet.assertNoRollback();
+        assertThat(fleet.listCandidateCohortIds()).doesNotContain(cohortId);
+    }
+
+    @Test
     void doesNotJoinShortLossesIntoALastingOne() {
         fleet.start(createSpec(0.1, 0.5));
         int cohortId = fleet.listCandidateCohortIds().get(1);

@@ -4,9 +4,11 @@ import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.koru.gate.count.PartitionCounter;
+import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import java.time.Duration;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,32 @@ class CrashRuleTest {
         crashOnce(robot -> failsAgain && robot.cohort.id() == 0);
         fleet.runFor(Duration.ofSeconds(10));
         assertThat(fleet.listRollbacks()).hasSize(failsAgain ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void controlExcusesCrashesOnlyOnAModelThatItStillRuns(boolean keepsModel) {
+        fleet.start(createSpec(0.5));
+        fleet.runFor(Duration.ofMinutes(1));
+        int canaryId = fleet.listCandidateCohortIds().get(0);
+        int controlId = IntStream.range(0, SimulatedFleet.COHORTS_PER_SITE)
+                .filter(id -> !fleet.gate.isOnCandidate(id))
+                .findFirst()
+                .orElseThrow();
+        long modelId = keepsModel ? SimulatedFleet.OLD_MODEL_ID : 99;
+        IntStream.range(0, SimulatedFleet.ROBOTS_PER_COHORT)
+                .map(index -> controlId * SimulatedFleet.ROBOTS_PER_COHORT + index)
+                .forEach(robotId -> fleet.gate
+                        .getSummaries()
+                        .addSummary(robotId, modelId, fleet.nowMillis, 0, 0, 0, 0, 0, 0, 0, PartitionCounter.CRASHED));
+
+        crashOnce(robot -> robot.cohort.id() == canaryId);
+        crashOnce(robot -> robot.cohort.id() == canaryId);
+        fleet.runFor(Duration.ofSeconds(10));
+
+        assertThat(fleet.listRollbacks())
+                .filteredOn(rollback -> rollback.getEvidence().getRule() == Evidence.Rule.RULE_CRASH)
+                .hasSize(keepsModel ? 0 : 1);
     }
 
     private void crashOnce(Predicate<RobotSecond> filter) {

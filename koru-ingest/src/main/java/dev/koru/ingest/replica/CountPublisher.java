@@ -1,5 +1,6 @@
 package dev.koru.ingest.replica;
 
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.ingest.state.PartitionQueries;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.PartitionUpdate;
@@ -23,6 +24,7 @@ final class CountPublisher {
     private final ReplicaContext context;
     private final PartitionLog log;
     private final Map<Connection<ControllerRequest>, Long> sentVersions = new WeakHashMap<>();
+    private final long clockId;
     private long publishedVersion;
     private long nextPublicationMillis = Long.MIN_VALUE;
     private long nextObservedModelsMillis = Long.MIN_VALUE;
@@ -32,6 +34,8 @@ final class CountPublisher {
     CountPublisher(ReplicaContext context, PartitionLog log) {
         this.context = context;
         this.log = log;
+        clockId = ((long) context.getNodeName().hashCode() << Integer.SIZE)
+                ^ context.services().context().environment().getWallTime().toEpochMilli();
     }
 
     /** Starts every stream anew, because another leader has published since this one last did. */
@@ -66,6 +70,10 @@ final class CountPublisher {
         publishedVersion = state.getCountVersion();
         nextPublicationMillis = nowMillis + MIN_INTERVAL_MILLIS;
         PartitionUpdate header = createHeader(state, nowMillis);
+        CountUpdate.ReferenceClock referenceClock = CountUpdate.ReferenceClock.newBuilder()
+                .setId(clockId)
+                .setTimeMillis(nowMillis)
+                .build();
         Map<Long, ControllerRequest> requestsByVersion = new HashMap<>();
         ControllerLink controllers = context.services().controllers();
         for (Connection<ControllerRequest> connection : controllers.listWritableConnections()) {
@@ -75,7 +83,9 @@ final class CountPublisher {
                             sentVersions.getOrDefault(connection, 0L),
                             version -> ControllerRequest.newBuilder()
                                     .setPartitionUpdate(header.toBuilder()
-                                            .setCounts(state.createCountUpdate(version)
+                                            .setCounts(state.createCountUpdate(version).toBuilder()
+                                                    .setReferenceClock(referenceClock)
+                                                    .build()
                                                     .toByteString()))
                                     .build()));
             sentVersions.put(connection, publishedVersion);

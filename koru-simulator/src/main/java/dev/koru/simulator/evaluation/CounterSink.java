@@ -49,7 +49,7 @@ final class CounterSink implements HealthSink {
     @Override
     public void markSilent(int robotIndex, boolean orderly) {
         if (orderly) {
-            queueSignal(robotIndex, () -> counter.markOffline(robotIndex));
+            queueSignal(robotIndex, () -> counter.markStopped(robotIndex));
         } else {
             queueSignal(robotIndex, () -> counter.markSilent(robotIndex));
         }

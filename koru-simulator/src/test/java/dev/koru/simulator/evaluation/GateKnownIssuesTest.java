@@ -56,20 +56,8 @@ class GateKnownIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void lostWorkingTimeAtOneSiteDoesNotEscape() {
-        assertNoEscape("site-idle");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void lossOfEveryLinkDoesNotEscape() {
         assertNoEscape("outage");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void restartLoopIsRolledBackWithinNineMinutes() {
-        assertNoEscape("restart-loop");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.koru.simulator.evaluation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Fixed bugs of the gate, each with a file in {@code scenarios/gate/regressions}. */
@@ -9,6 +10,26 @@ class GateRegressionTest {
     @Test
     void shockInOneCanaryRollsBackAtMostOnePercent() {
         assertRareFalseRollbacks("canary-shock");
+    }
+
+    @Test
+    void lostWorkingTimeAtOneSiteDoesNotEscape() {
+        assertAtMostEscapes("site-idle", 10, 0);
+    }
+
+    /** A probe can take the canaries off the candidate before they have restarted twice. */
+    @Test
+    void restartLoopIsNearlyAlwaysRolledBackWithinNineMinutes() {
+        assertAtMostEscapes("restart-loop", 100, 12);
+    }
+
+    private static void assertAtMostEscapes(String scenarioName, int trialCount, int maxCount) {
+        assertThat(SeededTrials.listViolatingSeeds(
+                        "regressions/" + scenarioName,
+                        trialCount,
+                        maxCount,
+                        result -> Objects.requireNonNull(result.harm()).escaped()))
+                .hasSizeLessThanOrEqualTo(maxCount);
     }
 
     private static void assertRareFalseRollbacks(String scenarioName) {

@@ -184,21 +184,23 @@ class GateTrialTest {
         String yaml = """
                 fleet: {robots: 300}
                 history: {duration: 1d}
-                effects: [{kind: shutdown}]
+                scripted_nuisance: [{kind: shutdown, scope: cohort}]
                 evaluation: {last_stage: 1, stage_timeout: 3d}
                 """;
 
-        String decisionLog = new TrialRunner(1, 1, 1, () -> {})
-                .runTrials(List.of(ScenarioLoader.parse(yaml)), setup -> {
-                    GateTrial trial = GateTrial.startTrial(setup);
-                    assertThat(trial.finishTrial().passSeconds()).containsExactly(Double.POSITIVE_INFINITY);
-                    return trial.getDecisionLog();
-                })
+        GateTrial trial = new TrialRunner(1, 1, 1, () -> {})
+                .runTrials(List.of(ScenarioLoader.parse(yaml)), GateTrial::startTrial)
                 .get(0)
                 .get(0);
+        List<Double> passSeconds = trial.finishTrial().passSeconds();
 
-        assertThat(decisionLog.lines().filter(line -> line.contains("stage 1 adds")))
-                .hasSizeGreaterThan(1);
+        List<Double> drawSeconds = trial.getDecisionLog()
+                .lines()
+                .filter(line -> line.contains("stage 1 adds"))
+                .map(line -> Double.valueOf(line.substring(0, line.indexOf(" s "))))
+                .toList();
+        assertThat(drawSeconds).hasSizeGreaterThan(1);
+        assertThat(passSeconds).hasSize(1).allMatch(seconds -> seconds > drawSeconds.get(drawSeconds.size() - 1));
     }
 
     @Test

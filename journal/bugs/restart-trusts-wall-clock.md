@@ -1,0 +1,15 @@
+# Controllers that restarted with wrong clocks ended the watch and misdated events
+
+**Found by** a model reviewer, from the code.
+
+**Symptom.** After a restart with wall clocks 10 minutes ahead, a critical event from before the promotion rolled nothing back. With 40 minutes, a watch of 30 minutes ended at once.
+
+**Cause.** Only the wall clock measured the time since the last step.
+
+**Fix.** Partition leaders publish their monotonic clocks, and each step saves its offsets from them. A restarted controller uses one that has run since. If there is none, the time from the wall clock counts toward neither the watch nor a probe's timeout.
+
+**Test.** `GateClockTest.partitionThatOutlivesTheControllersDatesEventsDespiteWrongWallClocks` and `restartWithWallClocksAheadDoesNotShortenTheWatch`.
+
+**Cost.** About 20 bytes per count update, and per partition in a step. Earlier releases ignore both fields.
+
+**No fix is possible if no process survives.** An outage of 10 minutes with right clocks, and a quick restart with clocks 10 minutes ahead, leave the same data. An event that is 2 minutes old follows the promotion in the first case, and precedes it in the second. `ControllerKnownIssuesTest` keeps that case.
