@@ -41,6 +41,8 @@ struct koru_connection {
     bool attach_refused;
     double unconfirmed_report_count;
     double saved_report_count;
+    /* The process that last connected. A forked worker has a copy of its counts. */
+    pid_t owner_id;
     char client_id[17];
     /* The reports in confirmed gaps, and in the unconfirmed gap of this connection. */
     double gap_offset;
@@ -153,6 +155,7 @@ static void send_detach(koru_connection *connection) {
 }
 
 static void open_connection(koru_connection *connection) {
+    connection->owner_id = getpid();
     connection->received.size = connection->unsent.size = 0;
     connection->saved_report_count = connection->declared_report_count = 0;
     koru_open_socket(&connection->socket, connection->socket_path);
@@ -175,6 +178,7 @@ koru_connection *koru_create_connection(const char *socket_path, const koru_call
     koru_connection *connection = require_allocation(calloc(1, sizeof *connection));
     connection->socket_path = require_allocation(strdup(socket_path));
     connection->callbacks = callbacks;
+    connection->owner_id = getpid();
     uint64_t client_id = (uint64_t)get_boot_time_millis();
     while (getrandom(&client_id, sizeof client_id, 0) < 0 && errno == EINTR) {
     }
@@ -185,6 +189,9 @@ koru_connection *koru_create_connection(const char *socket_path, const koru_call
 void koru_destroy_connection(koru_connection *connection) {
     for (cJSON *message; (message = koru_receive_message(connection, 0)) != NULL;) {
         cJSON_Delete(message);
+    }
+    if (connection->owner_id != getpid()) {
+        connection->unconfirmed_report_count = 0;
     }
     if (!connection->socket.open && connection->unconfirmed_report_count > 0) {
         open_connection(connection);

@@ -5,7 +5,7 @@
 #include "loader.h"
 #include "support.h"
 
-enum { WAIT_MILLIS = 500, WAIT_PERIOD_MILLIS = 10000, SAFE_POINT_PERIOD_MILLIS = 100 };
+enum { WAIT_MILLIS = 500, WAIT_PERIOD_MILLIS = 10000, SAFE_POINT_PERIOD_MILLIS = 100, IDLE_POLL_PERIOD_MILLIS = 5000 };
 
 static const koru_digest NO_MODEL;
 
@@ -18,6 +18,7 @@ struct koru_runner {
     double confirmed_revert_sequence;
     int64_t next_safe_point_millis;
     int64_t next_wait_millis;
+    int64_t next_idle_poll_millis;
 };
 
 static void announce_running_model(koru_runner *runner) {
@@ -42,6 +43,7 @@ static void handle_message(koru_runner *runner, const cJSON *message) {
 }
 
 static void process_messages(koru_runner *runner, int timeout_millis) {
+    runner->next_idle_poll_millis = get_boot_time_millis() + IDLE_POLL_PERIOD_MILLIS;
     for (cJSON *message = koru_receive_message(runner->connection, timeout_millis); message != NULL;
          message = koru_receive_message(runner->connection, 0)) {
         handle_message(runner, message);
@@ -134,7 +136,12 @@ bool koru_is_revert_due(koru_runner *runner) {
 }
 
 bool koru_send_report(koru_runner *runner, const koru_report *report) {
-    return koru_send_message(runner->connection, koru_create_report_message(report));
+    bool sent = koru_send_message(runner->connection, koru_create_report_message(report));
+    /* An idle robot may only report, and the agent counts a load that never starts as a crash. */
+    if (sent && get_boot_time_millis() >= runner->next_idle_poll_millis) {
+        process_messages(runner, 0);
+    }
+    return sent;
 }
 
 void koru_report_failure(koru_runner *runner) {

@@ -195,6 +195,30 @@ static void test_gap_keeps_its_offset_until_it_is_confirmed(koru_runner *runner,
     }
 }
 
+static void test_robot_that_only_reports_still_loads(koru_runner *runner, int agent) {
+    load_count = 0;
+    send_assignment(agent, "\"older\"", "null");
+    while (load_count == 0) {
+        koru_send_report(runner, &(koru_report){.interval_millis = 100});
+        usleep(100000);
+    }
+    koru_close_runner(runner);
+    close(agent);
+}
+
+static void test_forked_worker_declares_no_gap(koru_runner *runner, int server) {
+    int agent = accept_connection(runner, server);
+    koru_send_report(runner, &(koru_report){.interval_millis = 1});
+    pid_t worker_id = fork();
+    if (worker_id == 0) {
+        koru_close_runner(runner);
+        _exit(0);
+    }
+    waitpid(worker_id, NULL, 0);
+    assert(poll(&(struct pollfd){.fd = server, .events = POLLIN}, 1, 0) == 0);
+    test_robot_that_only_reports_still_loads(runner, agent);
+}
+
 static void test_close_without_an_agent_leaves_its_gap_in_a_file(koru_runner *runner) {
     mkdir("runner_test.sock.gaps", 0700);
     koru_close_runner(runner);
@@ -228,6 +252,7 @@ int main(void) {
     agent = accept_connection(runner, server);
     koru_close_runner(runner);
     close(agent);
+    test_forked_worker_declares_no_gap(koru_create_runner(ADDRESS.sun_path, &callbacks), server);
     runner = koru_create_runner(ADDRESS.sun_path, &callbacks);
     test_waits_for_the_assignment_of_a_new_agent(runner, accept_connection(runner, server), server);
     test_gap_keeps_its_offset_until_it_is_confirmed(runner, server);

@@ -14,6 +14,7 @@ from koru_agent.messages import Assignment, HealthReport, create_safe_point
 WAIT_SECONDS = 0.5
 WAIT_PERIOD_SECONDS = 10.0
 SAFE_POINT_PERIOD_SECONDS = 0.1
+IDLE_POLL_PERIOD_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +41,7 @@ class ModelRunner(Generic[Model]):
         self._confirmed_revert_sequence: int | None = None
         self._next_safe_point_time = 0.0
         self._next_wait_time = 0.0
+        self._next_idle_poll_time = 0.0
 
     def select_model(self) -> Model | None:
         """Return the model to run until the next safe point, or None to keep the robot still.
@@ -64,7 +66,11 @@ class ModelRunner(Generic[Model]):
 
         A report that the agent does not save becomes part of a gap in the cluster's totals.
         """
-        return self._connection.send_report(report)
+        is_sent = self._connection.send_report(report)
+        # An idle robot may only report, and the agent counts a load that never starts as a crash.
+        if is_sent and time.monotonic() >= self._next_idle_poll_time:
+            self._process_messages()
+        return is_sent
 
     def report_failure(self) -> None:
         """Unload the running model after it raised an error, and tell the agent."""
@@ -80,15 +86,20 @@ class ModelRunner(Generic[Model]):
         self._connection.detach()
 
     def _process_messages(self, timeout_seconds: float = 0) -> None:
+        self._next_idle_poll_time = time.monotonic() + IDLE_POLL_PERIOD_SECONDS
+        stop_reasons = []
         for message in self._connection.receive_messages(timeout_seconds):
             if message["type"] == "assignment":
                 self._assignment = Assignment.parse_message(message)
                 if self._assignment.revert_sequence != self._confirmed_revert_sequence:
                     self._announce_running_model()
             elif message["type"] == "safe_stop":
-                self._stop_robot(message["reason"])
+                stop_reasons.append(message["reason"])
             elif message["type"] == "error":
                 logger.error("The agent refused a request: %s", message["message"])
+        # The callback can raise, which must not discard an assignment.
+        for reason in stop_reasons:
+            self._stop_robot(reason)
         if not self._connection.is_open():
             self._assignment = replace(self._assignment, preload_digest=None, permit=None)
         if self._connection.try_attach():

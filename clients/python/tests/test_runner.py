@@ -38,6 +38,9 @@ class ModelRunnerTest(unittest.TestCase):
         self.directory = Path(temporary_directory.name)
         for digest in ("old", "new"):
             (self.directory / digest).write_text(f"{digest} model")
+        # A test that only reports must not reconnect, however slow it is.
+        self.poll_period = mock.patch("koru_agent.runner.IDLE_POLL_PERIOD_SECONDS", 3600)
+        self.poll_period.start()
         self.clock = mock.patch("koru_agent.messages.get_boot_time_millis", return_value=0).start()
         self.addCleanup(mock.patch.stopall)
         self.stop_reasons: list[str] = []
@@ -184,6 +187,23 @@ class ModelRunnerTest(unittest.TestCase):
         self.agent.sendall(b'{"type": "safe_stop", "reason": "revoked"}\n')
         self.assertIsNone(self.runner.select_model())
         self.assertEqual(self.stop_reasons, ["revoked"])
+
+    def test_exception_of_the_stop_callback_discards_no_assignment(self) -> None:
+        self.agent.sendall(b'{"type": "safe_stop", "reason": "revoked"}\n')
+        self.send_assignment(fallback_digest=None)
+        with mock.patch.object(self.runner, "_stop_robot", side_effect=OSError):
+            self.assertRaises(OSError, self.runner.select_model)
+        self.assertIsNone(self.runner.select_model())
+
+    def test_robot_that_only_reports_still_preloads(self) -> None:
+        def is_loaded() -> bool:
+            self.runner.send_report(HealthReport(10, working=False))
+            return b'"loaded", "digest": "new"' in self.agent.recv(65536)
+
+        self.poll_period.stop()
+        self.runner.select_model()
+        self.send_assignment(preload_digest="new")
+        self.wait_until(is_loaded)
 
     def test_frozen_agent_does_not_block_reports(self) -> None:
         results = [self.runner.send_report(HealthReport(1, working=True)) for _ in range(40_000)]

@@ -351,18 +351,15 @@ public final class HookControlProcess extends LocalControlProcess {
 
     private void preloadModel(String digest) {
         preloadedDigest = digest;
-        Listener events = Objects.requireNonNull(listener);
         List<String> command = hookRunner.getHooks().preload();
         Runnable preload = command.isEmpty()
-                ? () -> events.onSafePoint(digest)
+                ? () -> finishPreload(digest, 0)
                 : () -> startHook(command, hookRunner.createModelVariables(digest), preloadTimeout, exitCode -> {
-                    if (exitCode == 0) {
-                        events.onSafePoint(digest);
-                    } else if (exitCode == DECLINED_EXIT_CODE) {
-                        preloadTimer.setDelay(PRELOAD_RETRY_MILLIS);
-                    } else {
-                        reportFailure(digest);
-                    }
+                    // The files can have changed during the hook, which is no failure of the model.
+                    pendingCheck = checks.checkFallback(
+                            digest,
+                            (intact, contentRead) ->
+                                    finishCheck(digest, intact, () -> finishPreload(digest, exitCode)));
                 });
         Consumer<Boolean> onChecked = intact -> {
             preloadVerified = intact;
@@ -371,6 +368,16 @@ public final class HookControlProcess extends LocalControlProcess {
         pendingCheck = preloadVerified
                 ? checks.checkFallback(digest, (intact, contentRead) -> onChecked.accept(intact))
                 : checks.checkContent(digest, onChecked);
+    }
+
+    private void finishPreload(String digest, int exitCode) {
+        if (exitCode == 0) {
+            Objects.requireNonNull(listener).onSafePoint(digest);
+        } else if (exitCode == DECLINED_EXIT_CODE) {
+            preloadTimer.setDelay(PRELOAD_RETRY_MILLIS);
+        } else {
+            reportFailure(digest);
+        }
     }
 
     private void repeatPreload() {

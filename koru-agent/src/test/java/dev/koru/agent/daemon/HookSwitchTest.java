@@ -262,6 +262,23 @@ class HookSwitchTest implements ControlProcess.Listener {
         assertThat(events).doesNotContain("failed new");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void modelThatIsDamagedDuringItsPreloadNeitherRunsNorFails(int exitCode) throws Exception {
+        writeHook("preload", "touch started; await release; rm models/new; exit " + exitCode);
+        runModel("good");
+        runOnLoop(() -> applyAssignment(new ModelAssignment("good", "new", null, null)));
+        waitForFile("started");
+        events.clear();
+        intact = false;
+
+        Files.createFile(directory.resolve("release"));
+
+        waitUntil(() -> !events.isEmpty());
+        intact = true;
+        assertThat(events).containsExactly("damaged new");
+    }
+
     @Test
     void withdrawnPreloadDoesNotDelayTheNextOne() throws Exception {
         timeoutSeconds = 600;
