@@ -1,5 +1,6 @@
 package dev.koru.gate.rollout;
 
+import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Draw;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.Wealth;
@@ -24,6 +25,7 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     static final long TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
 
     private static final long REDRAW_INTERVAL_MILLIS = 60_000;
+    private static final long READMISSION_INTERVAL_MILLIS = 1000;
 
     /** A period waits this long for the data of a partition, and is then discarded. */
     private static final long STALE_DATA_TIMEOUT_MILLIS = 60_000;
@@ -40,6 +42,7 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     final Experiment experiment;
     private final int number;
     private long staleSinceMillis = Long.MAX_VALUE;
+    private long nextReadmissionMillis;
 
     Probe(RolloutContext context, int number, ProbeRecord.Builder state) {
         this.context = context;
@@ -83,6 +86,7 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     }
 
     Outcome advanceProbe(Decision decision) {
+        readmitCohorts(decision);
         if (lacksData(decision)) {
             staleSinceMillis = Math.min(staleSinceMillis, context.getTimeMillis());
             if (context.getTimeMillis() - STALE_DATA_TIMEOUT_MILLIS >= staleSinceMillis) {
@@ -96,8 +100,7 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
             if (!awaitPeriodEnd()) {
                 return Outcome.OPEN;
             }
-            boolean cleared = scorePeriod(decision.getRandom());
-            state.setFinishedPeriodCount(state.getFinishedPeriodCount() + 1);
+            boolean cleared = finishPeriod(decision.getRandom());
             if (getHarmProgress() >= 1) {
                 return Outcome.HARM;
             }
@@ -107,11 +110,60 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
         } else if (context.getTimeMillis() < state.getNextDrawMillis() || delaysFirstDraw(decision)) {
             return Outcome.OPEN;
         }
-        if (hasTimedOut() || streamSample().noneMatch(context::hasSwitchesForDraw)) {
+        if (hasTimedOut() || (streamSample().noneMatch(context::hasSwitchesForDraw) && !awaitsExcludedCohorts())) {
             return Outcome.UNDECIDED;
         }
         startPeriod(decision);
         return Outcome.OPEN;
+    }
+
+    /**
+     * Scores the period, and returns whether the suspicion is cleared. If the candidate's arm ran the old model, as after
+     * its leases expired, only the harm tests keep the result: they are exact only if they omit no draw.
+     */
+    private boolean finishPeriod(RandomGenerator random) {
+        ProbeRecord previous = state.build();
+        boolean cleared = scorePeriod(random);
+        if (context.layout.isAvailability(state.getMetric()) || hasRunCandidate()) {
+            state.setFinishedPeriodCount(state.getFinishedPeriodCount() + 1);
+            return cleared;
+        }
+        List<BetRecord> harmTests = List.copyOf(state.getHarmTestsList());
+        state.clear().mergeFrom(previous).clearHarmTests().addAllHarmTests(harmTests);
+        return false;
+    }
+
+    private boolean hasRunCandidate() {
+        Origin origin = context.layout.isDense(state.getMetric()) ? experiment.findDenseOrigin() : experiment.findOrigin();
+        Draw draw = experiment.getPeriod().getDraw();
+        return origin == null
+                || IntStream.range(0, draw.getDrawnCount())
+                                .filter(draw::isCanary)
+                                .mapToDouble(row -> 2 * origin.getCandidateSeconds(row) - origin.getWorkingSeconds(row))
+                                .sum()
+                        >= 0;
+    }
+
+    /** Takes back the cohorts that a later rollout took and has returned to the suspected model. */
+    private void readmitCohorts(Decision decision) {
+        if (context.getTimeMillis() < nextReadmissionMillis) {
+            return;
+        }
+        nextReadmissionMillis = context.getTimeMillis() + READMISSION_INTERVAL_MILLIS;
+        for (int index = 0; index < state.getCohortsCount(); index++) {
+            int cohort = state.getCohorts(index);
+            if (context.assignments.isOnCandidate(cohort) && !context.assignments.isProbed(cohort)) {
+                context.assignments.setProbeArm(
+                        cohort, Assignments.Arm.ofModel(index >= getSampleSize() || !decision.canRedraw(cohort)));
+            }
+        }
+    }
+
+    /** Returns whether later rollouts have taken all cohorts from the watch. Their rollback would return them. */
+    private boolean awaitsExcludedCohorts() {
+        return context.stage.isPromoted()
+                && streamCohorts().findAny().isEmpty()
+                && state.getCohortsList().stream().anyMatch(context.assignments::isExcluded);
     }
 
     /** A period needs the data of all its cohorts, and a draw that of any. */
