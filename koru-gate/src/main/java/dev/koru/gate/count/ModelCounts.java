@@ -25,6 +25,9 @@ public final class ModelCounts {
 
     private static final double MAX_UNANNOUNCED_CHANGE = 0.15;
 
+    /** A partition publishes working time every 2 s. If it stops, its robots must not seem to work without incidents. */
+    private static final long MAX_UPDATE_INTERVAL_MILLIS = 5000;
+
     final long modelId;
     long version;
     double backlogSeconds;
@@ -38,6 +41,7 @@ public final class ModelCounts {
 
     private double workingSeconds;
     private long updatedMillis;
+    private long maxExtrapolationMillis = Long.MAX_VALUE;
     private int announcedWorkingCount;
 
     ModelCounts(FleetCounts fleet, int cohortId, long modelId) {
@@ -54,7 +58,9 @@ public final class ModelCounts {
     public double getWorkingSeconds() {
         return fleet.extrapolates
                 ? workingSeconds
-                        + getRobotCount(RobotGauge.WORKING) * 0.001 * (double) (fleet.getTimeMillis() - updatedMillis)
+                        + getRobotCount(RobotGauge.WORKING)
+                                * 0.001
+                                * (double) Math.min(fleet.getTimeMillis() - updatedMillis, maxExtrapolationMillis)
                 : workingSeconds;
     }
 
@@ -231,6 +237,7 @@ public final class ModelCounts {
             announce |= changeRobotCount(gauge, row.getRobotCounts(gauge.ordinal()) - getRobotCount(gauge));
         }
         workingSeconds = row.getWorkingSeconds();
+        maxExtrapolationMillis = MAX_UPDATE_INTERVAL_MILLIS;
         backlogSeconds = row.getBacklogSeconds();
         markChanged();
         return announce;

@@ -1,7 +1,7 @@
 package dev.koru.gate.rollout;
 
-import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Draw;
+import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.Wealth;
 import dev.koru.gate.proto.BetRecord;
@@ -134,7 +134,8 @@ abstract sealed class Probe permits IncidentProbe, DenseProbe {
     }
 
     private boolean hasRunCandidate() {
-        Origin origin = context.layout.isDense(state.getMetric()) ? experiment.findDenseOrigin() : experiment.findOrigin();
+        Origin origin =
+                context.layout.isDense(state.getMetric()) ? experiment.findDenseOrigin() : experiment.findOrigin();
         Draw draw = experiment.getPeriod().getDraw();
         return origin == null
                 || IntStream.range(0, draw.getDrawnCount())

@@ -1,6 +1,5 @@
 package dev.koru.gate.rollout;
 
-import java.util.List;
 import static dev.koru.gate.rollout.SimulatedFleet.COHORTS_PER_SITE;
 import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
 import static dev.koru.gate.rollout.SimulatedFleet.multiplyTakeovers;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.koru.protocol.wire.GateStep.Notice.Kind;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +39,8 @@ class InterruptedProbeTest {
     @ParameterizedTest
     @ValueSource(ints = {10, 3600})
     void takesBackTheCohortsThatALaterRolloutReturns(int excludedSeconds) {
-        List<Integer> probedIds = fleet.listNotices(Kind.KIND_PROBE_STARTED).get(0).getCohortIdsList();
+        List<Integer> probedIds =
+                fleet.listNotices(Kind.KIND_PROBE_STARTED).get(0).getCohortIdsList();
         BitSet site = new BitSet();
         site.set(0, COHORTS_PER_SITE);
         fleet.gate.setExcludedCohorts(site);

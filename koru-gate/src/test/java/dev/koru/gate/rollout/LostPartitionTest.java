@@ -1,0 +1,58 @@
+package dev.koru.gate.rollout;
+
+import static dev.koru.gate.rollout.SimulatedFleet.COHORTS_PER_SITE;
+import static dev.koru.gate.rollout.SimulatedFleet.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.koru.gate.count.FleetCounts;
+import dev.koru.gate.proto.CountUpdate;
+import dev.koru.gate.proto.GateSpec;
+import java.time.Duration;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+
+class LostPartitionTest {
+    private static final int LIVE_COHORT_COUNT = 4 * COHORTS_PER_SITE;
+
+    private final SimulatedFleet fleet = new SimulatedFleet(30, 1);
+    private final FleetCounts counts = new FleetCounts();
+
+    /** The three pilot sites have no controls of their own, so the fleet's level predicts their rates. */
+    @Test
+    void rollsBackNoPilotWhileMostControlsAreUnpublished() {
+        fleet.importHistory(age -> 1);
+        fleet.start(createSpec(0.5)
+                .addStages(
+                        0,
+                        GateSpec.Stage.newBuilder()
+                                .setFraction(0.01)
+                                .addPilotSiteIds(0)
+                                .addPilotSiteIds(1)
+                                .addPilotSiteIds(2)));
+        fleet.gate.setAdvanceAllowed(false);
+        publishCounts(0, id -> id < LIVE_COHORT_COUNT);
+        publishCounts(1, id -> id >= LIVE_COHORT_COUNT);
+        try (Gate gate = new Gate(fleet.gate.getPlan(), counts, fleet.nowMillis)) {
+            gate.restore(fleet.gate.getSaved(), fleet.nowMillis);
+            for (int second = 0; second < 1800; second++) {
+                fleet.runFor(Duration.ofSeconds(1));
+                publishCounts(0, id -> id < LIVE_COHORT_COUNT);
+                gate.observe(fleet.nowMillis);
+                assertThat(gate.listRollbacks(0)).isEmpty();
+            }
+        }
+    }
+
+    private void publishCounts(int partitionId, IntPredicate cohortIds) {
+        CountUpdate update = fleet.gate.getSummaries().createUpdate(0);
+        counts.applyUpdate(
+                partitionId,
+                update.toBuilder()
+                        .clearCohorts()
+                        .addAllCohorts(update.getCohortsList().stream()
+                                .filter(row -> cohortIds.test(row.getCohortId()))
+                                .toList())
+                        .build(),
+                fleet.nowMillis);
+    }
+}
