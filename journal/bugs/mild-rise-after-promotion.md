@@ -10,6 +10,6 @@
 
 **Test.** `WatchEscapesTest`. [Gate results](../../docs/gate-results.md) has the escapes and the costs.
 
-**Failed first.** A bound of one nat per window cut off most of the signal at 2,000 robots: 9 of 20 trials escaped, against 5 with a bound of 1.5 standard deviations. A low level of one other metric was taken for a quiet shift, so a model that removed most takeovers was probed.
+**Failed first.** A bound of one nat per window cut off most of the signal at 2,000 robots: 9 of 20 trials escaped, against 5 with a bound of 1.5 standard deviations. A low level of one other metric was taken for a quiet shift, so a model that removed most takeovers was probed. Trouble at one site and in small classes started probes of good models for hours, so half of a rise must now remain without its worst site.
 
 **Remains.** An event of a randomized comparison carries about (ln r)² / 8 nats for a ratio r, and a rollback needs about 10. For x1.35 that is 900 events, or over an hour of a fleet of 2,000 robots with 0.5 an hour, after a detection that needs about as many. `GateKnownIssuesTest` keeps the cases whose 6 hours can be too short.

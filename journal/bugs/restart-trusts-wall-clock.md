@@ -6,9 +6,9 @@
 
 **Cause.** Only the wall clock measured the time since the last step.
 
-**Fix.** Partition leaders publish their monotonic clocks, and each step saves its offsets from them. A restarted controller uses one that has run since. If there is none, the time from the wall clock counts toward neither the watch nor a probe's timeout.
+**Fix.** Partition leaders publish their monotonic clocks, and each step saves its offsets from them. A restarted controller uses one that has run since. If there is none, the time from the wall clock counts toward no watch, warm-up or probe timeout.
 
-**Test.** `GateClockTest.partitionThatOutlivesTheControllersDatesEventsDespiteWrongWallClocks` and `restartWithWallClocksAheadDoesNotShortenTheWatch`.
+**Test.** `GateClockTest.partitionThatOutlivesTheControllersDatesEventsDespiteWrongWallClocks` and `restartWithWallClocksAheadDoesNotShortenTheWatch`; `UnverifiedTimeTest`.
 
 **Cost.** About 20 bytes per count update, and per partition in a step. Earlier releases ignore both fields.
 

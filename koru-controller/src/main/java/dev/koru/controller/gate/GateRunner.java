@@ -157,6 +157,7 @@ public final class GateRunner {
                             .observeReference(update.getPartitionId(), counts.getReferenceClock(), sentTimeMillis))) {
                 adoptState(adoptedState);
             }
+            inputs.counts().setGeneration(update.getPartitionId(), update.getGeneration());
             inputs.counts()
                     .applyUpdate(
                             update.getPartitionId(),

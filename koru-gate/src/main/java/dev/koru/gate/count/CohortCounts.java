@@ -36,6 +36,7 @@ public final class CohortCounts {
     private Subscription[] subscriptions = new Subscription[0];
     private @Nullable RobotCounter robotCounter;
     private boolean known;
+    private long generation;
     private long evictionVersion;
 
     CohortCounts(int id, FleetCounts fleet) {
@@ -48,6 +49,11 @@ public final class CohortCounts {
     /** Returns false until the cohort's partition has published it. All counts are 0 until then. */
     public boolean isKnown() {
         return known;
+    }
+
+    /** Returns the generation of the log that has the counts. Those of another one can be lower, or count other events. */
+    public long getGeneration() {
+        return generation;
     }
 
     /** Returns the counts on one model. The result is valid until the counts next change. */
@@ -282,6 +288,21 @@ public final class CohortCounts {
         sums.shiftClock(shiftMillis);
         stops.shiftClock(shiftMillis);
         recentTotals.shiftClock(shiftMillis);
+    }
+
+    /**
+     * Forgets the counts of another generation once {@code row} is complete, because a row omits the metrics that have no events.
+     *
+     * @param moved whether {@code row} is from the child of a split, which continues the counts
+     */
+    void adoptGeneration(long newGeneration, CountUpdate.Cohort row, boolean moved) {
+        if (moved) {
+            generation = newGeneration;
+        } else if (newGeneration != generation && row.getListsAllModels()) {
+            generation = newGeneration;
+            models = new ModelCounts[0];
+            known = false;
+        }
     }
 
     /**

@@ -138,6 +138,7 @@ public final class EventCounter {
         TrackedRobot robot = findRobot(robotId);
         if (robot != null && robot.getActivity() != TrackedRobot.Activity.OFFLINE) {
             robot.cohort.addStop(robot, robot.getModelId(), false);
+            robot.returnMillis = Long.MAX_VALUE;
             markOffline(robotId);
         }
     }

@@ -42,6 +42,11 @@ public final class FleetCounts {
         sums = new SumTable(extrapolates);
     }
 
+    /** Sets the generation of the log from which a partition's next update comes. A recovery or rebuild raises it, and can lower the counts. */
+    public void setGeneration(int partitionId, long generation) {
+        partitions.computeIfAbsent(partitionId, id -> new PartitionStream()).raiseGeneration(generation);
+    }
+
     /** Applies an update that spent no time in transit. */
     public void applyUpdate(int partitionId, CountUpdate update, long nowMillis) {
         applyUpdate(partitionId, update, nowMillis, 0);
@@ -63,7 +68,9 @@ public final class FleetCounts {
         }
         double gapSeconds = partition.recordUpdate(update, timeMillis);
         for (CountUpdate.Cohort row : update.getCohortsList()) {
-            if (partition.hasCohort(row.getCohortId()) || moveCohort(row.getCohortId(), partitionId, partition)) {
+            boolean moves = !partition.hasCohort(row.getCohortId());
+            if (!moves || moveCohort(row.getCohortId(), partitionId, partition)) {
+                getCohort(row.getCohortId()).adoptGeneration(partition.getGeneration(), row, moves);
                 getCohort(row.getCohortId()).applyRow(row, timeMillis - ageMillis - update.getTimeMillis(), gapSeconds);
             }
         }

@@ -51,6 +51,7 @@ public final class PartitionCounter {
     private int[] completionMetricIds = {BuiltInMetrics.THROUGHPUT};
     private long watermarkMillis;
     private long silenceMaskedUntilMillis;
+    private boolean defersSilence;
 
     // The latest summary, to which named metrics belong.
     private @Nullable TrackedRobot summaryRobot;
@@ -249,6 +250,14 @@ public final class PartitionCounter {
         silenceMaskedUntilMillis = Math.max(silenceMaskedUntilMillis, untilMillis);
     }
 
+    /**
+     * Sets whether a working robot that times out under the mask becomes silent if it has not returned after that, as from
+     * feature level 4. It does not by default, or after a restore.
+     */
+    public void setDeferredSilence(boolean deferred) {
+        defersSilence = deferred;
+    }
+
     /** Returns a number that grows when there is something to publish. It has no meaning for another instance. */
     public long getVersion() {
         return counts.version;
@@ -382,6 +391,7 @@ public final class PartitionCounter {
         }
         robot.lastSummaryMillis = summaryEndMillis;
         robot.lastArrivalMillis = counts.getTimeMillis();
+        robot.silenceDeferred = false;
         if ((flags & STOPPED) != 0) {
             events.markStopped(robot.id);
             robot.setState(TrackedRobot.Activity.OFFLINE, summaryModelId);
@@ -395,10 +405,15 @@ public final class PartitionCounter {
         for (TrackedRobot robot : cohort.robots) {
             if (robot.isReporting() && robot.lastArrivalMillis < watermarkMillis - SILENCE_TIMEOUT_MILLIS) {
                 if (watermarkMillis <= silenceMaskedUntilMillis) {
+                    robot.silenceDeferred = defersSilence && robot.getActivity() == TrackedRobot.Activity.WORKING;
                     events.markOffline(robot.id);
                 } else {
                     events.markSilent(robot.id);
                 }
+            } else if (robot.silenceDeferred && watermarkMillis > silenceMaskedUntilMillis + SILENCE_TIMEOUT_MILLIS) {
+                // This adds no incident. Those of a whole gateway's robots would look like gross harm.
+                robot.silenceDeferred = false;
+                robot.setState(TrackedRobot.Activity.SILENT, robot.getModelId());
             }
         }
         // Events are published at once. Working time is extrapolated, so every second scan suffices.

@@ -17,11 +17,23 @@ final class PartitionStream {
     private final BitSet cohortIds = new BitSet();
     private final BitSet movedCohortIds = new BitSet();
     private List<Long> unpromotedModelIds = List.of();
+    private long generation;
+    private boolean restarted;
     private long logMillis;
     private long arrivalMillis;
     private long moveMillis;
     private long burstMillis;
     private OptionalLong queueAgeMillis = OptionalLong.empty();
+
+    long getGeneration() {
+        return generation;
+    }
+
+    /** The log clock of a higher generation does not continue that of the previous one. */
+    void raiseGeneration(long newGeneration) {
+        restarted |= newGeneration > generation;
+        generation = Math.max(generation, newGeneration);
+    }
 
     boolean isStale(CountUpdate update, long nowMillis) {
         return computeIntervalMillis(update) < 0 && nowMillis - arrivalMillis < STALE_DATA_TIMEOUT_MILLIS;
@@ -33,6 +45,7 @@ final class PartitionStream {
         burstMillis =
                 Math.max(0, burstMillis - 2 * (nowMillis - arrivalMillis)) + Math.max(0, computeIntervalMillis(update));
         logMillis = update.getTimeMillis();
+        restarted = false;
         arrivalMillis = nowMillis;
         unpromotedModelIds = update.getUnpromotedModelIdsList();
         queueAgeMillis = update.hasOldestQueuedMillis()
@@ -83,6 +96,6 @@ final class PartitionStream {
     }
 
     private long computeIntervalMillis(CountUpdate update) {
-        return cohortIds.isEmpty() ? 0 : update.getTimeMillis() - logMillis;
+        return cohortIds.isEmpty() || restarted ? 0 : update.getTimeMillis() - logMillis;
     }
 }

@@ -29,7 +29,7 @@ final class StopTracker {
         Stop previous = lastStops.get(robot);
         long uptimeMillis = previous == null
                 ? Long.MAX_VALUE
-                : nowMillis - (previous.unclean() ? previous.timeMillis() : robot.returnMillis);
+                : Math.max(0, nowMillis - (previous.unclean() ? previous.timeMillis() : robot.returnMillis));
         boolean mixed = false;
         boolean loops = false;
         if (previous != null && uptimeMillis <= MAX_LOOP_UPTIME_MILLIS) {

@@ -38,8 +38,11 @@ final class TrackedRobot {
     /** When the robot's reports last timed out. */
     long timeoutMillis = NEVER;
 
-    /** When the robot last began to report after it was offline. Snapshots omit it. */
+    /** When the robot returned from its last orderly stop; {@link Long#MAX_VALUE} until it does. Snapshots omit it. */
     long returnMillis = NEVER;
+
+    /** The robot timed out while working, during a failure of Koru's own, and has not reported since. */
+    boolean silenceDeferred;
 
     private Activity activity = Activity.OFFLINE;
     private long modelId;
@@ -89,7 +92,7 @@ final class TrackedRobot {
             cohort.counts.changeRobotCount(modelId, RobotGauge.WORKING, activity == Activity.WORKING ? 1 : -1);
             return;
         }
-        if (activity == Activity.OFFLINE) {
+        if (returnMillis == Long.MAX_VALUE && newActivity != Activity.OFFLINE) {
             returnMillis = cohort.counts.getTimeMillis();
         }
         changeGauges(-1);
@@ -180,6 +183,7 @@ final class TrackedRobot {
                 .setLastSummaryMillis(lastSummaryMillis)
                 .setLastArrivalMillis(lastArrivalMillis)
                 .setTimeoutMillis(timeoutMillis)
+                .setSilenceDeferred(silenceDeferred)
                 .setCrashedModelId(crashedModelId)
                 .setCrashCount(crashCount)
                 .setLastCrashMillis(lastCrashMillis);
@@ -200,6 +204,7 @@ final class TrackedRobot {
         lastSummaryMillis = state.getLastSummaryMillis();
         lastArrivalMillis = state.getLastArrivalMillis();
         timeoutMillis = state.getTimeoutMillis();
+        silenceDeferred = state.getSilenceDeferred();
         crashedModelId = state.getCrashedModelId();
         crashCount = state.getCrashCount();
         lastCrashMillis = state.getLastCrashMillis();

@@ -88,6 +88,7 @@ public final class OfflineGate {
             checkNoEntry();
             summaries = new PartitionCounter();
             summaries.setSharedPostingDelay(false);
+            summaries.setDeferredSilence(true);
             summaries.advanceWatermark(counts.getTimeMillis());
             summaries.configure(countedCohorts, metrics);
             summaries.importHistory(importedHistory);

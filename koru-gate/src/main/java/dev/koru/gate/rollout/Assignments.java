@@ -48,6 +48,7 @@ final class Assignments {
         boolean excluded;
         boolean onCandidate;
         boolean switchedByProbe;
+        long switchUnverifiedMillis;
         long washoutEndMillis;
         int peakCandidateRobotCount;
 
@@ -258,7 +259,7 @@ final class Assignments {
     void extendWashout(int cohort) {
         warmUps.updateCohort(cohort);
         State state = states[cohort];
-        if (state.onCandidate && getMillisSinceSwitch(cohort) < MAX_SWITCH_MILLIS) {
+        if (state.onCandidate && getVerifiedMillisSinceSwitch(state) < MAX_SWITCH_MILLIS) {
             int robotCount = observations.getCandidate(cohort).getRobotCount(RobotGauge.REPORTING);
             if (robotCount > state.peakCandidateRobotCount) {
                 state.peakCandidateRobotCount = robotCount;
@@ -280,6 +281,7 @@ final class Assignments {
                             streamRecentSwitches(state), LongStream.of(observations.getTimeMillis()))
                     .toArray();
             state.switchedByProbe = byProbe;
+            state.switchUnverifiedMillis = observations.getUnverifiedMillis();
             startWashout(cohort);
         }
         changedCohorts.set(cohort);
@@ -290,8 +292,15 @@ final class Assignments {
         State state = states[cohort];
         state.onCandidate = !state.onCandidate;
         state.peakCandidateRobotCount = 0;
-        state.washoutEndMillis =
-                observations.getTimeMillis() + Math.max(0, getWashoutMillis(state) - getMillisSinceSwitch(cohort));
+        state.washoutEndMillis = observations.getTimeMillis()
+                + Math.max(0, getWashoutMillis(state) - getVerifiedMillisSinceSwitch(state));
+    }
+
+    private long getVerifiedMillisSinceSwitch(State state) {
+        return state.switchMillis.length == 0
+                ? Long.MAX_VALUE
+                : observations.getVerifiedMillisSince(
+                        state.switchMillis[state.switchMillis.length - 1], state.switchUnverifiedMillis);
     }
 
     private long getWashoutMillis(State state) {
@@ -319,6 +328,7 @@ final class Assignments {
                     .setSwapArm(state.swapArm.ordinal())
                     .setProbeArm(state.probeArm.ordinal())
                     .setReverted(state.revertedByGate)
+                    .setSwitchUnverifiedMillis(state.switchUnverifiedMillis)
                     .setSwitchedByProbe(state.switchedByProbe);
             for (long millis : state.switchMillis) {
                 cohort.addSwitchMillis(millis);
@@ -341,6 +351,7 @@ final class Assignments {
             state.probeArm = Arm.values()[cohort.getProbeArm()];
             state.savedArm = state.getArm();
             state.revertedByGate = cohort.getReverted();
+            state.switchUnverifiedMillis = cohort.getSwitchUnverifiedMillis();
             state.switchedByProbe = cohort.getSwitchedByProbe();
             state.switchMillis = cohort.getSwitchMillisList().stream()
                     .mapToLong(Long::longValue)

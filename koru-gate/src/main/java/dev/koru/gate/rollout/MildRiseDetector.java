@@ -35,6 +35,14 @@ final class MildRiseDetector {
     private static final double RELATIVE_THRESHOLD = 8;
     private static final double ABSOLUTE_THRESHOLD = 180;
 
+    private static final int MIN_CLASS_COHORT_COUNT = 8;
+
+    private static final double STAGE_PRIOR_EVENT_COUNT = 200;
+    private static final double STAGE_LEVEL_MARGIN = 1.05;
+
+    /** A lower level is an improvement by the candidate, whose loss is no harm. */
+    private static final double MIN_STAGE_LEVEL = 0.8;
+
     private static final double RECENT_DECAY = 0.75;
 
     /** A probe needs about this many events over the squared logarithm of the ratio. */
@@ -81,6 +89,16 @@ final class MildRiseDetector {
         double expectedCount;
         double recentCount;
         double recentExpectedCount;
+
+        // Those of the stages before 100%, with the activity.
+        double stageCount;
+        double stageExpectedCount;
+
+        /** Returns the level of those stages, if it is below 1. A history that had a rise overstates the usual rate. */
+        double getStageLevel() {
+            double level = (stageCount + STAGE_PRIOR_EVENT_COUNT) / (stageExpectedCount + STAGE_PRIOR_EVENT_COUNT);
+            return Math.max(MIN_STAGE_LEVEL, Math.min(1, STAGE_LEVEL_MARGIN * level));
+        }
     }
 
     private final RolloutContext context;
@@ -144,10 +162,8 @@ final class MildRiseDetector {
             state.recentCount = RECENT_DECAY * state.recentCount + state.count;
             state.recentExpectedCount = RECENT_DECAY * state.recentExpectedCount + state.expectedCount;
         }
-        if (context.stage.getSchedule().isLast()) {
-            for (int scope : layout.listPooledScopes()) {
-                Arrays.stream(metrics).forEach(metric -> scoreWindow(scope, metric));
-            }
+        for (int scope : layout.listPooledScopes()) {
+            Arrays.stream(metrics).forEach(metric -> scoreWindow(scope, metric));
         }
         for (State state : states) {
             state.count = 0;
@@ -157,19 +173,25 @@ final class MildRiseDetector {
 
     private void scoreWindow(int scope, int metric) {
         State state = getState(scope, metric);
-        if (state.expectedCount == 0) {
+        if (state.expectedCount == 0 || layout.getMembers(scope).length < getMinCohortCount(scope)) {
             return;
         }
         boolean fleet = scope == layout.getFleetScope();
-        double expectedCount =
-                state.expectedCount * Math.max(computeActivity(scope, metric), computeOuterLevel(scope, metric));
+        double activity = computeActivity(scope, metric);
+        if (!context.stage.getSchedule().isLast()) {
+            state.stageCount += state.count;
+            state.stageExpectedCount += activity * state.expectedCount;
+            return;
+        }
+        double expectedCount = state.expectedCount
+                * Math.max(activity * (fleet ? state.getStageLevel() : 1), computeOuterLevel(scope, metric));
         state.relative.addWindow(fleet ? FLEET : CLASS, state.count, expectedCount);
         if (fleet) {
             state.absolute.addWindow(FLEET, state.count, state.expectedCount);
         }
         for (Run run : new Run[] {state.relative, state.absolute}) {
             if (run.score >= run.threshold) {
-                if (!isQuiet(scope, metric) && canProbeDecide(run)) {
+                if (!isQuiet(scope, metric) && canProbeDecide(run) && isWidespread(scope, metric, run)) {
                     context.alarms.raiseAlarm(Alarm.ofMildRise(scope, metric, run.count, run.expectedCount));
                 }
                 run.resetScore();
@@ -177,12 +199,21 @@ final class MildRiseDetector {
         }
     }
 
+    /** The probe of a smaller class would take days, and the detectors of its cohorts see about as much. */
+    private int getMinCohortCount(int scope) {
+        return scope == layout.getFleetScope() ? 1 : MIN_CLASS_COHORT_COUNT;
+    }
+
     private double computeActivity(int scope, int metric) {
-        return ActivityLevel.estimateLevel(
+        double level = ActivityLevel.estimateLevel(
                 layout,
                 metric,
                 other -> getState(scope, other).recentCount,
                 other -> getState(scope, other).recentExpectedCount);
+        // A rise that a probe has accepted for the other metrics may have ended.
+        return context.offsets.isActive(scope) || context.offsets.isActive(layout.getFleetScope())
+                ? Math.max(1, level)
+                : level;
     }
 
     /** Returns the level of the rest of the fleet if that is the larger part, and else 0. The fleet's own test judges it. */
@@ -193,6 +224,34 @@ final class MildRiseDetector {
         return expectedCount < state.recentExpectedCount
                 ? 0
                 : ActivityLevel.shrinkLevel(fleet.recentCount - state.recentCount, expectedCount);
+    }
+
+    /** Returns whether half of the rise remains without the site that adds most to it. A fleet of one or two sites has no such test. */
+    private boolean isWidespread(int scope, int metric, Run run) {
+        if (layout.getSiteCount() < AvailabilityRule.MIN_SITE_COUNT) {
+            return true;
+        }
+        long sinceMillis = Math.max(
+                context.getTimeMillis() - run.windowCount * Detectors.WINDOW_MILLIS,
+                context.eventLog.getCompleteSinceMillis(metric));
+        double[] counts = new double[layout.getFirstPooledScope()];
+        double[] expectedCounts = new double[counts.length];
+        context.eventLog.visitEvents(metric, sinceMillis, (timeMillis, cohort, flags) -> {
+            if ((flags & EventLog.ON_CANDIDATE) != 0 && layout.isMember(cohort, scope)) {
+                counts[layout.getSite(cohort)]++;
+            }
+        });
+        WorkLog.Interval interval = context.workLog.getInterval(sinceMillis);
+        for (int cohort : layout.getMembers(scope)) {
+            expectedCounts[layout.getSite(cohort)] += context.offsets.getRate(metric, cohort)
+                    * context.baselines.getDebouncedRatio(metric, cohort)
+                    * interval.getModelSeconds(cohort, true);
+        }
+        double count = Arrays.stream(counts).sum();
+        double expectedCount = Arrays.stream(expectedCounts).sum();
+        double minLevel = count / expectedCount / Math.sqrt(run.count / run.expectedCount);
+        return IntStream.range(0, counts.length)
+                .allMatch(site -> count - counts[site] > minLevel * (expectedCount - expectedCounts[site]));
     }
 
     private boolean isQuiet(int scope, int metric) {

@@ -54,6 +54,19 @@ class FleetCountsTest implements CountListener {
         assertThat(counts.getCohort(0).getRawCount(BuiltInMetrics.TAKEOVER)).isEqualTo(1);
     }
 
+    @Test
+    void replacesTheCountsAtOnceWhenARecoverySetsTheLogClockBack() {
+        PartitionCounter recovered = new PartitionCounter();
+        recovered.configure(List.of(new CountedCohort(0, 1, List.of(0))), List.of());
+        recovered.addSummary(0, 1, 1000, 1000, 1000, 0, 1, 0, 0, 0, 0);
+
+        counts.setGeneration(1, 2);
+        counts.applyUpdate(1, recovered.createUpdate(0), 101_000);
+
+        assertThat(counts.getCohort(0).getRawCount(BuiltInMetrics.STUCK)).isEqualTo(1);
+        assertThat(counts.getCohort(0).getRawCount(BuiltInMetrics.TAKEOVER)).isZero();
+    }
+
     @Override
     public void onIncident(int cohort, int metricId, long modelId, IncidentKind kind) {
         eventCount += kind == IncidentKind.DROPPED ? 0 : 1;

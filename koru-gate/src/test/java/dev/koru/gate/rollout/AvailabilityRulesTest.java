@@ -26,6 +26,19 @@ class AvailabilityRulesTest {
         assertWholeRollback(Duration.ofSeconds(70), "silence");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void judgesASilenceThatOutlastsAFailureOfAGateway(boolean onlyCanaries) {
+        fleet.start(createSpec(0.1, 0.5));
+        fleet.runFor(Duration.ofMinutes(1));
+        fleet.gate.getSummaries().maskSilence(fleet.nowMillis + 20_000);
+
+        fleet.setBehavior(robot -> robot.reporting = onlyCanaries && !robot.onCandidate);
+        fleet.runFor(Duration.ofMinutes(1));
+
+        assertThat(fleet.listRollbacks()).hasSize(onlyCanaries ? 1 : 0);
+    }
+
     @Test
     void ignoresSilencesThatPrecedeTheSwitchWhileTheCanariesPause() {
         // An identical fleet reveals the draw in advance.

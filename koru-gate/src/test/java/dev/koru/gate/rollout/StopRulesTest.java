@@ -113,6 +113,24 @@ class StopRulesTest {
         assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_ALARM)).isEmpty();
     }
 
+    @Test
+    void takesNoReturnFromAFailedGatewayForTheStartOfAShift() {
+        fleet.startWatch(createSpec());
+        Shutdowns shifts =
+                new Shutdowns(robot -> true, Duration.ofHours(2), Duration.ofMinutes(5), PartitionCounter.STOPPED);
+        fleet.setBehavior(shifts);
+        fleet.runFor(Duration.ofHours(4));
+        fleet.gate.getSummaries().maskSilence(fleet.nowMillis + 20_000);
+        fleet.setBehavior(robot -> robot.reporting = false);
+        fleet.runFor(Duration.ofSeconds(15));
+
+        fleet.setBehavior(shifts);
+        fleet.runFor(Duration.ofMinutes(8));
+
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_PROBE_STARTED))
+                .noneMatch(notice -> notice.getEvidence().getMetricName().equals("silence"));
+    }
+
     /** Operators or a supervisor start each stopped robot again. */
     @ParameterizedTest
     @CsvSource({"true, 30, 10", "true, 60, 1200", "true, 900, 300", "false, 30, 900"})

@@ -63,6 +63,7 @@ final class SummaryApplier {
                 batch.getGatewayBootId(),
                 slots.length == 0 ? sealMillis : getArrivalMillis(slots.length - 1),
                 state.clockMillis);
+        state.counter.setDeferredSilence(state.hasFourthLevel());
         state.counter.advanceWatermark(state.gateways.getWatermarkMillis());
         return new ApplyResult("", refusedRobotIds, acceptedCount, lateCount, duplicateCount, waitMillis);
     }

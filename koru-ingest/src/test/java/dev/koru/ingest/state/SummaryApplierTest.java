@@ -4,12 +4,15 @@ import static dev.koru.ingest.TestFleet.createSummaryFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.koru.gate.count.FleetCounts;
 import dev.koru.gate.count.ModelCounts;
+import dev.koru.gate.count.RobotGauge;
 import dev.koru.ingest.ReportRow;
 import dev.koru.ingest.SummaryRow;
 import dev.koru.ingest.TestFleet;
 import dev.koru.ingest.proto.PartitionEntry;
 import dev.koru.protocol.BuiltInMetrics;
+import dev.koru.protocol.FeatureLevels;
 import dev.koru.protocol.report.MetricReading;
 import dev.koru.protocol.report.MetricSummaryWriter;
 import dev.koru.protocol.wire.IncidentPosting;
@@ -28,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SummaryApplierTest {
     private static final long FLEET_GATEWAY = 1;
@@ -82,6 +87,24 @@ class SummaryApplierTest {
 
         assertThat(partition.countScoredEvents()).isZero();
         assertThat(partition.stateMachine.getQueries().getWatermarkMillis()).isEqualTo(partition.clockMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevels.THIRD, FeatureLevels.FOURTH})
+    void marksRobotsThatDoNotReturnFromALostGatewayAsSilent(int featureLevel) {
+        TestPartition leveled = TestPartition.createAtLevel(featureLevel);
+        leveled.applySummaries(CANARY_GATEWAY, createSummaryFrame(CANARY, 1, 0));
+
+        for (int second = 0; second < 60; second++) {
+            leveled.clockMillis += 1000;
+            leveled.applySummaries(FLEET_GATEWAY);
+        }
+
+        FleetCounts counts = leveled.readGateCounts();
+        assertThat(IntStream.range(0, TestFleet.COHORT_COUNT)
+                        .map(id -> counts.getCohort(id).getRobotCount(RobotGauge.SILENT))
+                        .sum())
+                .isEqualTo(featureLevel == FeatureLevels.FOURTH ? 1 : 0);
     }
 
     @Test
