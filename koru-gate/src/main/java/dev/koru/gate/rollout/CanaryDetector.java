@@ -34,9 +34,13 @@ final class CanaryDetector {
 
     private static final double OTHER_METRIC_PENALTY = 2;
 
+    /** The comparison with the controls is noisier than that with the baseline, and may fall short of the threshold by this. */
+    private static final double MAX_CONTROL_DISCOUNT = 3;
+
     /** Fewer robots may be obstructed or faulty. The {@link Detectors} watch a cohort that has no more. */
     static final int MIN_ROBOT_COUNT = 4;
 
+    private static final long AFFECTED_WINDOW_MILLIS = 900_000;
     private static final double MIN_ESTIMATE_SECONDS = 30;
 
     /** A comparison with the controls reads every cohort, so at most one runs in this time. */
@@ -48,6 +52,7 @@ final class CanaryDetector {
         final int metric;
         final Hypothesis hypothesis;
         double score;
+        double threshold;
         long startMillis;
         int eventCount;
         double expectedCount;
@@ -95,7 +100,8 @@ final class CanaryDetector {
             }
             run.score += Math.log(run.hypothesis.ratio());
             run.eventCount++;
-            if (run.score >= THRESHOLD && run.score >= computeThreshold(cohort, metric, rate)) {
+            run.threshold = run.score >= THRESHOLD ? computeThreshold(cohort, metric, rate) : THRESHOLD;
+            if (run.score >= run.threshold) {
                 dueRuns.add(run);
             }
         }
@@ -118,9 +124,12 @@ final class CanaryDetector {
         // A summary brings the events of a second.
         RateComparison comparison = new RateComparison(context, run.metric, run.startMillis - 999, cohort -> 1);
         double evidence = comparison.computePlainEvidence(run.cohort, run.hypothesis.ratio());
-        if (evidence <= 0 || comparison.isSharedByClass(run.cohort, run.hypothesis.ratio())) {
+        if (evidence <= 0
+                || comparison.isSharedByClass(run.cohort, run.hypothesis.ratio())
+                || ArmCounts.readCounts(context, run.metric, new int[] {run.cohort}, true, run.startMillis - 999)
+                        .concentrated()) {
             restartRun(run);
-        } else if (evidence >= THRESHOLD / 2) {
+        } else if (evidence >= run.threshold - MAX_CONTROL_DISCOUNT) {
             // The run starts at an event and was selected for its short gaps, both of which overstate its rate.
             double minExpectedCount = MIN_ESTIMATE_SECONDS
                     * context.getSiteComparison(run.cohort, run.metric).predictRate()
@@ -151,13 +160,13 @@ final class CanaryDetector {
                 + (metric == 0 ? 0 : OTHER_METRIC_PENALTY);
     }
 
-    /** The distinct filter gives consecutive counted events to different robots, however far apart they are. */
+    /** Affected robots are counted over a short window. In a longer run, the distinct filter must have spread the events instead. */
     private boolean hasEnoughRobots(Run run) {
+        boolean filtered = context.getTimeMillis() - run.startMillis > AFFECTED_WINDOW_MILLIS
+                && DistinctFilter.getDepth(context.observations.getWorkingCount(run.cohort)) + 1 >= MIN_ROBOT_COUNT;
         return run.eventCount >= MIN_ROBOT_COUNT
-                && (DistinctFilter.getDepth(context.observations.getRobotCount(run.cohort)) + 1 >= MIN_ROBOT_COUNT
-                        || context.observations
-                                        .getCohort(run.cohort)
-                                        .countAffectedRobots(layout.getMetricId(run.metric))
+                && (filtered
+                        || context.observations.getCohort(run.cohort).countAffectedRobots(layout.getMetricId(run.metric))
                                 >= MIN_ROBOT_COUNT);
     }
 

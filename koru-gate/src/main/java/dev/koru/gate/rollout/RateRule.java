@@ -351,7 +351,7 @@ final class RateRule {
     private void raiseAlarmOrSuspicion(Test test, RateComparison comparison, int worstCanary, long onsetMillis) {
         int scope = comparison.narrowScope(test.scope);
         int site = layout.getSite(worstCanary);
-        boolean confirmed = comparison.isConfirmedAtSite(site)
+        boolean confirmed = (context.stage.getSchedule().isNarrow() && comparison.isConfirmedAtSite(site))
                 || Arrays.stream(RATIOS)
                         .filter(ratio -> ratio >= getMinRatio(test.scope))
                         .anyMatch(ratio -> comparison.isConfirmedElsewhere(test.scope, site, ratio));

@@ -34,11 +34,17 @@ final class Reversal {
     /** The rise has not ended while the old model has more than this many times the predicted rate. */
     private static final double MAX_ENDED_RATIO = 2;
 
-    // The log likelihood ratios for harm on the candidate, for a difference between the models, and for any other
-    // verdict.
-    private static final double HARM_EVIDENCE = 5;
-    private static final double DIFFERENCE_EVIDENCE = 6;
+    // The log likelihood ratio for harm on the candidate, and for a difference between the models: if the rise began with the
+    // first stage, in an early stage, and in a wide one. The more canaries and time, the more disturbances start a probe.
+    private static final double FIRST_STAGE_EVIDENCE = 5;
+    private static final double NARROW_STAGE_EVIDENCE = 7;
+    private static final double WIDE_STAGE_EVIDENCE = 12;
+
+    /** The log likelihood ratio for any other verdict. */
     private static final double MIN_EVIDENCE = 4.5;
+
+    /** The controls of the same minutes must agree, because a shock at the site lasts too briefly to raise the predicted rate. */
+    private static final double MIN_CONTROL_EVIDENCE = 3;
 
     /** An obstruction of three robots and one ordinary event give four counted events. */
     private static final int MIN_HARM_EVENT_COUNT = 5;
@@ -108,7 +114,7 @@ final class Reversal {
         int[] neighbors =
                 context.streamEligible(site).filter(cohort -> cohort != scope).toArray();
         boolean widens =
-                context.layout.isCohort(scope) && showsHarm(readCounts(neighbors, true, probe.getStartMillis()));
+                context.layout.isCohort(scope) && showsHarm(readCounts(neighbors, true, probe.getStartMillis()), FIRST_STAGE_EVIDENCE);
         return Alarm.ofRule(
                 context.layout.isCohort(scope) && !widens ? Evidence.Rule.RULE_COHORT : Evidence.Rule.RULE_RATE,
                 widens ? site : scope,
@@ -130,7 +136,7 @@ final class Reversal {
         if (phaseMillis < MIN_WITHDRAWAL_MILLIS || Math.abs(evidence) < MIN_EVIDENCE) {
             return Verdict.OPEN;
         }
-        if (evidence > 0) {
+        if (evidence > 0 || counts.concentrated()) {
             return Verdict.INCONCLUSIVE;
         }
         return counts.observedCount() <= MAX_ENDED_RATIO * counts.expectedCount()
@@ -139,16 +145,12 @@ final class Reversal {
     }
 
     private Verdict judgeReturn() {
-        if (!showsHarm(counts)) {
-            return counts.computeEvidence(HARM_RATIO, NULL_RATIO) < -MIN_EVIDENCE ? Verdict.INCONCLUSIVE : Verdict.OPEN;
+        if (showsHarm(counts) && isConfirmedByControls()) {
+            return hasStartedWithStage() ? Verdict.HARM : Verdict.ASSIGN_OLD_MODEL;
         }
-        if (!isConfirmedByControls()) {
-            // A few events on the controls can hide the difference for a while.
-            return counts.computeEvidence(HARM_RATIO, NULL_RATIO) < 3 * HARM_EVIDENCE
-                    ? Verdict.OPEN
-                    : Verdict.INCONCLUSIVE;
-        }
-        return hasStartedWithStage() ? Verdict.HARM : Verdict.ASSIGN_OLD_MODEL;
+        // A few events on the controls, or on one robot, can hide harm for a while.
+        double evidence = counts.computeEvidence(HARM_RATIO, NULL_RATIO);
+        return evidence < -MIN_EVIDENCE || evidence > 4 * getHarmThreshold() ? Verdict.INCONCLUSIVE : Verdict.OPEN;
     }
 
     /** Needs no baseline, so a lasting rise on both models that the withdrawal missed does not pass. */
@@ -158,7 +160,7 @@ final class Reversal {
             return Verdict.INCONCLUSIVE;
         }
         return candidate.computeDifferenceEvidence(readCounts(cohorts, false, probe.getStartMillis()))
-                        >= DIFFERENCE_EVIDENCE
+                        >= getHarmThreshold()
                 ? Verdict.HARM
                 : Verdict.OPEN;
     }
@@ -176,9 +178,21 @@ final class Reversal {
         return ArmCounts.readCounts(context, metric, members, candidate, sinceMillis);
     }
 
-    private static boolean showsHarm(ArmCounts candidateCounts) {
-        return candidateCounts.computeEvidence(HARM_RATIO, NULL_RATIO) >= HARM_EVIDENCE
-                && candidateCounts.observedCount() >= MIN_HARM_EVENT_COUNT;
+    private double getHarmThreshold() {
+        if (hasStartedWithStage()) {
+            return FIRST_STAGE_EVIDENCE;
+        }
+        return context.stage.getSchedule().isNarrow() ? NARROW_STAGE_EVIDENCE : WIDE_STAGE_EVIDENCE;
+    }
+
+    private boolean showsHarm(ArmCounts candidateCounts) {
+        return showsHarm(candidateCounts, getHarmThreshold());
+    }
+
+    private static boolean showsHarm(ArmCounts candidateCounts, double threshold) {
+        return candidateCounts.computeEvidence(HARM_RATIO, NULL_RATIO) >= threshold
+                && candidateCounts.observedCount() >= MIN_HARM_EVENT_COUNT
+                && !candidateCounts.concentrated();
     }
 
     /** The debounce drops nearly all events of a flood, so the counts would look usual. */
@@ -196,7 +210,7 @@ final class Reversal {
     private boolean isConfirmedByControls() {
         RateComparison comparison = new RateComparison(context, metric, startMillis, cohort -> 1);
         return comparison.sumAffectedRobots(probe.getScope()) >= CanaryDetector.MIN_ROBOT_COUNT
-                && comparison.computePlainEvidence(probe.getScope(), HARM_RATIO) > 0
+                && comparison.computePlainEvidence(probe.getScope(), HARM_RATIO) >= MIN_CONTROL_EVIDENCE
                 && Arrays.stream(cohorts).noneMatch(cohort -> comparison.isSharedByClass(cohort, HARM_RATIO));
     }
 }

@@ -8,6 +8,7 @@ import dev.koru.protocol.wire.Evidence;
 import dev.koru.protocol.wire.GateStep;
 import dev.koru.protocol.wire.Scope;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SiteRuleTest {
@@ -39,6 +40,16 @@ class SiteRuleTest {
 
         fleet.runFor(Duration.ofMinutes(20));
 
+        fleet.assertNoRollback();
+    }
+
+    @Test
+    void ignoresUsualCanariesBesideControlsThatAreFarBelowTheirBaselines() {
+        List<Integer> canaryIds = fleet.listCandidateCohortIds();
+        fleet.gate.setAdvanceAllowed(false);
+        fleet.setBehavior(robot ->
+                robot.takeoverFactor = robot.cohort.siteId() == SITE_ID && !canaryIds.contains(robot.cohort.id()) ? 0 : 1);
+        fleet.runFor(Duration.ofMinutes(60));
         fleet.assertNoRollback();
     }
 
