@@ -6,10 +6,8 @@
 
 **Cause.** The first stage's pool followed baselines that include the current day.
 
-**Fix.** The plan stores a rate from closed days for that purpose.
+**Fix.** A first fix took the pool from closed days, which still changed when a day closed between the two commands. A plan, and a start that states a seed, now draw from all working cohorts.
 
-**Test.** `StageDrawTest.reproducesTheFirstStageWhateverTheCurrentDayAdds`.
+**Test.** `GateRunnerTest.startsWithTheCanariesOfItsPlanAfterTheHistoryHasChanged`, and `StageDrawTest.reproducesTheFirstStageWhateverTheCurrentDayAdds`.
 
-**Cost.** With under a day of history, the pool is random.
-
-**Remains.** A day that closes between the two commands can still change the pool. The manual says so.
+**Cost.** With a stated seed, the first stage does not prefer busy cohorts, so its events arrive somewhat more slowly. That was not measured.

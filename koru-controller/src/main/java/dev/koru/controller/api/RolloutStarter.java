@@ -22,6 +22,7 @@ import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Models;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.controller.state.StoredDocuments;
+import dev.koru.gate.design.Planner;
 import dev.koru.gate.proto.GatePlan;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +54,7 @@ final class RolloutStarter {
 
     CompletableFuture<RolloutPlan> planRollout(RolloutSpec spec) {
         return requests.readState()
-                .thenCompose(state -> createRollout(state, spec, false)
+                .thenCompose(state -> createRollout(state, spec, false, true)
                         .thenApply(start -> StoredDocuments.readPlan(start.getRollout())
                                 .withNotes(Policies.describeViolations(state, start.getRollout()))));
     }
@@ -100,7 +101,7 @@ final class RolloutStarter {
     }
 
     private CompletableFuture<StartRollout> prepareStart(ControllerState state, RolloutSpec spec, boolean retry) {
-        return createRollout(state, spec, retry).thenApply(start -> {
+        return createRollout(state, spec, retry, spec.seed() != null).thenApply(start -> {
             FreezeWindows.findFreeze(
                             spec,
                             state.getInventory().getTable(),
@@ -113,8 +114,9 @@ final class RolloutStarter {
         });
     }
 
+    /** If {@code reproducible}, the first draw depends on the seed and not on the history. */
     private CompletableFuture<StartRollout.Builder> createRollout(
-            ControllerState state, RolloutSpec spec, boolean retry) {
+            ControllerState state, RolloutSpec spec, boolean retry, boolean reproducible) {
         FreezeWindows.checkWindows(spec);
         RolloutPlanner planner = new RolloutPlanner(state, spec, retry);
         heapLimit.checkStart(state, planner.countTargets());
@@ -123,7 +125,8 @@ final class RolloutStarter {
         return GatePlans.fetchHistory(partitions, state, worker)
                 .thenComposeAsync(
                         history -> {
-                            GatePlan plan = planner.createPlan(history, seed);
+                            GatePlan fitted = planner.createPlan(history, seed);
+                            GatePlan plan = reproducible ? Planner.clearPoolRates(fitted) : fitted;
                             RolloutRecord rollout = planner.createRollout(
                                     plan,
                                     Rollouts.computeId(

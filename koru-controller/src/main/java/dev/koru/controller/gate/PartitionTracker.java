@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ public final class PartitionTracker {
     private static final long MAX_OBSERVATION_AGE_MILLIS = 5000;
 
     private final EventLoop eventLoop;
-    private final Map<Integer, Long> dataTimesMillis = new TreeMap<>();
+    private final SortedMap<Integer, Long> dataTimesMillis = new TreeMap<>();
     private final Map<Integer, ObservedModels> observedModels = new TreeMap<>();
     private final Map<Integer, Long> observationTimesMillis = new TreeMap<>();
 
@@ -40,11 +41,15 @@ public final class PartitionTracker {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the age of the least current partition, or empty if one has published nothing. */
+    /**
+     * Returns the age of the least current partition, or empty if one has published nothing. Ids from {@code partitionCount} on
+     * belong to a split that has not been completed.
+     */
     Optional<Long> findMaxDataAgeMillis(int partitionCount) {
-        return dataTimesMillis.size() < partitionCount
+        Map<Integer, Long> timesMillis = dataTimesMillis.headMap(partitionCount);
+        return timesMillis.isEmpty() || timesMillis.size() < partitionCount
                 ? Optional.empty()
-                : Optional.of(eventLoop.getTimeMillis() - Collections.min(dataTimesMillis.values()));
+                : Optional.of(eventLoop.getTimeMillis() - Collections.min(timesMillis.values()));
     }
 
     public List<ObservedModels> listObservedModels() {

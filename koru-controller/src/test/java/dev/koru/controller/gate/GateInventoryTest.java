@@ -74,6 +74,20 @@ class GateInventoryTest {
     }
 
     @Test
+    void drawsAgainWhenAnImportEmptiesTheOnlyCanary() {
+        cluster.startRollout(RolloutSpec.of(
+                "release", "v2", List.of(StageSpec.of(1, false, 3600L), ControllerCluster.LAST_STAGE), 1L));
+        List<Integer> canaries = edge.listCanaries();
+        String canarySite = "site-" + canaries.get(0) / Inventories.COHORTS_PER_SITE;
+        importRows(
+                row -> row.site().equals(canarySite) ? new InventoryRow(row.robotId(), "other", "rev-0", "pick") : row);
+
+        cluster.runSeconds(30);
+
+        assertThat(edge.listCanaries()).anyMatch(id -> !canaries.contains(id));
+    }
+
+    @Test
     void auditsARedrawAsADraw() {
         cluster.startRollout(RolloutSpec.of(
                 "release", "v2", List.of(StageSpec.of(1, false, 3600L), ControllerCluster.LAST_STAGE), 1L));

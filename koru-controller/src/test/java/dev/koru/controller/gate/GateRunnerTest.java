@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.koru.api.fleet.Cohort;
+import dev.koru.api.fleet.InventoryImport;
 import dev.koru.api.fleet.Selector;
+import dev.koru.api.report.EventCounts;
+import dev.koru.api.report.HistoryRow;
 import dev.koru.api.rollout.ApprovalRequest;
 import dev.koru.api.rollout.Decision;
 import dev.koru.api.rollout.DecisionKind;
@@ -14,6 +17,7 @@ import dev.koru.api.rollout.Evidence;
 import dev.koru.api.rollout.Explanation;
 import dev.koru.api.rollout.FreezeWindow;
 import dev.koru.api.rollout.PauseRequest;
+import dev.koru.api.rollout.RolloutPlan;
 import dev.koru.api.rollout.RolloutSpec;
 import dev.koru.api.rollout.RolloutState;
 import dev.koru.api.rollout.RolloutStatus;
@@ -21,12 +25,15 @@ import dev.koru.api.rollout.StageSpec;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import dev.koru.controller.testing.Inventories;
+import dev.koru.gate.proto.CountUpdate;
 import dev.koru.protocol.wire.ControllerRequest;
 import dev.koru.protocol.wire.PartitionUpdate;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GateRunnerTest {
@@ -300,6 +307,48 @@ class GateRunnerTest {
         edge.harmCanaries();
 
         cluster.awaitRelease(status -> status.state() == RolloutState.ROLLED_BACK);
+    }
+
+    @Test
+    void ignoresTheAgeOfAPartitionThatAFailedSplitLeft() {
+        cluster.startRelease();
+        edge.broadcast(ControllerRequest.newBuilder()
+                .setPartitionUpdate(PartitionUpdate.newBuilder()
+                        .setPartitionId(1)
+                        .setDataAgeMillis(60_000)
+                        .setCounts(CountUpdate.newBuilder()
+                                .setFormatVersion(1)
+                                .build()
+                                .toByteString())));
+
+        cluster.awaitRelease(status -> status.state() == RolloutState.PROMOTED);
+    }
+
+    @Test
+    void startsWithTheCanariesOfItsPlanAfterTheHistoryHasChanged() {
+        cluster.mutate((api, context) ->
+                api.fleet().importInventory(context, new InventoryImport(Inventories.createRows(30, 10), false, true)));
+        cluster.awaitView();
+        List<StageSpec> stages = List.of(FIRST_STAGE, LAST_STAGE);
+        RolloutPlan plan =
+                cluster.call(api -> api.rollouts().planRollout(RolloutSpec.of("release", "v2", stages, null)));
+        List<HistoryRow> history = cluster.callForList(api -> api.fleet().listCohorts()).stream()
+                .flatMap(cohort -> IntStream.range(0, 7)
+                        .mapToObj(day -> new HistoryRow(
+                                cohort.site(),
+                                cohort.hardwareRevision(),
+                                cohort.task(),
+                                Instant.ofEpochSecond(day * 86_400L),
+                                86_400,
+                                864_000,
+                                new EventCounts(100L * cohort.id(), 0, 0, 0, 0))))
+                .toList();
+        cluster.mutate((api, context) -> api.reports().importHistory(context, history));
+
+        cluster.startRollout(RolloutSpec.of("release", "v2", stages, plan.seed()));
+
+        assertThat(edge.listCanaries())
+                .containsExactlyInAnyOrderElementsOf(plan.stages().get(0).addedCohortIds());
     }
 
     private static RolloutSpec createSpec(boolean shadow, List<FreezeWindow> windows) {

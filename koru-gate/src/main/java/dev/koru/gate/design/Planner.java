@@ -69,6 +69,13 @@ public final class Planner {
                 .build();
     }
 
+    /** Returns {@code plan} with a first stage that prefers no cohorts for their history, which changes when a day closes. */
+    public static GatePlan clearPoolRates(GatePlan plan) {
+        GatePlan.Builder cleared = plan.toBuilder();
+        cleared.getCohortsBuilderList().forEach(GatePlan.Cohort.Builder::clearClosedDayRate);
+        return cleared.build();
+    }
+
     /** Returns {@code plan} with {@code cohorts} at the end, so that the others keep their indexes. They have no history. */
     public static GatePlan appendCohorts(GatePlan plan, List<GateCohort> cohorts) {
         GatePlan.Builder extended = plan.toBuilder();

@@ -29,12 +29,18 @@ public final class UnrankedValues {
             return OptionalDouble.empty();
         }
         Draw draw = period.getDraw();
-        int sign = Tolerances.getHarmSign(definition);
         int[] rows = IntStream.range(0, draw.getDrawnCount())
                 .filter(row -> period.getRecentNumerator(metric, row) == 0
                         && origin.getIncrease(Field.DENOMINATOR, metric, row) >= MIN_VALUE_COUNT
                         && cohortFilter.test(draw.getCohorts()[row]))
                 .toArray();
+        return findExcessRatio(period, origin, metric, limitRatio, rows);
+    }
+
+    /** Does the same for {@code rows}, each of which has a value. */
+    static OptionalDouble findExcessRatio(Period period, Origin origin, int metric, double limitRatio, int[] rows) {
+        Draw draw = period.getDraw();
+        int sign = Tolerances.getHarmSign(period.getLayout().getMetric(metric));
         IntToDoubleFunction values = row ->
                 origin.getIncrease(Field.NUMERATOR, metric, row) / origin.getIncrease(Field.DENOMINATOR, metric, row);
         OptionalDouble worstControl = Arrays.stream(rows)

@@ -166,7 +166,9 @@ final class CanaryDetector {
                 && DistinctFilter.getDepth(context.observations.getWorkingCount(run.cohort)) + 1 >= MIN_ROBOT_COUNT;
         return run.eventCount >= MIN_ROBOT_COUNT
                 && (filtered
-                        || context.observations.getCohort(run.cohort).countAffectedRobots(layout.getMetricId(run.metric))
+                        || context.observations
+                                        .getCohort(run.cohort)
+                                        .countAffectedRobots(layout.getMetricId(run.metric))
                                 >= MIN_ROBOT_COUNT);
     }
 

@@ -9,6 +9,7 @@ import dev.koru.gate.experiment.Observations.Field;
 import dev.koru.gate.experiment.Origin;
 import dev.koru.gate.experiment.Period;
 import dev.koru.gate.experiment.RankSample;
+import dev.koru.gate.experiment.RareValues;
 import dev.koru.gate.experiment.UnrankedValues;
 import dev.koru.protocol.BuiltInMetrics;
 import dev.koru.protocol.wire.Evidence;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -68,8 +70,11 @@ final class DenseLooks {
     private final RolloutContext context;
     private final Set<Integer> passedMetrics = new TreeSet<>();
 
-    /** The metrics that were beyond their limits at the last look, on canaries that have no positive baseline. */
+    /** The metrics that were beyond their limits at the last look. They hold the stage until a probe does so in their place. */
     private final BitSet suspectedMetrics = new BitSet();
+
+    /** The rarely measured values that had too few values at the last look, or were beyond their limits. A probe cannot decide them. */
+    private final BitSet openRareMetrics = new BitSet();
 
     private @Nullable Origin lookedOrigin;
     private int lookCount;
@@ -93,6 +98,7 @@ final class DenseLooks {
             workedMillis = 0;
             passedMetrics.clear();
             suspectedMetrics.clear();
+            openRareMetrics.clear();
             canaryProbed = false;
         }
         if (origin != null
@@ -117,6 +123,8 @@ final class DenseLooks {
         }
         boolean paused = hasRecentPause(experiment.getPeriod(), origin);
         for (int metric : context.layout.listDenseMetrics()) {
+            suspectedMetrics.clear(metric);
+            boolean ranked = false;
             // A shorter exposure lowers a cohort's rank by itself, because more of its counts are 0.
             boolean comparable = !paused || context.layout.getMetricId(metric) == BuiltInMetrics.WORKING_SHARE;
             if (comparable
@@ -130,25 +138,32 @@ final class DenseLooks {
                     testHarm(experiment, sample, metric, computePauseFactor(origin, metric), random);
                 }
                 testLimit(experiment, sample, metric, origin, random);
+                ranked = canJudge(sample);
             }
-            OptionalDouble ratio = UnrankedValues.findExcessRatio(
-                    experiment.getPeriod(),
-                    origin,
-                    metric,
-                    Tolerances.getLimitRatio(context.layout.getMetric(metric), context.stage.getIndex() == 0),
-                    cohort -> !context.assignments.isExcluded(cohort));
-            suspectedMetrics.set(metric, ratio.isPresent());
-            if (ratio.isPresent()) {
-                context.alarms.raiseAlarm(new Alarm(
-                        Evidence.Rule.RULE_DETECTOR,
-                        context.layout.getFleetScope(),
-                        metric,
-                        ratio.getAsDouble(),
-                        1,
-                        experiment,
-                        ""));
+            if (context.layout.getMetric(metric).getKind() == MetricDefinition.Kind.KIND_VALUES) {
+                testUnrankedValues(experiment, origin, metric, ranked);
             }
         }
+    }
+
+    private void testUnrankedValues(Experiment experiment, Origin origin, int metric, boolean ranked) {
+        double limit = Tolerances.getLimitRatio(context.layout.getMetric(metric), context.stage.getIndex() == 0);
+        IntPredicate tested = cohort -> !context.assignments.isExcluded(cohort);
+        OptionalDouble ratio = UnrankedValues.findExcessRatio(experiment.getPeriod(), origin, metric, limit, tested);
+        openRareMetrics.clear(metric);
+        if (!ranked && ratio.isEmpty() && context.layout.getMetricId(metric) != BuiltInMetrics.WORKING_SHARE) {
+            RareValues values = new RareValues(experiment.getPeriod(), origin, metric, tested);
+            ratio = workedMillis >= getTimeoutMillis() ? values.findExcessRatio(limit) : ratio;
+            openRareMetrics.set(
+                    metric, ratio.isPresent() || values.awaitsValues(context.getTimeMillis() - origin.getTimeMillis()));
+        }
+        ratio.ifPresent(excessRatio -> raiseSuspicion(experiment, metric, excessRatio));
+    }
+
+    private void raiseSuspicion(Experiment experiment, int metric, double ratio) {
+        suspectedMetrics.set(metric);
+        context.alarms.raiseAlarm(new Alarm(
+                Evidence.Rule.RULE_DETECTOR, context.layout.getFleetScope(), metric, ratio, 1, experiment, ""));
     }
 
     /** Starts the stage's counting, and saves which metrics have passed. */
@@ -156,6 +171,10 @@ final class DenseLooks {
         StageState stage = context.stage;
         if (hasLooks() && stage.getExperiment().findDenseOrigin() == null) {
             stage.getExperiment().awaitDenseOrigin(stage.hasLostCanary(context.assignments), 0);
+        }
+        if (!suspectedMetrics.isEmpty() && Probes.hasDenseProbeInStage(context)) {
+            suspectedMetrics.stream().forEach(passedMetrics::add);
+            suspectedMetrics.clear();
         }
         if (!stage.getRecord().getPassedDenseMetricsList().containsAll(passedMetrics)) {
             passedMetrics.addAll(stage.getRecord().getPassedDenseMetricsList());
@@ -169,9 +188,8 @@ final class DenseLooks {
         return Arrays.stream(context.layout.listDenseMetrics()).filter(metric -> hasLooks() && isPending(metric));
     }
 
-    /** A probe holds the stage in place of a suspected metric. */
     private boolean isPending(int metric) {
-        if (suspectedMetrics.get(metric) && !context.canSwitchBack()) {
+        if (suspectedMetrics.get(metric) || openRareMetrics.get(metric)) {
             return true;
         }
         if (context.stage.getExperiment().getPeriod().hasCanaryBaseline(metric)) {
@@ -302,6 +320,11 @@ final class DenseLooks {
                 > MAX_LOST_CONTROL_SHARE;
     }
 
+    private long getTimeoutMillis() {
+        return Math.min(
+                CERTIFICATION_TIMEOUT_MILLIS, context.stage.getSchedule().getSoakMillis() / 2);
+    }
+
     private double getLevel(int scope, int metric) {
         return context.budget.getLookLevel(context.stage.getIndex(), scope, metric) / LOOK_COUNT;
     }
@@ -313,10 +336,7 @@ final class DenseLooks {
                 : workedMillis;
         int fleet = context.layout.getFleetScope();
         MetricDefinition definition = context.layout.getMetric(metric);
-        boolean timedOut = elapsedMillis
-                >= Math.min(
-                        CERTIFICATION_TIMEOUT_MILLIS,
-                        context.stage.getSchedule().getSoakMillis() / 2);
+        boolean timedOut = elapsedMillis >= getTimeoutMillis();
         if (!canJudge(sample)) {
             if (timedOut) {
                 passedMetrics.add(metric);
@@ -358,13 +378,12 @@ final class DenseLooks {
                         && (!passed || elapsedMillis < CERTIFICATION_TIMEOUT_MILLIS || eventCount < RARE_EVENT_COUNT))
                 || (timedOut && !certified && doubtful);
         if (suspected) {
-            context.alarms.raiseAlarm(new Alarm(Evidence.Rule.RULE_DETECTOR, fleet, metric, ratio, 1, experiment, ""));
+            raiseSuspicion(experiment, metric, ratio);
         }
         boolean mayBePause = pauseFactor < MIN_DECISIVE_PAUSE_FACTOR
                 && elapsedMillis < CERTIFICATION_TIMEOUT_MILLIS
                 && 2 * (limit - ratio) * Math.sqrt(eventCount) >= MIN_SUSPICIOUS_DEVIATION;
-        // A probe holds the stage in place of this test. Without probes, a suspected metric keeps holding it.
-        if (suspected ? !context.layout.getSpec().getProbesOff() : certified || (timedOut && !mayBePause)) {
+        if (!suspected && (certified || (timedOut && !mayBePause))) {
             passedMetrics.add(metric);
         }
     }

@@ -36,14 +36,26 @@ final class FloodRule {
     /** Faulty robots flood while idle too, so between shifts they outnumber those that work. They are a smaller share than this. */
     private static final double MIN_PRESENT_SHARE = 0.1;
 
+    // An obstruction floods at most this many robots, with at most this many events per robot and second, for less than
+    // this time.
+    private static final int MAX_OBSTRUCTED_ROBOT_COUNT = 3;
+    private static final double MAX_OBSTRUCTION_RATE = 0.7;
+    private static final long MAX_OBSTRUCTION_MILLIS = 900_000;
+
+    /** Obstructions are usual in a fleet once this many of its cohorts have flooded on the old model. */
+    private static final int MIN_OBSTRUCTED_COHORT_COUNT = 2;
+
     /** The flood of one cohort and metric. */
     private static final class Flood {
         final int cohort;
         final int metric;
+        final long onsetMillis;
+        long onsetRawCount;
         long startMillis;
         long startRawCount;
 
-        Flood(int cohort, int metric) {
+        Flood(int cohort, int metric, long onsetMillis) {
+            this.onsetMillis = onsetMillis;
             this.cohort = cohort;
             this.metric = metric;
         }
@@ -75,6 +87,9 @@ final class FloodRule {
 
     /** The cohort has had an event on the candidate without a flood, and no flood on the old model since. */
     private final BitSet onsetTests = new BitSet();
+
+    /** By metric, the cohorts that have flooded on the old model without a probe. */
+    private final Map<Integer, BitSet> obstructedCohorts = new HashMap<>();
 
     private long nextCheckMillis;
 
@@ -128,12 +143,19 @@ final class FloodRule {
 
     private void trackFlood(int cohort, int metric) {
         int test = cohort * metricCount + metric;
-        if (countFloodingRobots(cohort, metric, false) > 0) {
+        int oldModelCount = countFloodingRobots(cohort, metric, false);
+        if (oldModelCount > 0) {
             onsetTests.clear(test);
         }
+        if (oldModelCount > 0
+                && 3 * oldModelCount >= 2 * context.observations.getWorkingCount(cohort)
+                && !context.assignments.isProbed(cohort)) {
+            obstructedCohorts.computeIfAbsent(metric, key -> new BitSet()).set(cohort);
+        }
         if (!floods.containsKey(test) && isFlooded(cohort, metric)) {
-            Flood flood = new Flood(cohort, metric);
+            Flood flood = new Flood(cohort, metric, context.getTimeMillis());
             restartFlood(flood);
+            flood.onsetRawCount = flood.startRawCount;
             floods.put(test, flood);
         }
     }
@@ -214,6 +236,7 @@ final class FloodRule {
         for (Flood flood : floods.values()) {
             int[] scopes = layout.getScopes(flood.cohort);
             if (flood.metric == metric
+                    && !isUsualObstruction(flood)
                     && Arrays.stream(scopes)
                             .skip(Layout.SITE_POSITION)
                             .noneMatch(scope ->
@@ -256,6 +279,18 @@ final class FloodRule {
         totals.floodedSites.add(layout.getSite(flood.cohort));
         totals.floodedCohortCount++;
         totals.beganOnCandidate &= onsetTests.get(flood.cohort * metricCount + flood.metric);
+    }
+
+    /** In a cohort of two or three, an obstruction reaches every robot. A probe of each would keep the stage from passing. */
+    private boolean isUsualObstruction(Flood flood) {
+        int floodingCount = countFloodingRobots(flood.cohort, flood.metric, true);
+        long windowMillis = Math.max(MIN_DURATION_MILLIS, context.getTimeMillis() - flood.onsetMillis);
+        return floodingCount <= MAX_OBSTRUCTED_ROBOT_COUNT
+                && obstructedCohorts.getOrDefault(flood.metric, new BitSet()).cardinality()
+                        >= MIN_OBSTRUCTED_COHORT_COUNT
+                && windowMillis < MAX_OBSTRUCTION_MILLIS
+                && (double) (readRawCount(flood) - flood.onsetRawCount)
+                        <= MAX_OBSTRUCTION_RATE * floodingCount * (double) windowMillis / 1000;
     }
 
     private boolean areControlsFlooded(int scope, int metric) {

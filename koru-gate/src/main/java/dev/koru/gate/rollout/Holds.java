@@ -32,6 +32,9 @@ final class Holds {
             Duration.ofMinutes(15).toMillis();
     private static final double MIN_CANDIDATE_SHARE = 0.8;
 
+    /** Fewer robots of a class may fail to switch for reasons of their own. */
+    private static final int MIN_UNSWITCHED_ROBOT_COUNT = 3;
+
     /** The canaries must work this share of their usual time during the planned length of the stage. */
     private static final double MIN_WORK_SHARE = 0.5;
 
@@ -98,6 +101,7 @@ final class Holds {
                 monitors.silenceRule.listUnexplainedLosses());
         checkMetricsArrive();
         checkCandidateRuns();
+        checkClassesRun();
         checkEvidence(monitors.denseLooks);
         checkSoak();
         checkCountedTime(monitors.warmUpClock);
@@ -125,16 +129,16 @@ final class Holds {
                         == 0;
     }
 
-    /** Returns whether other rollouts or a change of their old model have taken all canaries. */
+    /** Returns whether other rollouts, a change of their old model or an import of their robots have taken all canaries. */
     boolean hasLostAllCanaries() {
         return layout.streamCohorts()
                 .filter(context.assignments::isCanary)
-                .allMatch(cohort ->
-                        context.assignments.isExcluded(cohort) && !context.assignments.isRevertedByGate(cohort));
+                .allMatch(cohort -> !context.assignments.isRevertedByGate(cohort)
+                        && (context.assignments.isExcluded(cohort) || context.observations.getRobotCount(cohort) == 0));
     }
 
     /**
-     * A local probe holds the stage while its exact test points to harm. In the first stage's canaries, and in a stage with few, it
+     * A local probe holds the stage while its exact test points to harm. In the first stage's canaries, and early in a stage with few, it
      * also does while its counts favor harm. Among hundreds, some such probe is always open, so it must be a large and early one.
      * Any probe of the first metric in a first-stage canary must have ended before a certifying stage passes.
      */
@@ -156,10 +160,15 @@ final class Holds {
         if (firstStageCanaries && probe.state.getMetric() == 0 && schedule.isCertifying()) {
             return true;
         }
-        if (firstStageCanaries || schedule.hasFewCanaries()) {
+        long delayMillis = probe.state.getStartMillis() - stage.getRecord().getStartMillis();
+        long horizonMillis = Math.max(
+                getPlannedMillis(),
+                schedule.isCertifying()
+                        ? StageSchedule.HORIZON_PERIOD_COUNT * stage.getRecord().getPeriodMillis()
+                        : 0);
+        if (firstStageCanaries || (schedule.hasFewCanaries() && delayMillis <= 2 * horizonMillis)) {
             return large || incidentProbe.favorsHarm();
         }
-        long delayMillis = probe.state.getStartMillis() - stage.getRecord().getStartMillis();
         return large
                 && (schedule.isNarrow()
                         ? delayMillis <= 2 * getPlannedMillis()
@@ -236,6 +245,29 @@ final class Holds {
         }
     }
 
+    /** The fleet's shares would hide a small class that cannot load the candidate, which is then promoted untested. */
+    private void checkClassesRun() {
+        for (int scope : stage.getSchedule().isNarrow() ? new int[0] : layout.listPooledScopes()) {
+            int[] canaries = context.streamEligible(scope)
+                    .filter(context.assignments::isOnCandidate)
+                    .toArray();
+            int reportingCount = Arrays.stream(canaries)
+                    .map(cohort -> context.observations.getCohort(cohort).getRobotCount(RobotGauge.REPORTING))
+                    .sum();
+            if (scope != layout.getFleetScope()
+                    && reportingCount >= MIN_UNSWITCHED_ROBOT_COUNT
+                    && context.streamEligible(scope)
+                            .mapToObj(context.observations::getCandidate)
+                            .allMatch(counts -> counts.getWorkingSeconds() == 0
+                                    && counts.getRobotCount(RobotGauge.REPORTING) == 0)) {
+                addCohortHold(
+                        Kind.KIND_NOT_ON_CANDIDATE,
+                        "No robot of " + layout.describeScope(scope).getName() + " has run the candidate",
+                        canaries);
+            }
+        }
+    }
+
     private void checkEvidence(DenseLooks denseLooks) {
         List<BetRecord> pending = stage.listPendingCertifications();
         if (stage.awaitsFirstEvent()) {
@@ -293,7 +325,8 @@ final class Holds {
                     IntStream.empty());
             return;
         }
-        if (stage.getRecord().getScored() && sumCandidateSeconds() < computeRequiredSeconds()) {
+        if (stage.getRecord().getScored()
+                && (sumCandidateSeconds() < computeRequiredSeconds() || hasLostAllCanaries())) {
             addWorkHold();
         }
     }
@@ -371,9 +404,10 @@ final class Holds {
                 .filter(cohort -> context.assignments.isCanary(cohort) && context.assignments.isEligible(cohort))
                 .map(context.observations::getRobotCount)
                 .sum();
-        return Math.max(
-                1,
-                MIN_WORK_SHARE * stage.getRecord().getWorkingShare() * robotCount * (double) getPlannedMillis() / 1000);
+        // Canaries that have never worked have no usual share, and do not pass for that reason.
+        double workingShare =
+                stage.getRecord().getWorkingShare() > 0 ? stage.getRecord().getWorkingShare() : MIN_WORK_SHARE;
+        return Math.max(1, MIN_WORK_SHARE * workingShare * robotCount * (double) getPlannedMillis() / 1000);
     }
 
     private long getPlannedMillis() {

@@ -243,10 +243,11 @@ final class IncidentProbe extends Probe {
         }
     }
 
-    /** Returns whether the probe has any such cohorts. Before 100% it has none, because further cohorts may join it. */
+    /** Returns whether the probe has any such cohorts. Before 100% it has none, because further cohorts may join it, and no cohort keeps an overwhelming rise. */
     private boolean omitAgedCohorts(RandomGenerator random) {
         List<Integer> aged = context.layout.isPooled(state.getScope())
                         && context.stage.getSchedule().isLast()
+                        && state.getSuspectedRatio() < RiseAttribution.OVERWHELMING_RATIO
                 ? AgedCohorts.selectCohorts(context, streamCohorts().toArray(), random)
                 : List.of();
         if (aged.isEmpty()) {

@@ -296,9 +296,17 @@ final class Probes {
             return false;
         }
         // A stage's own looks repeat the suspicion that a probe has just cleared.
-        return suspicion.experiment() == null
-                || !budget.hasLastDenseProbeMillis()
-                || budget.getLastDenseProbeMillis() < context.stage.getRecord().getStartMillis();
+        return suspicion.experiment() == null || !hasDenseProbeInStage(context);
+    }
+
+    /** Returns whether a suspicion has started a pooled probe of the dense metrics in the current stage. */
+    static boolean hasDenseProbeInStage(RolloutContext context) {
+        return context.records
+                .readRecord(BUDGET_KEY, ProbeBudgetRecord.parser())
+                .filter(saved -> saved.hasLastDenseProbeMillis()
+                        && saved.getLastDenseProbeMillis()
+                                >= context.stage.getRecord().getStartMillis())
+                .isPresent();
     }
 
     /** Returns the share of the fleet that a dense probe switches at most. */

@@ -34,8 +34,10 @@ final class Reversal {
     /** The rise has not ended while the old model has more than this many times the predicted rate. */
     private static final double MAX_ENDED_RATIO = 2;
 
-    // The log likelihood ratio for harm on the candidate, and for a difference between the models: if the rise began with the
-    // first stage, in an early stage, and in a wide one. The more canaries and time, the more disturbances start a probe.
+    // The log likelihood ratio for harm on the candidate, and for a difference between the models: if the rise began
+    // with the
+    // first stage, in an early stage, and in a wide one. The more canaries and time, the more disturbances start a
+    // probe.
     private static final double FIRST_STAGE_EVIDENCE = 5;
     private static final double NARROW_STAGE_EVIDENCE = 7;
     private static final double WIDE_STAGE_EVIDENCE = 12;
@@ -98,7 +100,7 @@ final class Reversal {
 
     Verdict computeVerdict() {
         long phaseMillis = context.getTimeMillis() - startMillis;
-        if (phaseMillis >= PHASE_TIMEOUT_MILLIS || (phaseMillis > 0 && hasFlood())) {
+        if (phaseMillis >= PHASE_TIMEOUT_MILLIS || (phaseMillis > 0 && hasFlood()) || counts.concentrated()) {
             return Verdict.INCONCLUSIVE;
         }
         if (onCandidate) {
@@ -113,8 +115,8 @@ final class Reversal {
         int site = context.layout.getSite(cohorts[0]);
         int[] neighbors =
                 context.streamEligible(site).filter(cohort -> cohort != scope).toArray();
-        boolean widens =
-                context.layout.isCohort(scope) && showsHarm(readCounts(neighbors, true, probe.getStartMillis()), FIRST_STAGE_EVIDENCE);
+        boolean widens = context.layout.isCohort(scope)
+                && showsHarm(readCounts(neighbors, true, probe.getStartMillis()), FIRST_STAGE_EVIDENCE);
         return Alarm.ofRule(
                 context.layout.isCohort(scope) && !widens ? Evidence.Rule.RULE_COHORT : Evidence.Rule.RULE_RATE,
                 widens ? site : scope,

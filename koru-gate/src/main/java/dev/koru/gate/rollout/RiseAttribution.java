@@ -6,7 +6,7 @@ package dev.koru.gate.rollout;
  */
 final class RiseAttribution {
     // No shock has this ratio, and no obstruction affects this many robots.
-    private static final double OVERWHELMING_RATIO = 25;
+    static final double OVERWHELMING_RATIO = 25;
     static final int OVERWHELMING_ROBOT_COUNT = 12;
 
     // Nor does an obstruction give events to this many robots, and this share of a cohort, within this time.

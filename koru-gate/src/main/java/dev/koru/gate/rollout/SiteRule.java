@@ -92,7 +92,8 @@ final class SiteRule {
             return 0;
         }
         // A summary brings the events of a second.
-        RateComparison comparison = new RateComparison(context, metric, state.share.getStartMillis() - 999, cohort -> 1);
+        RateComparison comparison =
+                new RateComparison(context, metric, state.share.getStartMillis() - 999, cohort -> 1);
         // A control whose baseline is far too high makes the site look quiet, and usual canaries look bad.
         return comparison.getObservedCount(site) < ShareCusum.NULL_RATIO * comparison.getExpectedCount(site)
                 ? 0

@@ -365,6 +365,10 @@ final class StageTests {
     }
 
     private void startSwapPeriod(Decision decision) {
+        // The draw's looks would end, and no swap would replace them.
+        if (decision.getConditions().paused() && !stage.isSwapping()) {
+            return;
+        }
         Assignments assignments = context.assignments;
         int[] uncertified = stage.listPendingCertifications().stream()
                 .mapToInt(BetRecord::getScope)

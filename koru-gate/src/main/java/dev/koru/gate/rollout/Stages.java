@@ -44,10 +44,10 @@ final class Stages {
         }
         StageSchedule next = new StageSchedule(layout, stage.getIndex() + 1);
         IntPredicate frozen = cohort -> conditions.isFrozen(layout, cohort);
-        long frozenCount = streamControls().filter(frozen).count();
+        long frozenCount = streamDrawable().filter(frozen).count();
         return layout.streamCohorts().filter(frozen).noneMatch(assignments::isSwapped)
                 && streamControls().filter(frozen).noneMatch(cohort -> isAddedWithoutDraw(next, cohort))
-                && (frozenCount == 0 || streamControls().count() - frozenCount >= 2L * countMissingCanaries(next));
+                && (frozenCount == 0 || streamDrawable().count() - frozenCount >= 2L * countMissingCanaries(next));
     }
 
     /** In shadow mode the gate switches nothing, and a pilot stage has only its own sites. */
@@ -65,7 +65,7 @@ final class Stages {
                 && (areCanariesIdle() || new Holds(context).hasLostAllCanaries())
                 && probes.getProbes().stream()
                         .allMatch(probe -> probe.streamCohorts().findAny().isEmpty())
-                && streamControls().findAny().isPresent()
+                && streamControls().anyMatch(cohort -> context.observations.getRobotCount(cohort) > 0)
                 && streamControls().noneMatch(decision::isFrozen);
     }
 
@@ -194,9 +194,7 @@ final class Stages {
     private Optional<Draw> drawCanaries(StageSchedule schedule, int stageIndex, Decision decision) {
         RandomGenerator random =
                 stageIndex == 0 ? new SplittableRandom(layout.getPlan().getSeed()) : decision.getRandom();
-        int[] candidates = streamControls()
-                .filter(cohort -> !probes.isInProbedScope(cohort))
-                .toArray();
+        int[] candidates = streamDrawable().toArray();
         int missingCount =
                 stageIndex == stage.getIndex() ? countReplacements(schedule) : countMissingCanaries(schedule);
         // A start cannot wait for the end of a freeze, so it draws fewer canaries if it must.
@@ -273,6 +271,10 @@ final class Stages {
                 - (int) layout.streamCohorts()
                         .filter(cohort -> assignments.isCanary(cohort) && !assignments.isExcluded(cohort))
                         .count();
+    }
+
+    private IntStream streamDrawable() {
+        return streamControls().filter(cohort -> !probes.isInProbedScope(cohort));
     }
 
     private IntStream streamControls() {

@@ -99,7 +99,9 @@ class CanaryDetectorTest {
         for (long seed = 0; seed < 40; seed++) {
             Trial trial = Trial.startStage(seed, 1, createSpec(0.1, 0.5));
             trial.fleet.setBehavior(robot -> robot.takeoverFactor =
-                    robot.cohort.id() == trial.canaryId && robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT < 3 ? 60 : 1);
+                    robot.cohort.id() == trial.canaryId && robot.robotId % SimulatedFleet.ROBOTS_PER_COHORT < 3
+                            ? 60
+                            : 1);
             trial.fleet.runFor(Duration.ofMinutes(30));
             trial.fleet.assertNoRollback();
         }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,7 @@ class FloodRuleTest {
     enum HarmScope {
         COHORT,
         SITE,
+        TASK,
         FLEET
     }
 
@@ -59,6 +61,7 @@ class FloodRuleTest {
             IntPredicate harmed = switch (scope) {
                 case COHORT -> id -> id == firstId;
                 case SITE -> id -> id / COHORTS_PER_SITE == firstId / COHORTS_PER_SITE;
+                case TASK -> id -> id % 3 == firstId % 3;
                 case FLEET -> id -> true;
             };
             Trial trial = new Trial(
@@ -84,7 +87,7 @@ class FloodRuleTest {
     }
 
     static Stream<Arguments> listSweeps() {
-        return Stream.of(1, 3)
+        return Stream.of(1, 3, 20)
                 .flatMap(siteCount -> Stream.of(0.1, 6.0, 60.0)
                         .flatMap(hourlyCount -> Arrays.stream(Phase.values())
                                 .flatMap(phase -> Arrays.stream(HarmScope.values())
@@ -96,8 +99,30 @@ class FloodRuleTest {
     @ParameterizedTest
     @MethodSource("listSweeps")
     void cutsMoreHarmNoLater(int siteCount, double hourlyCount, Phase phase, HarmScope scope) {
+        assertMonotonicDelays(siteCount, hourlyCount, phase, scope, RATIOS);
+    }
+
+    /** A trial takes seconds at this size, so each rate meets each phase once, and the scopes take turns. */
+    @ParameterizedTest
+    @CsvSource({
+        "0.1, STAGE, FLEET",
+        "0.1, STAGE_WITH_WARM_UP, COHORT",
+        "0.1, WATCH, SITE",
+        "6, STAGE, COHORT",
+        "6, STAGE_WITH_WARM_UP, TASK",
+        "6, WATCH, FLEET",
+        "60, STAGE, SITE",
+        "60, STAGE_WITH_WARM_UP, FLEET",
+        "60, WATCH, COHORT"
+    })
+    void cutsMoreHarmNoLaterAt310Sites(double hourlyCount, Phase phase, HarmScope scope) {
+        assertMonotonicDelays(310, hourlyCount, phase, scope, 2, 30, 1000, FLOOD_RATIO);
+    }
+
+    private static void assertMonotonicDelays(
+            int siteCount, double hourlyCount, Phase phase, HarmScope scope, double... ratios) {
         Duration shortestDelay = SWEEP_TIMEOUT;
-        for (double ratio : RATIOS) {
+        for (double ratio : ratios) {
             Duration delay =
                     Trial.startHarm(siteCount, hourlyCount, phase, scope, ratio).measureCutDelay();
             Duration limit = ratio == FLOOD_RATIO
@@ -215,6 +240,35 @@ class FloodRuleTest {
         fleet.start(createSpec(1).setWarmUpMillis(WARM_UP_MILLIS).setProbesOff(true));
         fleet.runFor(Duration.ofMinutes(40));
         assertThat(fleet.listHoldKinds()).containsExactly(GateHold.Kind.KIND_WARNING);
+    }
+
+    /** Each cohort has three robots. Obstructions give them an event every 6 s for 2 minutes, in one cohort after another. */
+    @Test
+    void ignoresObstructionsOfSmallCohortsThatTheControlsHaveToo() {
+        SimulatedFleet fleet = new SimulatedFleet(4, 1);
+        fleet.hourlyTakeoverCount = 1;
+        fleet.importHistory(age -> 1);
+        floodThreeRobots(fleet, 0, 1);
+        fleet.start(createSpec(0.5));
+        fleet.gate.setAdvanceAllowed(false);
+        int canaryId = fleet.listCandidateCohortIds().get(0);
+        IntStream controls = IntStream.range(0, 4 * COHORTS_PER_SITE).filter(id -> !fleet.gate.isOnCandidate(id));
+        for (int cohortId :
+                IntStream.concat(controls.limit(2), IntStream.of(canaryId)).toArray()) {
+            floodThreeRobots(fleet, cohortId, 600);
+            fleet.runFor(Duration.ofMinutes(2));
+        }
+        assertNoReaction(fleet);
+
+        floodThreeRobots(fleet, fleet.listCandidateCohortIds().get(5), FLOOD_RATIO);
+        fleet.awaitNotice(GateStep.Notice.Kind.KIND_PROBE_STARTED, REVERT_TIMEOUT);
+    }
+
+    private static void floodThreeRobots(SimulatedFleet fleet, int cohortId, double ratio) {
+        fleet.setBehavior(robot -> {
+            robot.reporting = robot.robotId % ROBOTS_PER_COHORT < 3;
+            robot.takeoverFactor = robot.cohort.id() == cohortId ? ratio : 1;
+        });
     }
 
     private static void assertNoReaction(SimulatedFleet fleet) {

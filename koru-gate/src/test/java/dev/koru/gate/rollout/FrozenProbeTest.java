@@ -2,12 +2,37 @@ package dev.koru.gate.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.koru.gate.count.FleetCounts;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class FrozenProbeTest {
+    @Test
+    void holdsAStageWhoseOnlyUnfrozenControlsAreProbed() {
+        SimulatedFleet fleet = new SimulatedFleet(3, 1);
+        fleet.importHistory(age -> 1);
+        fleet.start(SimulatedFleet.createSpec(0.3, 0.35));
+        RolloutContext context = new RolloutContext(fleet.gate.getPlan(), new FleetCounts());
+        Set<String> keys = context.records.replaceRecords(fleet.gate.getSaved().records());
+        context.stage.restore(keys);
+        context.assignments.restore(fleet.gate.getSaved(), keys);
+        EvidenceBuilder evidence = new EvidenceBuilder(context);
+        Probes probes = new Probes(context, new Monitors(context).detectors, evidence);
+        Conditions otherSitesFrozen = new Conditions(0, true, false, false, Set.of(1, 2));
+        assertThat(new Stages(context, probes).isClearOfFreezes(otherSitesFrozen))
+                .isTrue();
+
+        probes.startProbes(
+                List.of(Alarm.ofSuspicion(context.layout.getSite(0), 0, 30, 10)),
+                new Decision(context, evidence, otherSitesFrozen, 1));
+
+        assertThat(new Stages(context, probes).isClearOfFreezes(otherSitesFrozen))
+                .isFalse();
+    }
+
     @Test
     void takesAFrozenSiteOffTheCandidateWhenThePeriodEnds() {
         SimulatedFleet fleet = new SimulatedFleet(3, 1);

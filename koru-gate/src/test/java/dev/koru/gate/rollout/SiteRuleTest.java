@@ -47,8 +47,8 @@ class SiteRuleTest {
     void ignoresUsualCanariesBesideControlsThatAreFarBelowTheirBaselines() {
         List<Integer> canaryIds = fleet.listCandidateCohortIds();
         fleet.gate.setAdvanceAllowed(false);
-        fleet.setBehavior(robot ->
-                robot.takeoverFactor = robot.cohort.siteId() == SITE_ID && !canaryIds.contains(robot.cohort.id()) ? 0 : 1);
+        fleet.setBehavior(robot -> robot.takeoverFactor =
+                robot.cohort.siteId() == SITE_ID && !canaryIds.contains(robot.cohort.id()) ? 0 : 1);
         fleet.runFor(Duration.ofMinutes(60));
         fleet.assertNoRollback();
     }

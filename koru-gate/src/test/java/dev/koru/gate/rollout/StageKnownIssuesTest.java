@@ -24,21 +24,6 @@ class StageKnownIssuesTest {
         assertFirstStageDoesNotPass();
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void stageWaitsForAValueThatIsRarelyMeasured() {
-        fleet.importHistory(age -> 1);
-        // Each robot measures the value once a day, at its own second.
-        fleet.setBehavior(robot -> {
-            if ((fleet.nowMillis / 1000 + 300L * robot.robotId) % 86_400 == 0) {
-                robot.cycleTime = robot.onCandidate ? 50 : 1;
-            }
-        });
-        fleet.start(createSpec(createStage()).addMetrics(SimulatedFleet.CYCLE_TIME));
-
-        assertFirstStageDoesNotPass();
-    }
-
     private void assertFirstStageDoesNotPass() {
         boolean passed = fleet.runUntil(() -> fleet.gate.getSaved().stageIndex() > 0, Duration.ofHours(6));
         assertAll(() -> assertThat(passed).as("stage 1 passed").isFalse());

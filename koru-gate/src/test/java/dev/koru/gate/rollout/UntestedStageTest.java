@@ -196,6 +196,64 @@ class UntestedStageTest {
         assertThat(fleet.listHoldKinds()).contains(GateHold.Kind.KIND_FREEZE);
     }
 
+    /** Each robot measures the value once a day, at its own second. */
+    @ParameterizedTest
+    @CsvSource({"50, 6, 0", "1, 2, 0", "1, 6, 1"})
+    void waitsForAValueThatIsRarelyMeasured(double candidateValue, int hours, int expectedStageIndex) {
+        fleet.importHistory(age -> 1);
+        fleet.setBehavior(robot -> {
+            if ((fleet.nowMillis / 1000 + 300L * robot.robotId) % 86_400 == 0) {
+                robot.cycleTime = robot.onCandidate ? candidateValue : 1;
+            }
+        });
+        fleet.start(createValueSpec(createStage(0.25)));
+        fleet.runUntil(this::hasPassedFirstStage, Duration.ofHours(hours));
+        assertThat(fleet.gate.getSaved().stageIndex()).isEqualTo(expectedStageIndex);
+    }
+
+    @Test
+    void holdsASuspectedValueThatAFreezeKeepsFromItsProbe() {
+        fleet.setBehavior(robot -> robot.cycleTime = robot.onCandidate ? 50 : 1);
+        fleet.start(createValueSpec(createPilotStage()));
+        fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of(0)));
+        fleet.gate.setAdvanceAllowed(false);
+        fleet.runFor(Duration.ofHours(1));
+        assertThat(fleet.listHoldKinds()).contains(GateHold.Kind.KIND_INSUFFICIENT_EVIDENCE);
+
+        fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of()));
+        fleet.awaitRollback(Duration.ofHours(1));
+        assertThat(hasPassedFirstStage()).isFalse();
+    }
+
+    @Test
+    void holdsForAClassThatNeverRunsTheCandidate() {
+        fleet.setBehavior(robot -> robot.onCandidate &= !robot.cohort.task().equals("rare"));
+        fleet.start(createSpec().addStages(createStage(1)));
+        fleet.runFor(Duration.ofMinutes(10));
+        assertThat(fleet.listHoldKinds()).containsExactly(GateHold.Kind.KIND_NOT_ON_CANDIDATE);
+    }
+
+    @Test
+    void requiresWorkOfAPilotThatHasNeverWorked() {
+        fleet.setBehavior(robot ->
+                robot.working = robot.cohort.siteId() != 0 || (robot.onCandidate && robot.secondsSinceAssignment < 5));
+        fleet.start(createStagedSpec(createPilotStage()).addMetrics(BuiltInMetrics.ALL.get(BuiltInMetrics.TAKEOVER)));
+        fleet.runFor(Duration.ofHours(2));
+        assertThat(hasPassedFirstStage()).isFalse();
+        assertThat(fleet.listHoldKinds()).contains(GateHold.Kind.KIND_LOW_WORKING_TIME);
+    }
+
+    @Test
+    void keepsItsDrawWhileAPausePreventsASwap() {
+        fleet.start(createSpec(0.5));
+        fleet.gate.setConditions(new Conditions(0, false, true, false, Set.of()));
+        fleet.runFor(Duration.ofHours(3));
+        assertThat(fleet.listNotices(GateStep.Notice.Kind.KIND_SWAP_STARTED)).isEmpty();
+
+        fleet.gate.setConditions(new Conditions(0, true, false, false, Set.of()));
+        fleet.awaitPromotion(Duration.ofHours(30));
+    }
+
     private boolean hasPassedFirstStage() {
         return fleet.gate.getSaved().stageIndex() > 0 || fleet.gate.getSaved().promoted();
     }
