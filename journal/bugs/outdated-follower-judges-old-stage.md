@@ -2,7 +2,7 @@
 
 **Found by** a model reviewer, from the code.
 
-**Symptom.** A follower is cut off in an early stage, the majority promotes the model, and then the majority is lost. Harm in the former canaries makes the follower roll back the whole rollout, where the leader would have judged the promoted model.
+**Symptom.** A follower is cut off in an early stage, the majority promotes the model, and then the majority is lost, or has no leader for over 3 s. Harm in the former canaries makes the follower roll back the whole rollout, where the leader would have judged the promoted model.
 
 **Cause.** Only a majority can give the follower the later stage.
 

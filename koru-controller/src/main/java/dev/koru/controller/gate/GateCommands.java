@@ -5,6 +5,7 @@ import dev.koru.controller.proto.Command;
 import dev.koru.controller.proto.ControllerState;
 import dev.koru.controller.proto.RollBack;
 import dev.koru.controller.proto.RolloutRecord;
+import dev.koru.controller.state.Cohorts;
 import dev.koru.controller.state.Commands;
 import dev.koru.controller.state.Rollouts;
 import dev.koru.protocol.wire.GateStep;
@@ -49,6 +50,17 @@ final class GateCommands {
                             notice.getMessage())));
         }
         return command;
+    }
+
+    /** Returns whether {@code step} gives the model to further cohorts, so that a pause which precedes it must prevent it. */
+    static boolean widensExposure(RolloutRecord rollout, GateStep step) {
+        return step.hasAdvance()
+                || step.getPromote()
+                || (rollout.getState() == RolloutRecord.State.RUNNING
+                        && !Cohorts.subtract(
+                                        Cohorts.toSet(step.getCandidateArmCohortIdsList()),
+                                        Rollouts.getCanaryCohorts(rollout))
+                                .isEmpty());
     }
 
     static Command createRollback(ControllerState state, RolloutRecord rollout, GateStep.Rollback rollback) {

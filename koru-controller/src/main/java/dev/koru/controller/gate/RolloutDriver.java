@@ -90,7 +90,7 @@ final class RolloutDriver implements AutoCloseable {
                     open.observe(nowMillis);
                     // An empty list is the whole rollout. Describing its evidence again would compete with the fan-out.
                     return replica.mayActOnAlarm() && !orderedCohortLists.contains(List.<Integer>of())
-                            ? open.listRollbacks(nowMillis - MAX_ALARM_AGE_MILLIS)
+                            ? open.listRollbacks(nowMillis - MAX_ALARM_AGE_MILLIS, isPromotedElsewhere())
                             : List.<GateStep.Rollback>of();
                 })
                 .filter(rollbacks -> !rollbacks.isEmpty())
@@ -124,6 +124,17 @@ final class RolloutDriver implements AutoCloseable {
         gate.close();
     }
 
+    private boolean isPromotedElsewhere() {
+        RolloutRecord rollout = gate.getRollout();
+        return rollout.getSpec().getCriticalEventsCount() > 0
+                && gate.getState().getRolloutsList().stream()
+                        .anyMatch(other -> Rollouts.isWatched(other)
+                                && other.getSpec().getCriticalEventsCount() > 0
+                                && other.getModel()
+                                        .getDigest()
+                                        .equals(rollout.getModel().getDigest()));
+    }
+
     private boolean canSaveStep(long nowMillis) {
         boolean awaitsOperator =
                 gate.getRollout().getGateStepCount() == operatorStepCount && nowMillis < operatorStepDeadlineMillis;
@@ -137,7 +148,7 @@ final class RolloutDriver implements AutoCloseable {
         step.getRollbacksList()
                 .forEach(rollback ->
                         stepCommand.addRollbackReasons(GateCommands.describeRollback(gate.getState(), rollback)));
-        if (step.hasAdvance() || step.getPromote()) {
+        if (GateCommands.widensExposure(gate.getRollout(), step)) {
             stepCommand.setExpectedRevision(gate.getRollout().getRevision());
         }
         proposeStep(GateCommands.describeStep(gate.getRollout(), step)

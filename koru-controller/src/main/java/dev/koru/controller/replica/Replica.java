@@ -57,6 +57,9 @@ public final class Replica {
 
     private final Reverter reverter;
     private Runnable leadershipListener = () -> {};
+    private Consumer<ControllerState> storedStateListener = state -> {};
+    private Stamp newestViewStamp = Stamp.getDefaultInstance();
+    private boolean storedStateOffered;
     private @Nullable ReplicatedLog<Optional<ApiException>> openLog;
     private Stamp publishedStamp = Stamp.getDefaultInstance();
     private List<String> desiredNodeNames = List.of();
@@ -93,21 +96,26 @@ public final class Replica {
         listeners.add(listener);
     }
 
+    /** Passes the state of the log to {@code listener} if this replica has restarted, and gets counts that no leader gets. */
+    public void setStoredStateListener(Consumer<ControllerState> listener) {
+        storedStateListener = listener;
+    }
+
     /** Runs {@code listener} whenever this replica becomes the leader, before it confirms a grant. */
     public void setLeadershipListener(Runnable listener) {
         leadershipListener = listener;
     }
 
     /**
-     * Returns whether this replica leads, acts for the leader, has counts that it lacks, or has lost contact with it. One that was removed, or that is
-     * cut off while a majority has moved on, would judge an outdated stage.
+     * Returns whether this replica leads, acts for the leader, has counts that it lacks, or has lost contact with it. One
+     * that was removed, or that is cut off while a majority has moved on, would judge an outdated stage.
      */
     public boolean mayActOnAlarm() {
         if (leader || isLeaderDelegating()) {
             return true;
         }
         if (receivesLeaderlessCounts()) {
-            return desiredNodeNames.contains(context.nodeName());
+            return caughtUp ? desiredNodeNames.contains(context.nodeName()) : storedStateOffered;
         }
         Duration silence = getLeaderSilence();
         return silence.compareTo(LEADER_LOSS_TIMEOUT) >= 0
@@ -130,6 +138,23 @@ public final class Replica {
     public void recordLeaderlessCounts() {
         leaderlessCountsUntilMillis = eventLoop.getTimeMillis() + LEADERLESS_COUNTS_VALIDITY_MILLIS;
         outdatedUntilMillis = Long.MIN_VALUE;
+        if (!caughtUp && !storedStateOffered && mayJudgeStoredState()) {
+            storedStateOffered = true;
+            storedStateListener.accept(getState());
+        }
+    }
+
+    /** Returns whether no leader is to be expected soon, and no node has seen an entry that the log lacks. The disk may be old. */
+    private boolean mayJudgeStoredState() {
+        LogStatus log = getLogStatus();
+        return log.leaderName().isEmpty()
+                && getLeaderSilence().compareTo(ISOLATION_TIMEOUT) >= 0
+                && log.appliedIndex() >= log.commitIndex()
+                && newestViewStamp.getGeneration() == log.generation()
+                && newestViewStamp.getEpoch() <= log.lastTerm()
+                && newestViewStamp.getIndex() <= log.lastIndex()
+                && getState().getTopology().getNodesList().stream()
+                        .anyMatch(node -> node.getController() && node.getName().equals(context.nodeName()));
     }
 
     /** Does nothing unless this replica leads, and {@code nodeName} is another active voter. */
@@ -209,6 +234,7 @@ public final class Replica {
 
     /** Records the stamp of a node's view. It halts nothing, because a copy of a node can send it from anywhere. */
     public void observeView(Stamp stamp) {
+        newestViewStamp = Stamps.isOlder(newestViewStamp, stamp) ? stamp : newestViewStamp;
         if (stamp.getGeneration() > getState().getStamp().getGeneration()) {
             laterGeneration = stamp.getGeneration();
             laterGenerationEndMillis = eventLoop.getTimeMillis() + LATER_GENERATION_TIMEOUT_MILLIS;

@@ -75,6 +75,7 @@ public final class NodeService {
         this.gateRunner = gateRunner;
         this.tracker = tracker;
         this.nodes = nodes;
+        replica.setStoredStateListener(gateRunner::onState);
         recovery = new RecoveryHandler(replica);
         receipts = new OrderReceipts(
                 replica.getEventLoop(),

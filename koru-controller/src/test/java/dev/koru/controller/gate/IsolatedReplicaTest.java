@@ -14,10 +14,13 @@ import dev.koru.cluster.NodeContext;
 import dev.koru.controller.testing.ControllerCluster;
 import dev.koru.controller.testing.EdgeNode;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -73,17 +76,7 @@ class IsolatedReplicaTest {
     void outdatedFollowerActsOnAnAlarmThatFollowedTheLossOfTheMajority() {
         cluster.await(cluster.requestRollback(leader));
         cluster.registerModel("v3", false);
-        cluster.startRollout(Json.MAPPER.convertValue(
-                Map.of(
-                        "name",
-                        "next",
-                        "model",
-                        "v3",
-                        "stages",
-                        List.of(Map.of("percent", 100)),
-                        "critical_events",
-                        List.of(Map.of("metric", "crash", "count", 1))),
-                RolloutSpec.class));
+        startCriticalRollout("next", List.of());
         cluster.isolateController(follower);
         cluster.registerModel("v4", false);
         cluster.runSeconds(6);
@@ -115,12 +108,8 @@ class IsolatedReplicaTest {
     void outdatedFollowerDoesNotRollBackAPromotionForItsFormerCanaries() {
         List<Integer> formerCanaries = edge.listCanaries();
         cluster.isolateController(follower);
-        RolloutStatus status = cluster.mutate(
-                (api, context) -> api.rollouts().resumeRollout(context, "release", new PauseRequest(null, null)));
-        while (status.state().isActive()) {
-            AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
-            status = cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, "release", request));
-        }
+        promoteRollout(cluster.mutate(
+                (api, context) -> api.rollouts().resumeRollout(context, "release", new PauseRequest(null, null))));
         cluster.runSeconds(6);
         ControllerCluster.listOthers(follower)
                 .forEach(name -> cluster.getMachine(name).kill());
@@ -130,6 +119,44 @@ class IsolatedReplicaTest {
 
         assertThat(edge.getReceivedOrders()).isNotEmpty();
         assertAll(() -> assertThat(edge.getReceivedOrders()).allMatch(order -> order.getStableCohortIdsCount() > 0));
+    }
+
+    @Test
+    void criticalEventCountsWithoutALeaderAfterAPilotOfTheSameModel() {
+        cluster.await(cluster.requestRollback(leader));
+        cluster.registerModel("v3", false);
+        promoteRollout(startCriticalRollout("pilot", List.of("site-9")));
+        long rolloutId = HexFormat.fromHexDigitsToLong(
+                startCriticalRollout("fleet", List.of()).id());
+        cluster.runSeconds(6);
+        ControllerCluster.listOthers(follower)
+                .forEach(name -> cluster.getMachine(name).kill());
+
+        edge.crashRobot();
+        cluster.runSeconds(7);
+
+        assertThat(edge.getReceivedOrders()).anyMatch(order -> order.getRolloutId() == rolloutId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedReplicaActsAloneUnlessItsLogIsOutdated(boolean outdated) {
+        if (outdated) {
+            cluster.getMachine(follower).kill();
+        }
+        cluster.registerModel("v3", false);
+        cluster.runSeconds(1);
+        ControllerCluster.NAMES.forEach(name -> cluster.getMachine(name).kill());
+        cluster.startController(follower);
+        cluster.runSeconds(20);
+        assertThat(edge.getReceivedOrders()).isEmpty();
+
+        edge.harmCanaries();
+        cluster.runSeconds(60);
+
+        assertThat(edge.getReceivedOrders().isEmpty()).isEqualTo(outdated);
+        ControllerCluster.listOthers(follower).forEach(cluster::startController);
+        cluster.awaitRelease(status -> status.state() == RolloutState.ROLLED_BACK);
     }
 
     @Test
@@ -152,5 +179,24 @@ class IsolatedReplicaTest {
         cluster.runSeconds(30);
 
         assertThat(cluster.getReleaseStatus().state()).isEqualTo(RolloutState.ROLLED_BACK);
+    }
+
+    /** Starts a rollout of "v3" that stops at the first crash. Empty {@code sites} select all. */
+    private RolloutStatus startCriticalRollout(String name, List<String> sites) {
+        return cluster.startRollout(Json.MAPPER.convertValue(
+                Map.ofEntries(
+                        Map.entry("name", name),
+                        Map.entry("model", "v3"),
+                        Map.entry("selector", Map.of("sites", sites)),
+                        Map.entry("stages", List.of(Map.of("percent", 100))),
+                        Map.entry("critical_events", List.of(Map.of("metric", "crash", "count", 1)))),
+                RolloutSpec.class));
+    }
+
+    private void promoteRollout(RolloutStatus started) {
+        for (RolloutStatus status = started; status.state().isActive(); ) {
+            AdvanceRequest request = new AdvanceRequest(status.revision(), true, "test");
+            status = cluster.mutate((api, context) -> api.rollouts().advanceRollout(context, started.name(), request));
+        }
     }
 }

@@ -45,10 +45,13 @@ final class CriticalEvents {
     /**
      * Returns the evidence if there are enough events for a rollback, and saves nothing. A replica without a leader may lack
      * the promotion, so until it has that, it counts an unsaved event only if the event's partition knows of none either.
+     *
+     * @param promotedElsewhere whether this replica knows another rollout's promotion of the model, which the partitions
+     *     cannot tell from this one's
      */
-    Optional<Evidence> findEvidence() {
-        return findEvidence(addUnreadEvents(
-                cohort -> context.stage.isPromoted() || context.observations.isCandidateUnpromoted(cohort)));
+    Optional<Evidence> findEvidence(boolean promotedElsewhere) {
+        return findEvidence(addUnreadEvents(cohort ->
+                promotedElsewhere || context.stage.isPromoted() || context.observations.isCandidateUnpromoted(cohort)));
     }
 
     private Optional<Evidence> findEvidence(CriticalEventsRecord events) {

@@ -167,11 +167,16 @@ public final class Gate implements AutoCloseable {
      * of this replica has acted, and for critical events. It changes nothing, and also works on a follower.
      */
     public List<GateStep.Rollback> listRollbacks(long sinceMillis) {
+        return listRollbacks(sinceMillis, false);
+    }
+
+    /** Like the other overload. {@code promotedElsewhere} is whether another watched rollout has critical events of this model. */
+    public List<GateStep.Rollback> listRollbacks(long sinceMillis, boolean promotedElsewhere) {
         if (ended || context.layout.getSpec().getShadow()) {
             return List.of();
         }
         List<GateStep.Rollback> rollbacks = new ArrayList<>();
-        monitors.criticalEvents.forEach(events -> events.findEvidence()
+        monitors.criticalEvents.forEach(events -> events.findEvidence(promotedElsewhere)
                 .ifPresent(found -> rollbacks.add(
                         GateStep.Rollback.newBuilder().setEvidence(found).build())));
         for (Alarm alarm : context.alarms.listAlarms(sinceMillis)) {
@@ -236,7 +241,7 @@ public final class Gate implements AutoCloseable {
     private void actOnAlarms(Decision decision) {
         for (CriticalEvents events : monitors.criticalEvents) {
             events.readChangedCohorts();
-            events.findEvidence().ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
+            events.findEvidence(false).ifPresent(found -> decision.rollBack(context.layout.getFleetScope(), found));
         }
         List<Alarm> alarms = context.alarms.takeAlarms();
         if (!alarms.isEmpty() || suspicionFilter.hasDeferrals()) {

@@ -32,12 +32,14 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows. */
+/** One seed: a safety phase with random commands under random faults, then a liveness phase, then the history check. A {@link StaleRevertRun} with the same seed follows, and for every third seed a {@link RestoreRun}. */
 public final class SeedRun {
     private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(10);
+    private static final int WATCH_SEED_INTERVAL = 5;
+    private static final int RESTORE_SEED_INTERVAL = 3;
     private static final Duration PROBE_FAULT_DURATION = Duration.ofMinutes(3);
     /** The reference clock is exact. A robot's lease is up to 60 ms longer because its own clock is slow. */
     private static final Bounds BOUNDS = Bounds.withTolerances(2, 70);
@@ -63,7 +65,11 @@ public final class SeedRun {
             SeedRun run = new SeedRun(seed);
             FaultSchedule faults = run.runSafetyPhase();
             run.runLivenessPhase();
-            return run.checkHistory(faults, StaleRevertRun.runSeed(seed));
+            List<String> revertFailures = new ArrayList<>(StaleRevertRun.runSeed(seed));
+            if (seed % RESTORE_SEED_INTERVAL == 0) {
+                revertFailures.addAll(RestoreRun.runSeed(seed));
+            }
+            return run.checkHistory(faults, revertFailures);
         } catch (IOException | RuntimeException | AssertionError e) {
             LOG.info("Seed {} failed", seed, e);
             return new SeedResult(seed, 0, 0, 0, 0, 0, List.of(e.toString()));
@@ -96,7 +102,8 @@ public final class SeedRun {
             }
             simulation.runFor(Duration.ofMillis(random.nextLong(maxCommandGapMillis)));
         }
-        if (random.nextInt(6) == 0) {
+        // A random draw would make the number of watches in a range of seeds depend on every timing before it.
+        if (seed % WATCH_SEED_INTERVAL == 0) {
             runWatch(faults);
         }
         return faults;
@@ -182,7 +189,7 @@ public final class SeedRun {
         return waitingNames.isEmpty();
     }
 
-    private SeedResult checkHistory(FaultSchedule faults, List<String> staleRevertFailures) {
+    private SeedResult checkHistory(FaultSchedule faults, List<String> revertFailures) {
         long endMillis = simulation.getTimeMillis();
         var robots = fleet.listRobots().stream()
                 .map(robot -> robot.getRobot().getHistory())
@@ -214,7 +221,7 @@ public final class SeedRun {
         robots.stream()
                 .filter(robot -> failures.stream().anyMatch(failure -> failure.contains(robot.getRobotName() + " ")))
                 .forEach(SeedRun::logEvents);
-        failures.addAll(staleRevertFailures);
+        failures.addAll(revertFailures);
         List<Decision> gateRollbacks = decisions.stream()
                 .filter(decision ->
                         DecisionLog.isRollback(decision) && decision.actor().equals(Decision.GATE_ACTOR))

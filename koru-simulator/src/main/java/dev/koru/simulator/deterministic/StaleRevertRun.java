@@ -204,10 +204,7 @@ final class StaleRevertRun {
                         "after a revert on a stale controller, %s does not run %s".formatted(row, expected.getName()));
             }
             // Until the majority rejects it, an order can stop robots whose recalled fallbacks its issuer still knew.
-            if (!fallbacks.isEmpty()
-                    && robot.getRobot().getHistory().getEventsList().stream()
-                            .anyMatch(
-                                    event -> event.hasSwitchStartedModelId() && event.getSwitchStartedModelId() == 0)) {
+            if (!fallbacks.isEmpty() && robot.hasStopped()) {
                 failures.add("a revert on a stale controller stopped " + row);
             }
         }

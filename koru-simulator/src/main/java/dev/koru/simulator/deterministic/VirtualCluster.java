@@ -2,10 +2,17 @@ package dev.koru.simulator.deterministic;
 
 import dev.koru.api.cluster.NodeRole;
 import dev.koru.api.cluster.NodeSpec;
+import dev.koru.controller.Controller;
+import dev.koru.controller.proto.ControllerState;
+import dev.koru.controller.state.Generations;
+import dev.koru.controller.state.StateCodec;
+import dev.koru.ingest.IngestNode;
+import dev.koru.runtime.Disk;
 import dev.koru.runtime.NodeAddress;
 import dev.koru.server.config.ClusterSpec;
 import dev.koru.server.config.NodeConfig;
 import dev.koru.testkit.Simulation;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -42,6 +49,29 @@ final class VirtualCluster {
     /** Starts a node with an empty disk. It has no part in the cluster until an operator adds it. */
     NodeSpec startSpareNode() {
         return startNode(createSpec(nodes.size(), true)).getSpec();
+    }
+
+    /** Gives every controller {@code backup}. With {@code disksLost}, the gateways and partitions start empty. */
+    void restoreBackup(byte[] backup, boolean disksLost) throws IOException {
+        ControllerState state = Generations.createRecoveredState(
+                StateCodec.readState(new ByteArrayInputStream(backup)), Simulation.START_TIME);
+        for (VirtualNode node : nodes) {
+            node.getMachine().losePower();
+            if (disksLost) {
+                node.getMachine().getDisk().wipe();
+            }
+            Disk disk = node.getMachine().getDisk().getRoot();
+            if (node.isController()) {
+                Controller.format(disk, node.getName(), state);
+            }
+            if (node.isController() && disksLost) {
+                IngestNode.format(
+                        disk,
+                        node.getName(),
+                        state.getTopology(),
+                        state.getStamp().getGeneration());
+            }
+        }
     }
 
     List<VirtualNode> listNodes() {

@@ -75,6 +75,12 @@ final class VirtualRobot implements RobotHost {
         return runningModelId == ModelDigests.toModelId(digest);
     }
 
+    /** Returns whether the robot has ever switched to no model. */
+    boolean hasStopped() {
+        return getRobot().getHistory().getEventsList().stream()
+                .anyMatch(event -> event.hasSwitchStartedModelId() && event.getSwitchStartedModelId() == 0);
+    }
+
     void stopReporting() {
         reporting = false;
     }

@@ -505,27 +505,8 @@ class RestoreTest {
         return client.call(api -> api.cluster().createBackup());
     }
 
-    /** Gives every controller the backup. With {@code disksLost}, the gateways and partitions start empty. */
     private void restoreBackup(byte[] backup, boolean disksLost) throws IOException {
-        ControllerState state = Generations.createRecoveredState(
-                StateCodec.readState(new ByteArrayInputStream(backup)), Simulation.START_TIME);
-        for (VirtualNode node : fleet.cluster().listNodes()) {
-            node.getMachine().losePower();
-            if (disksLost) {
-                node.getMachine().getDisk().wipe();
-            }
-            Disk disk = node.getMachine().getDisk().getRoot();
-            if (node.isController()) {
-                Controller.format(disk, node.getName(), state);
-            }
-            if (node.isController() && disksLost) {
-                IngestNode.format(
-                        disk,
-                        node.getName(),
-                        state.getTopology(),
-                        state.getStamp().getGeneration());
-            }
-        }
+        fleet.cluster().restoreBackup(backup, disksLost);
         runSeconds(40);
     }
 
